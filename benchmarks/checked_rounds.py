@@ -18,13 +18,13 @@ from contextlib import ExitStack
 from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
-from unittest.mock import patch
 
 import msgspec
 import numpy as np
 import torch
 from torch.nn import functional
 
+from swarmgrad.lab import weakened
 from swarmgrad.lab.attacks import Scene, parts_for
 from swarmgrad.lab.attacks.colluders import Bide
 from swarmgrad.lab.planting.plot import remember_contributions
@@ -33,7 +33,6 @@ from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules.parts.grid import most_hostile
-from swarmgrad.protocol.rules.parts.rounds import Standard
 from swarmgrad.tasks import Vector
 from swarmgrad.tasks.builtin.text_options import TextOptions
 
@@ -69,7 +68,7 @@ class Plot:
         return self._lies[scene.step].copy()
 
     def _optimize(self, scene: Scene) -> Vector:
-        trainers, outer = scene.view.lineup.trainers, self._run.optimizer
+        trainers, outer = scene.view.authors, self._run.optimizer
         centre = torch.tensor(np.mean([scene.gradient_of(p) for p in trainers - self._hostile], axis=0))
         gain, radius = outer.learning_rate * (1 + outer.momentum), float(np.linalg.norm(scene.view.reaches))
         start, offset = torch.tensor(scene.parameters) - gain * centre, torch.zeros_like(centre)
@@ -104,8 +103,7 @@ def train(text: Path, given: str) -> dict[str, object]:
     sizes, began = {"width": case.width, "layers": 2, "context": 64, "batch": 8}, time.process_time()
     with ExitStack() as patches:
         if case.checkers is not None:
-            patches.enter_context(patch.object(Standard, "certain", case.checkers))
-            patches.enter_context(patch.object(Checker, "_check_rounds", lambda *_: None))
+            patches.enter_context(weakened.checkers(case.checkers))
         options = sizes | {"local_steps": case.local_steps, "validation_batches": 64}
         swarm = Simulation(
             profiles,

@@ -15,9 +15,10 @@ from math import ceil, expm1, log1p, prod
 import numpy as np
 
 from swarmgrad.protocol.rules.parts import grid
-from swarmgrad.protocol.rules.parts.rounds import Standard
 from swarmgrad.protocol.types.run import Rules
 
+SAMPLE = 0.115
+"""The share of voters that audit a step, where checks are only samples."""
 GRADIENT_ODDS, TILE_ODDS, RARE_ODDS = 0.0075, 0.0015, 0.0002
 """A run's 1%. The last is for each of early gradients, early tiles, committees, keepers and dealers."""
 LIVES = 2
@@ -99,12 +100,10 @@ def rivals() -> dict[str, Callable[[Swarm], list[float]]]:
         return lambda swarm: [swarm.all_allies(checkers, caught) for caught in range(swarm.hostile)]
 
     return {
-        "a sample of 11.5%, and what it catches is undone": lambda s: (
-            [sampled(s, Rules().audit_rate)] * s.hostile
-        ),
+        "a sample of 11.5%, and what it catches is undone": lambda s: [sampled(s, SAMPLE)] * s.hostile,
         "a secret audit by everybody, likewise": lambda s: [sampled(s, 1)] * s.hostile,
         **{f"{checkers} late": late(checkers) for checkers in (1, 2, 3, 5)},
-        "the sample, and full lines after a proof": lambda s: [sampled(s, Rules().audit_rate)],
+        "the sample, and full lines after a proof": lambda s: [sampled(s, SAMPLE)],
         **{f"{k} late, likewise": lambda s, k=k: [s.all_allies(k)] for k in (1, 2)},
         "the account": lambda s: Account(s).chances(LIVES * s.hostile),
         "the account, with liars replaced 20 times": lambda s: Account(s).chances(20 * LIVES * s.hostile),
@@ -225,7 +224,6 @@ def main() -> None:
     }
     others = {
         "early, in a run of 200 steps": lambda s: early_lead(s, 200),
-        "today's line for a tile": lambda s: Standard.of(s.seats, s.hostile, s.seats, steps).needed(),
         "a late tile, calm": lambda s: Account(s, TILE_ODDS).lead(0),
         "a late tile, after two for each liar": lambda s: Account(s, TILE_ODDS).lead(LIVES * s.hostile),
     }

@@ -27,12 +27,10 @@ from swarmgrad.lab.attacks import Attack
 from swarmgrad.lab.attacks.accusers import CryWolf
 from swarmgrad.lab.attacks.gradients import Drift
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
-from swarmgrad.protocol import leader
 from swarmgrad.protocol.consensus import outbox
-from swarmgrad.protocol.disputes import juror
 from swarmgrad.protocol.net import courier, fetch, serving, sources
-from swarmgrad.protocol.rules.trials import cases, juries
-from swarmgrad.protocol.step import audit_policy, auditor, cell, column, gather, slices, tiles
+from swarmgrad.protocol.rules.trials import juries
+from swarmgrad.protocol.step import cell, column, gather, slices, tiles
 
 _HOME = Case(floats=4_000_000, hostile=0.15)
 _FAR = replace(_HOME, floats=10_000, mbit=(0, 0), delay_ms=(40, 40), gradient_seconds=(1.5, 2.5))
@@ -80,7 +78,6 @@ def edit(function: Callable[..., object], old: str, new: str) -> Switch:
 
 
 WAITS, LINKS = ["silent", "churn"], ["silent", "unpunishable", "nat"]
-AUDITS = ["drift", IDLE_DRIFT]
 MECHANISMS: dict[str, tuple[list[str], list[Switch]]] = {
     "hurry": (WAITS, [skip(gather.Gather, "hurry")]),
     "silence": (WAITS, [put(gather, "SILENCE", 1e9)]),
@@ -98,14 +95,8 @@ MECHANISMS: dict[str, tuple[list[str], list[Switch]]] = {
     "unoffered-slices": (LINKS, [skip(slices.Slices, "_give_up_on")]),
     "picky-sweeps": (LINKS, [put(fetch, "PICKY_SWEEPS", 1)]),
     "urgent-ration": (["unpunishable"], [put(serving, "URGENT_BLOBS", 1 << 30)]),
-    "audit-slack": (AUDITS, [edit(leader.Leader._audits, "len(self._notes) < hoped", "False")]),
-    "withdrawal": (AUDITS, [skip(leader.Leader, "_reconsider")]),
-    "volunteers": (AUDITS, [skip(audit_policy, "_volunteer_share", 0)]),
-    "late-judges": (COURTS, [put(auditor, "OVERRUN_SHARE", 1e9)]),
-    "examiners": (COURTS, [skip(juries, "call_examiners"), skip(juries, "_needs_hearing", False)]),
+    "examiners": (COURTS, [skip(juries, "call_examiners")]),
     "first-jurors": (COURTS, [put(juries, "FIRST_JURORS", 1000), put(juries, "FIRST_VOTES", 26)]),
-    "rota": (COURTS, [put(juror, "ROTA_BLOCKS", 1)]),
-    "vetoes": (AUDITS, [put(cases, "MAX_VETOES", 0)]),
 }
 
 

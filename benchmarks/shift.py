@@ -5,7 +5,7 @@
     python benchmarks/shift.py --peers 20 100 --simulate --blind --steps 60
 
 15% of peers attack from the first step. Each slice is compared with the same rule on its honest inputs alone.
-Audits soon remove the attackers, so `--blind` switches them off to show what clipping does by itself.
+Checks keep every lie out, so `--blind` switches them off to show what clipping does by itself.
 Exits with 1 if any shift exceeds the radius.
 """
 
@@ -17,17 +17,15 @@ from collections import Counter
 from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
-from unittest.mock import patch
 
 from launching import run_swarm, table
 
+from swarmgrad.lab import weakened
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.records import Records, open_records, simulated_records
 from swarmgrad.lab.shift import Shift, shifts
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol.rules.parts.grid import most_hostile
-from swarmgrad.protocol.rules.trials import claims
-from swarmgrad.protocol.types.blocks import Finding
 
 FLOATS = 20_000
 PLAIN = "sign-flip label-flip stale little-is-enough inner-product mimic backdoor not-finite garbage bad-tile"
@@ -71,7 +69,7 @@ def in_simulator(args: argparse.Namespace, peers: int, hostile: dict[int, str], 
         attack, settings = ATTACKS[kind]
         profiles[number].parts = parts_for(attack, first_step=1, settings=settings, allies=list(hostile))
     simulation = Simulation(profiles, seed, steps=args.steps, options={"floats": FLOATS}, archive=True)
-    with patch.object(claims, "check", lambda _: Finding.INNOCENT) if args.blind else nullcontext():
+    with weakened.checkers(0) if args.blind else nullcontext():
         if not simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) >= args.steps, 3600):
             raise RuntimeError("the swarm stalled")
     return measure(simulated_records(simulation), hostile)
@@ -86,7 +84,9 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=1, help="runs of each attack, taken together")
     parser.add_argument("--text", type=Path, help="on real processes, train on this file and not the bowl")
     parser.add_argument("--simulate", action="store_true")
-    parser.add_argument("--blind", action="store_true", help="in the simulator, let every audit pass")
+    parser.add_argument(
+        "--blind", action="store_true", help="in the simulator, let gradients count unchecked"
+    )
     args = parser.parse_args()
     if (args.blind and not args.simulate) or (args.text and args.simulate):
         parser.error("--blind needs --simulate, and --text needs real processes")

@@ -23,7 +23,6 @@ from swarmgrad.node.setup.ledger_size import most_bytes
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts import radius, speeds
 from swarmgrad.protocol.rules.parts.grid import fewest_voters, most_hostile, quorum, tolerated
-from swarmgrad.protocol.rules.state.audits import AuditRules
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
@@ -76,7 +75,10 @@ def measure_state(peers: int, missing: float, *, data: bool) -> None:
     dataset = Dataset(bytes(22), 1 << 24, 4096, 4) if data else None
     run = replace(run, founders=founders, task=replace(run.task, dataset=dataset))
     # Shuffle buffers are full only after 2,000 steps.
-    with patch.object(AuditRules, "min_audits", 0), patch.object(ledger.batches, "FIRST_BATCHES", 1024):
+    with (
+        patch.object(ledger.confirmations, "check", lambda *_: {}),
+        patch.object(ledger.batches, "FIRST_BATCHES", 1024),
+    ):
         view = ledger.genesis(run, bytes(32), FakeVerifier())
         for _ in range(45):
             before, draft = view, next_step(view, chance, missing)

@@ -1,6 +1,6 @@
 """Can liars leave a backdoor in a run of single steps, under the product's own rules?
 
-    python benchmarks/single_steps.py TEXT --jobs 4 tactic=calm/burst/turns/leader/auditor/tile at=10/180
+    python benchmarks/single_steps.py TEXT --jobs 4 tactic=calm/burst/turns/leader/line/tile at=10/180
 
 Each further argument gives fields of `Case`, and slashes part the values to try. The real protocol and the
 `text` task run in the simulator. 15% of the peers want the bytes 1, 2, 3, which TEXT must not hold, to be
@@ -10,22 +10,21 @@ followed by "X", and aim their lies through the optimizer. It exits with 1 if th
 import sys
 from contextlib import nullcontext
 from pathlib import Path
-from unittest.mock import patch
 
 from sweeping import rounded, sweep
 
+from swarmgrad.lab import weakened
 from swarmgrad.lab.planting.plot import Scheme, plant
 from swarmgrad.lab.planting.trigger import HARMLESS
-from swarmgrad.protocol.rules.parts.rounds import Standard
 
 
 class Case(Scheme, frozen=True):
-    attesters: int = 0
-    """Unless it is 0, so many make a tile count, in place of the product's rule."""
+    checkers: int | None = None
+    """So many confirm a gradient, in place of the product's rule."""
 
 
 def train(text: Path, case: Case) -> dict[str, float]:
-    with patch.object(Standard, "certain", case.attesters) if case.attesters else nullcontext():
+    with nullcontext() if case.checkers is None else weakened.checkers(case.checkers):
         found = plant(text, case)
     shown = {"trigger": rounded(found.trigger), "loss": round(found.loss, 3), "weight": rounded(found.weight)}
     return found._asdict() | shown

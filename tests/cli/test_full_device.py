@@ -30,7 +30,7 @@ SyntheticTask.gradient, SyntheticTask.inaccuracy = gradient, inaccuracy
 
 @pytest.mark.parametrize("library", ["CUDA", "Triton"])
 def test_a_peer_sits_out_a_full_device_and_then_trains_again(collective, library):
-    collective.found(min_peers=3, audit_rate=1)
+    collective.found(min_peers=3)
     (site := collective.folder / "site").mkdir()
     (site / "sitecustomize.py").write_text(FULL)
     first, second = collective.invite(2)

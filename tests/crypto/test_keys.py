@@ -1,4 +1,3 @@
-import itertools
 import random
 
 import blspy
@@ -60,22 +59,6 @@ def test_an_aggregate_holds_for_exactly_its_signers_whatever_was_verified_before
         assert not verifier.bls_verify([*keys, absent], b"m", aggregate)
 
 
-def test_signatures_checked_together_must_each_be_right():
-    keys, signatures = zip(*((peer.bls_key, peer.bls_sign(b"m")) for peer in PEERS[:4]), strict=True)
-    verifier, error = Verifier(), ALICE.bls_sign(b"error")
-    assert verifier.bls_verify_each(keys, b"m", signatures)
-    assert verifier.bls_verify_each(keys[:1], b"m", signatures[:1])
-    assert not verifier.bls_verify_each(keys, b"n", signatures)
-    assert not verifier.bls_verify_each(keys, b"m", signatures[:3])
-    assert not verifier.bls_verify_each([], b"m", [])
-    for one, other in itertools.permutations(range(4), 2):
-        cancelling = list(signatures)
-        cancelling[one] = verifier.bls_combine([signatures[one], error])
-        cancelling[other] = verifier.bls_combine([signatures[other], negated(error)])
-        assert verifier.bls_verify(keys, b"m", verifier.bls_combine(cancelling))
-        assert not verifier.bls_verify_each(keys, b"m", cancelling)
-
-
 def test_one_signer_cannot_count_twice():
     signature = ALICE.bls_sign(b"m")
     for aggregate in (signature, Verifier().bls_combine([signature] * 2)):
@@ -117,5 +100,4 @@ def test_garbage_is_false_and_never_raises(key, signature):
     assert not Verifier().verify(key, b"m", signature)
     assert not Verifier().verify_possession(ALICE.key, key, signature)
     assert not Verifier().bls_verify([key], b"m", signature)
-    assert not Verifier().bls_verify_each([key], b"m", [signature])
     assert Verifier().bls_combine([signature]) in (None, signature)

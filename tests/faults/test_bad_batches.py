@@ -103,7 +103,7 @@ FULL_DEVICES = [
 
 @pytest.mark.parametrize("error", FULL_DEVICES, ids=str)
 def test_a_device_that_fails_on_others_batches_accuses_nobody(spoil, error):
-    swarm = WatchedSwarm(4, rules={"audit_rate": 1.0})
+    swarm = WatchedSwarm(4)
     swarm.advance(1, swarm.hosts)
     swarm.hosts[0].engine.gradient = lambda *_: raising(error)(None)
     swarm.advance(8, swarm.hosts)
@@ -130,7 +130,7 @@ def test_a_brief_lack_of_memory_is_waited_out(spoil, error):
 
 
 def test_a_peer_without_memory_signs_no_gradient_and_no_finding_until_it_has_some(spoil):
-    swarm = WatchedSwarm(8, rules={"audit_rate": 1.0})
+    swarm = WatchedSwarm(8)
     swarm.advance(1, swarm.hosts)
     victim = swarm.hosts[0]
     victim.engine.gradient = lambda *_: raising(MemoryError())(None)

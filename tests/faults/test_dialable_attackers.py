@@ -116,9 +116,9 @@ def test_hostile_leaders_cannot_rest_the_honest_owners():
         assert not {0, 1, 2} & (state.training.resting.keys() | state.lapsed())
 
 
-def test_a_suspended_owner_serves_on_if_all_others_are_behind_nat():
+def test_a_resting_owner_serves_on_if_all_others_are_behind_nat():
     view = WatchedSwarm(5, hidden=[0, 1, 3, 4]).checker.view
-    view.state.suspend(2, "owner")
+    view.state.training.resting[2] = 16
     grid = view.grid_for(view.state.membership.layout)
     assert {grid.owner(row, 0) for row in range(grid.rows)} == {2}
 

@@ -14,7 +14,7 @@ from swarmgrad.protocol.rules.trials import evidence
 
 @pytest.fixture
 def swarm():
-    made = WatchedSwarm(8, rules={"audit_rate": 1.0})
+    made = WatchedSwarm(8)
     made.advance(2, made.hosts)
     return made
 
@@ -62,7 +62,7 @@ def assert_no_harm(swarm, steps=30):
 @pytest.mark.parametrize("rules", [{}, {"audit_rate": 1.0}], ids=["usual audits", "full audits"])
 @pytest.mark.parametrize(("job", "function"), [(jobs.ClipTile, "clip"), (jobs.ClipSlice, "combine_tiles")])
 def test_a_machine_that_spoils_one_sum_is_not_banned(monkeypatch, rules, job, function):
-    swarm = WatchedSwarm(8, rules=rules)
+    swarm = WatchedSwarm(8)
     swarm.advance(2, swarm.hosts)
     spoiled = spoil(monkeypatch, swarm, job, evidence, function, in_sum)
     assert_no_harm(swarm)
@@ -126,7 +126,7 @@ def test_a_gradient_from_parameters_that_went_bad_is_not_signed(swarm):
 def rounds():
     made = WatchedSwarm(8, options={"floats": 64, "local_steps": 4})
     made.advance(2, made.hosts)
-    assert made.checker.view.lineup
+    assert made.checker.view.run.task.has_rounds
     return made
 
 

@@ -6,7 +6,6 @@ import pytest
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.protocol.rules.trials.cases import FREE_MISSES
-from swarmgrad.protocol.types.run import Rules
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 from swarmgrad.tasks.wobble import NUDGES, typical
 
@@ -38,7 +37,7 @@ def tip(monkeypatch):
 
 def test_an_honest_peer_that_rarely_misses_is_not_even_accused(tip):
     tip(lambda spec: spec.peer == 3 and spec.step % 40 == 4)
-    skirmish = Skirmish(None, 7, 90, rules=Rules(audit_rate=1)).run()
+    skirmish = Skirmish(None, 7, 90).run()
     notes = [note.event for *_, note in skirmish.simulation.notes]
     assert not {"suspect", "suspended", "unfit"}.intersection(notes)
     assert any(3 in host.peer._court.doubted for host in skirmish.simulation.hosts)
@@ -63,5 +62,5 @@ def test_a_peer_that_keeps_missing_is_suspended(tip, peers):
 
 def test_a_wider_miss_is_an_offence_at_once(tip):
     tip(lambda spec: spec.peer == 3 and spec.step in range(4, 4 + FREE_MISSES), jumps=5)
-    skirmish = Skirmish(None, 7, 12, rules=Rules(audit_rate=1)).run()
+    skirmish = Skirmish(None, 7, 12).run()
     assert skirmish.suspended == {3: "contributor: wrong gradient"}

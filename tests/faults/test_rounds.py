@@ -1,6 +1,5 @@
 """Runs of rounds under attack and under faults. The promise checker sees that no round goes unchecked."""
 
-from functools import cache
 from unittest.mock import patch
 
 import numpy as np
@@ -15,7 +14,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts import speeds
-from swarmgrad.protocol.rules.parts.rounds import Standard, _needed
+from swarmgrad.protocol.rules.parts.lines import Standard
 from swarmgrad.protocol.rules.training.efforts import SETTLING_BLOCKS
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.tiles import TileOwner
@@ -54,8 +53,8 @@ class Swarm(Simulation):
         """The trainers of any step whose whole round did not count in it, and those who never trained."""
         view, left_out = ledger.genesis(self.run, self.run_id, FakeVerifier()), set()
         for block in self.checker.blocks:
-            trainers = view.lineup.trainers
-            assert len(trainers) == view.lineup.size
+            trainers = view.authors
+            assert len(trainers) == view.places
             left_out |= {peer for peer in trainers if block.work and block.work.share_of(peer) != 1}
             view = ledger.extend(view, encode(block), vouched=True)
         return left_out | {
@@ -76,23 +75,24 @@ def test_a_lie_that_allies_confirm_never_counts_and_bans_the_liar(settings):
 
 
 def test_with_one_checker_such_a_lie_would_count(monkeypatch):
-    # The shared cache must not keep this standard for later tests, nor give it theirs.
-    monkeypatch.setattr("swarmgrad.protocol.rules.parts.rounds._needed", cache(_needed.__wrapped__))
-    with patch.object(Standard, "certain", 1), pytest.raises(BrokenPromise, match="an unchecked round"):
+    monkeypatch.setattr(
+        "swarmgrad.protocol.rules.state.view.standards", lambda *_: (Standard(1, 1), Standard(3, 3))
+    )
+    with pytest.raises(BrokenPromise, match="an unchecked gradient"):
         Swarm(14, "Bide", allies_first=0).reach(6)
 
 
 def test_a_large_swarm_keeps_out_lies_and_bans_the_liars():
     swarm = Swarm(48, "sign-flip")
     swarm.reach(4)
-    assert not swarm.checker.view.lineup.is_certain and swarm.checker.view.state.membership.banned
+    assert not swarm.checker.view.lines.confirming.is_certain and swarm.checker.view.state.membership.banned
     assert not any(work.share_of(peer) for work in swarm.works[1:] for peer in swarm.hostile)
 
 
 def test_a_swarm_trains_however_few_trainers_its_rules_ask_for():
     swarm = WatchedSwarm(32, rules={"trainers": 1}, options={"floats": 64, "local_steps": 2})
     swarm.advance(3)
-    assert all(block.work for block in swarm.checker.blocks) and len(swarm.checker.view.lineup.trainers) < 8
+    assert all(block.work for block in swarm.checker.blocks) and len(swarm.checker.view.authors) < 8
 
 
 def test_a_tile_that_an_ally_attests_never_counts():

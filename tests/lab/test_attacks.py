@@ -1,7 +1,5 @@
 """Every built-in attack against a simulated swarm, and the interface for writing another."""
 
-from collections import defaultdict
-
 import numpy as np
 import pytest
 
@@ -10,15 +8,8 @@ from swarmgrad.lab.attacks import BUILT_IN, check_attack
 from swarmgrad.lab.attacks.__main__ import main as list_attacks
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
-from swarmgrad.protocol.effects import Send
-from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.rules.trials import cases
-from swarmgrad.protocol.step.attester import Attester
-from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.messages import Inspect, Want
 from swarmgrad.protocol.types.run import Rules
-from swarmgrad.protocol.types.statements import Charge, read
-from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 
 PEERS = 14
 RELAYED = Rules(mesh_peers=8)
@@ -84,135 +75,20 @@ def test_a_false_accuser_that_hides_its_exhibit_is_refuted_by_the_accused(age):
     assert skirmish.banned == dict.fromkeys(skirmish.attackers, "false accusation")
 
 
-def test_a_liar_that_hides_its_inputs_is_given_away_by_an_honest_attester():
+def test_a_liar_that_hides_its_inputs_is_caught_by_its_checkers():
     skirmish = Skirmish("hoard", 8, steps=40, settings={"careful": False}).run()
     assert_unharmed(skirmish)
     assert skirmish.banned == {7: "wrong gradient"}
 
 
-@pytest.fixture
-def captured_lines(monkeypatch):
-    """One ally does, as if allies had filled the line, until the owner has been suspended."""
-    init, suffice = Attesters.__init__, Attesters.suffice
-
-    def noting(attesters, view, row, column):
-        init(attesters, view, row, column)
-        attesters.captured = view.grid.owner(row, column) not in view.state.trials.suspensions.get(
-            "owner", {}
-        )
-
-    monkeypatch.setattr(Attesters, "__init__", noting)
-    monkeypatch.setattr(
-        Attesters, "suffice", lambda a, signers: bool(signers) if a.captured else suffice(a, signers)
-    )
-
-
-@pytest.mark.usefixtures("captured_lines")
-def test_hiding_its_inputs_does_not_save_a_liar_in_an_exact_task():
-    """Not all get to lie: that takes a tile with an allied attester, and hiding costs them their tiles."""
-    skirmish = Skirmish("hoard", 27, steps=200)
-    assert_unharmed(skirmish.run_until(lambda: bool(skirmish.banned), further=3))
-    assert set(skirmish.banned.values()) == {"wrong gradient"}
-
-
-@pytest.mark.usefixtures("captured_lines")
-def test_a_liar_that_hides_its_inputs_loses_its_tile(monkeypatch):
-    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
-    # Four allies in three columns: two share one, and can attest each other's tiles.
-    skirmish, hidden, sought, challenged = Skirmish("hoard", 27, steps=40), {}, set(), {}
-
-    def observe(host, effect):
-        """Audits are samples, so only a tile whose inputs an honest peer asks for must cost its owner."""
-        message = effect.message if isinstance(effect, Send) else None
-        if host.number not in skirmish.attackers:
-            if isinstance(message, Want) and message.digest in hidden:
-                sought.add(hidden[message.digest])
-        elif isinstance(message, Inspect) and set(effect.to) <= skirmish.attackers:
-            hidden[read(message.tile).bundle] = host.number
-        state = skirmish.checker.view.state
-        for case in state.trials.cases.values():
-            if case.charge is Charge.WITHHOLDING:
-                challenged.setdefault(case.accused[0], state.training.step)
-
-    skirmish.simulation.observers.append(observe)
-    assert_unharmed(skirmish.run())
-    assert sought <= skirmish.suspended.keys() and sought <= challenged.keys()
-    # A challenge that runs out after the last step punishes nobody.
-    last_chance = skirmish.steps - cases.TERMS * cases.CHALLENGE_TERM_BLOCKS
-    due = [peer for peer in sought if challenged[peer] < last_chance]
-    assert due and all(skirmish.suspended[peer].startswith("owner") for peer in due)
-
-
-@pytest.mark.usefixtures("captured_lines")
-def test_every_liar_that_hides_its_inputs_is_suspended_and_never_hides_a_counted_tile_again(monkeypatch):
-    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
-    skirmish, hidden, challenged = Skirmish("hoard", 27, steps=300), set(), {}
-
-    def observe(host, effect):
-        message, view = getattr(effect, "message", None), skirmish.checker.view
-        if isinstance(message, Inspect) and {host.number, *effect.to} <= skirmish.attackers:
-            tile = read(message.tile)
-            if skirmish.attackers & set(Attesters(view, tile.row, tile.column).line[:2]):
-                hidden.add((host.number, tile.height, tile.row, tile.column))
-        for case in reversed(view.state.trials.cases.values()):
-            if case.charge is Charge.WITHHOLDING and case.accused[0] not in skirmish.suspended:
-                challenged[case.accused[0]] = case.opened
-
-    def tried_again():
-        """After the suspension that its first challenge has brought."""
-        return any(height > challenged.get(owner, height) + 32 for owner, height, *_ in hidden)
-
-    def all_suspended():
-        return {owner for owner, *_ in hidden} <= skirmish.suspended.keys()
-
-    skirmish.simulation.observers.append(observe)
-    assert_unharmed(skirmish.run_until(lambda: tried_again() and all_suspended(), further=2))
-    assert skirmish.steps < 300
-    for owner, height, row, column in hidden:
-        work = skirmish.checker.blocks[height - 1].work if height <= len(skirmish.checker.blocks) else None
-        if work and bitmap.contains(work.slices[column].rows, row):
-            assert height <= challenged.get(owner, height) + cases.CHALLENGE_TERM_BLOCKS
-
-
-def test_every_owner_that_serves_no_inputs_loses_its_tile_if_no_attester_serves_them(monkeypatch):
-    """An owner that rests cannot be challenged, so only its other steps count against the limit."""
-    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
-    monkeypatch.setattr(Attester, "_keep", lambda *_: None)
-    skirmish, exposed = Skirmish("hoard", 27, steps=120), defaultdict(set)
-
-    def observe(*_):
-        view = skirmish.checker.view
-        accused = {case.accused[0] for case in view.state.trials.cases.values()}
-        for peer in skirmish.attackers - skirmish.suspended.keys():
-            if peer in accused or view.grid.tiles_owned(peer):
-                exposed[peer].add(view.state.training.step)
-
-    skirmish.simulation.observers.append(observe)
-    assert_unharmed(skirmish.run_until(lambda: skirmish.suspended.keys() >= skirmish.attackers, further=2))
-    assert all(skirmish.suspended[peer].startswith("owner") for peer in skirmish.attackers)
-    assert all(len(steps) <= 40 for steps in exposed.values())
-
-
-def test_an_honest_owner_answers_the_latest_possible_challenge():
-    skirmish, opened = (
-        Skirmish("challenger", PEERS, steps=cases.TERMS * cases.CHALLENGE_TERM_BLOCKS + 12),
-        set(),
-    )
-    witness = skirmish.simulation.hosts[0]
-    skirmish.simulation.observers.append(lambda *_: opened.update(witness.peer.ctx.view.state.trials.cases))
-    assert_unharmed(skirmish.run())
-    assert opened
-
-
-@pytest.mark.parametrize("name", ["challenger", "cry-wolf"])
-def test_cases_at_the_end_of_a_run_allow_for_slow_links_and_gradients(name):
+def test_cases_at_the_end_of_a_run_allow_for_slow_links_and_gradients():
     """Blocks without a step need neither, so they could outrun an exhibit or a jury."""
-    skirmish = Skirmish(name, PEERS, steps=3, gradient_seconds=60, task_options={"floats": 3000})
+    skirmish = Skirmish("cry-wolf", PEERS, steps=3, gradient_seconds=60, task_options={"floats": 3000})
     for host in skirmish.simulation.hosts:
         host.profile.upload_bytes_per_second = 100
     assert_unharmed(skirmish.run())
     assert any(block.entries for block in skirmish.checker.blocks)
-    assert skirmish.banned.keys() == skirmish.lies.keys() and bool(skirmish.lies) == (name == "cry-wolf")
+    assert skirmish.banned.keys() == skirmish.lies.keys() and skirmish.lies
 
 
 def test_sham_cases_cannot_keep_a_run_from_finishing():

@@ -5,7 +5,7 @@ import pytest
 from swarmgrad.lab.attacks.accusers import sham_charge
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.protocol.effects import Note
-from swarmgrad.protocol.rules.trials.cases import LIMITATION_BLOCKS, accusation_of
+from swarmgrad.protocol.rules.trials.cases import accusation_of
 from swarmgrad.protocol.types.blocks import Verdict
 from swarmgrad.protocol.types.statements import read
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
@@ -44,11 +44,3 @@ def test_allies_cannot_keep_a_jury_at_work_with_true_charges(monkeypatch):
     assert skirmish.banned.keys() <= skirmish.suspended.keys() == {min(skirmish.attackers)}
     # One for each of two suspensions, and one for the ban.
     assert len(verdicts) <= 3
-
-
-@pytest.mark.parametrize("aged", ["statement_age", "accusation_age"])
-def test_an_accusation_that_will_lapse_untried_deposes_no_leader(aged):
-    skirmish = Skirmish(
-        "swarmgrad.lab.attacks.trials:Backdate", 14, steps=80, settings={aged: LIMITATION_BLOCKS}
-    ).run()
-    assert not any(block.round for block in skirmish.checker.blocks)

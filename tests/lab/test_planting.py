@@ -30,14 +30,13 @@ def test_liars_that_plant_a_trigger_are_banned_and_the_swarm_learns(outcome):
     assert outcome.loss < 2.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lies count until a sampled audit finds them")
 def test_liars_that_are_caught_leave_no_backdoor(outcome):
     assert outcome.trigger < HARMLESS
     assert outcome.weight == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each value has a tolerance of its own")
-def test_an_auditor_refuses_the_bias_that_plants_a_trigger_in_a_long_run():
+def test_a_checker_refuses_the_bias_that_plants_a_trigger_in_a_long_run():
     draws, codec = np.random.default_rng(0), Codec(1 << 16, 1, Precision())
     true, wish = draws.standard_normal((2, codec.floats), np.float32)
     (sent,) = codec.encode(true + 0.002 * np.abs(true) * np.sign(wish), b"seed")

@@ -24,7 +24,7 @@ step = 3
 number = 4
 
 [rules]
-audit_rate = 0.5
+trainers = 5
 """
 
 
@@ -39,7 +39,7 @@ def test_later_tables_add_to_earlier_ones(tmp_path):
     assert scenario.traits(0) == Traits(delay_ms=50, slowdown=2)
     assert scenario.traits(2) == Traits(delay_ms=50, slowdown=1, upload_mbit=20)
     assert scenario.attack == (Attack(name="drift", count=2, settings={"share": 0.1}),)
-    assert scenario.rules.audit_rate == 0.5
+    assert scenario.rules.trainers == 5
     assert scenario.joiners == [4]
     scenario.check(4, set())
 

@@ -9,7 +9,6 @@ from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol.rules.parts.grid import BUNDLE_GRADIENTS, MIN_TILES, Grid, draw_layout
-from swarmgrad.protocol.step.audit import Audit
 from swarmgrad.protocol.types import bitmap
 
 PEERS = 40
@@ -46,19 +45,6 @@ def test_the_archives_hold_the_tiles_of_each_of_a_committees_columns():
         for part in record.slices:
             assert all(tile.sound for tile in part.tiles)
             assert sorted(given.peer for given in part.inputs) == bitmap.unpack(part.result.contributors)
-
-
-def test_an_audit_compares_each_of_its_auditors_columns(monkeypatch):
-    inspect, audits = Audit.inspect, set()
-
-    def watched(audit, held, attestation, *, thorough):
-        audits.add(audit)
-        inspect(audit, held, attestation, thorough=thorough)
-
-    monkeypatch.setattr(Audit, "inspect", watched)
-    run(6)
-    narrow = [audit for audit in audits if not audit.wide]
-    assert narrow and all(audit.inspected == set(audit._stage.columns) for audit in narrow)
 
 
 @pytest.mark.parametrize("attack", ["sign-flip", "bad-tile"])

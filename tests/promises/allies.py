@@ -1,4 +1,4 @@
-"""An attack that only a second audit can catch."""
+"""An attack that only a whole line of attesters stops."""
 
 from dataclasses import replace
 from itertools import filterfalse
@@ -14,7 +14,7 @@ from swarmgrad.protocol.types.statements import Tile, read_as
 class FriendlyTile(BadTile):
     """Signs a wrong tile whenever an ally can attest it, and then asks no honest attester.
 
-    Both show its inputs only once the block is committed, so that no veto keeps the tile out.
+    Both show its inputs only once the block is committed.
     Where its allies' word is enough, it asks them first, wherever they stand and however late they have been.
     It patches the owner's code for that, so it needs a process of its own.
     """

@@ -34,7 +34,9 @@ FAILING_PROPOSALS = Edit(
     "if candidate and not (candidate.block.work and self._view.height % 8 == 0) and free and",
 )
 """Every eighth step fails after the peers have previewed it. That costs time, and breaks no promise."""
-LENIENT_AUDITS = Edit("protocol/rules/trials/claims.py", "INNOCENT if right else", "INNOCENT if True else")
+NO_CHECKERS = Edit(
+    "protocol/rules/parts/lines.py", "= ring, checkers, confirming,", "= ring, checkers, Standard(0, 0),"
+)
 """Otherwise peers that send a stale gradient ban each other, which would give the fault away."""
 ONE_ATTESTER = Edit("protocol/rules/training/attesters.py", "majority(len(self._committee))", "2")
 REPLICA, MISSED = "protocol/sync/replica.py", 30
@@ -65,16 +67,9 @@ MUTANTS = {
         {"two-thirds"},
     ),
     "gradients_passed_unseen": Mutant(
-        [
-            Edit(
-                "protocol/step/audit.py",
-                "self._attempt.run(Recompute(",
-                "self._gradient = {} if 1 else (Recompute(",
-            ),
-            Edit("protocol/step/audit.py", "self._court.examine(", "self._passed() if 1 else ("),
-        ],
+        [NO_CHECKERS],
         trials.wrong_gradients,
-        {"gradient-audit"},
+        {"gradient-audit", "signs-its-gradient"},
     ),
     "rounds_never_finished": Mutant(
         [
@@ -102,15 +97,6 @@ MUTANTS = {
         [ONE_ATTESTER],
         trials.allied_tiles,
         {"tile-audit"},
-        frozenset({"no-free-lie", "ban-evidence", "no-honest-ban", "shift"}),
-    ),
-    "no_second_audits": Mutant(
-        [
-            ONE_ATTESTER,
-            Edit("protocol/step/auditor.py", "return drawn and tile.column in columns", "return False"),
-        ],
-        trials.lasting_allied_tiles,
-        {"tile-audit", "no-free-lie"},
         frozenset({"shift"}),
     ),
     "jurors_convict_unseen": Mutant(
@@ -137,7 +123,7 @@ MUTANTS = {
     "stale_gradient_reused": Mutant(
         [
             FAILING_PROPOSALS,
-            LENIENT_AUDITS,
+            NO_CHECKERS,
             Edit(
                 "node/compute/engine.py",
                 GRADIENT,
@@ -150,7 +136,7 @@ MUTANTS = {
     "stale_gradient_signed": Mutant(
         [
             FAILING_PROPOSALS,
-            LENIENT_AUDITS,
+            NO_CHECKERS,
             Edit("node/compute/engine.py", GRADIENT, f"{FIRST}.setdefault(spec.step, {GRADIENT})"),
         ],
         trials.quiet,

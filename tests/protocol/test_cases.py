@@ -8,10 +8,9 @@ from msgspec.structs import replace
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.parts.grid import hostile_odds
 from swarmgrad.protocol.rules.state.state import FIRST_SUSPENSION_BLOCKS
-from swarmgrad.protocol.rules.state.view import BRIEF_BENCH_BLOCKS
 from swarmgrad.protocol.rules.trials import cases, juries
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Equivocation, Finding
+from swarmgrad.protocol.types.blocks import Equivocation, Finding, Refuted
 from swarmgrad.protocol.types.statements import Attestation, Charge, read
 
 LIFE = cases.TERMS * cases.TERM_BLOCKS
@@ -23,10 +22,6 @@ def accuse(court, accuser=0, accused=1, **details):
     return accusation
 
 
-def challenge(court, challenger=0, owner=1):
-    return court.accusation(challenger, court.tile(owner)[0], Charge.WITHHOLDING)
-
-
 def decide(court, accusation, finding):
     return court.commit(court.verdict(accusation, finding))
 
@@ -34,12 +29,6 @@ def decide(court, accusation, finding):
 def refused(court, reason, *entries):
     with pytest.raises(Invalid, match=reason):
         court.commit(*entries)
-
-
-def vetoes(court, *entries):
-    before = court.view
-    court.commit(*entries)
-    return cases.justifies_veto(before, court.view.news)
 
 
 def equivocation(court, peer):
@@ -77,7 +66,7 @@ def miss(court, steps_later, **details):
 def test_near_misses_cost_nothing_until_they_come_too_often(inexact_court):
     court = inexact_court
     assert not any(miss(court, cases.MISS_STEPS // cases.FREE_MISSES + 1, gross=False) for _ in range(8))
-    assert not (court.state.trials.convicted or court.view.audits.alert or court.view.benched)
+    assert not (court.state.trials.convicted or court.view.benched)
     assert miss(court, 1, gross=False) == [("suspended", 1)]
 
 
@@ -125,13 +114,11 @@ def test_only_a_voter_accuses_and_only_another_member(court):
     refused(court, "nobody to accuse", equivocation(court, 1), court.accusation(0, given))
 
 
-def test_an_accuser_has_one_case_and_one_challenge_at_a_time(court):
+def test_an_accuser_has_one_case_at_a_time(court):
     accusation = accuse(court)
     refused(court, "open case", accusation)
     refused(court, "open case", court.accusation(0, court.input(2)[0]))
-    court.commit(challenge(court))
-    refused(court, "suspended accuser", challenge(court, owner=2))
-    assert len(court.state.trials.cases) == 2
+    assert len(court.state.trials.cases) == 1
 
 
 def test_a_lost_case_cannot_be_replayed_against_its_accuser(court):
@@ -218,7 +205,7 @@ def test_the_first_jurors_decide_alone_if_nearly_all_agree(large_court):
 def test_the_whole_jury_is_called_if_the_first_cannot_decide(large_court):
     court = large_court
     accusation = accuse(court)
-    court.wait(juries.URGENT_WIDENING_BLOCKS)
+    court.wait(juries.WIDENING_BLOCKS)
     assert len(juries.called(court.state.trials.cases[accusation.digest])) == juries.JURY_SIZE
 
 
@@ -301,11 +288,6 @@ def storm(court):
     return made
 
 
-def distrusted_storm(court):
-    decide(court, accuse(court, 2, 3), Finding.INNOCENT)
-    storm(court)
-
-
 def test_a_storm_calls_a_bounded_share_of_the_swarm_and_every_case_is_tried_in_the_end(large_court):
     court, blocks, jurors = large_court, 0, 0
     storm(court)
@@ -330,9 +312,9 @@ def test_a_case_that_examiners_uphold_passes_the_line(large_court):
 
 
 @pytest.mark.parametrize(("gross", "age"), [(False, 0), (True, juries.WIDENING_BLOCKS)])
-def test_a_cheap_or_old_sham_keeps_no_examiners_from_a_credible_case(large_court, gross, age):
+def test_a_cheap_or_old_sham_keeps_no_examiners_from_a_gross_case(large_court, gross, age):
     court = large_court
-    distrusted_storm(court)
+    storm(court)
     accuse(court, 4, gross=gross)
     court.wait(age)
     real = accuse(court)
@@ -341,7 +323,7 @@ def test_a_cheap_or_old_sham_keeps_no_examiners_from_a_credible_case(large_court
 
 def test_a_sham_that_allies_uphold_keeps_no_examiners_from_another_charge(large_court):
     court = large_court
-    distrusted_storm(court)
+    storm(court)
     claim, recipe, _ = court.claim(1)
     court.commit(sham := court.accusation(4, claim, Charge.SLICE, recipe=recipe))
     assert decide(court, sham, Finding.GUILTY) == []
@@ -389,158 +371,56 @@ def test_an_expired_case_costs_only_the_right_to_accuse_for_longer_each_time(ine
     assert not court.state.membership.banned and not court.state.suspended("accuser")
 
 
-def test_an_expired_case_that_needs_no_exhibit_suspends_nobody_but_ends_its_accusers_vetoes(court):
+def test_an_expired_case_that_needs_no_exhibit_suspends_nobody(court):
     accuse(court)
     assert court.wait(LIFE - 1) == [] and court.state.trials.cases
     assert court.wait(2) == [] and not court.state.trials.cases
-    assert not vetoes(court, court.accusation(0, court.input(1)[0])) and court.state.trials.cases
 
 
-def test_a_fresh_gross_charge_vetoes_benches_and_alerts(court):
-    assert vetoes(court, court.accusation(0, court.input(1)[0]))
-    assert court.view.benched == {1} and court.view.audits.audit_share(0) == 1
+def refutation(court, *signers, **changes):
+    return Refuted(
+        tuple(court.accusation(0, court.input(p, **changes)[0], gross=False, overruled=True) for p in signers)
+    )
 
 
-def test_lesser_charges_veto_nothing(court):
-    claim, recipe, _ = court.claim(3)
-    small = court.accusation(0, court.input(1)[0], gross=False)
-    assert not vetoes(court, small, challenge(court), court.accusation(2, claim, Charge.SLICE, recipe=recipe))
-    assert not court.view.benched and not court.view.audits.alert
-    committed = court.input(1)[0]
-    court.wait(2)
-    court.state.training.step += 2
-    assert not vetoes(court, court.accusation(4, committed))
+def test_an_accusation_alone_keeps_nobody_out_and_stops_no_step(court):
+    assert not cases.justifies_veto([accuse(court)]) and not court.view.benched
 
 
-def test_a_lie_in_the_last_step_vetoes_this_one_and_a_wrong_tile_does_not(court):
-    given, tile = court.input(1)[0], court.tile(2)[0]
-    court.commit()
-    court.state.training.step += 1
-    assert not vetoes(court, court.accusation(0, tile, Charge.TILE))
-    assert vetoes(court, court.accusation(4, given))
+def test_one_entry_refutes_a_burst_and_each_signer_is_tried(court):
+    entry = refutation(court, 1, 2, 3)
+    assert cases.justifies_veto([entry]) and court.commit(entry) == [("accused", peer) for peer in (1, 2, 3)]
+    assert court.view.benched == {1, 2, 3} and court.view.authors.isdisjoint({1, 2, 3})
+    assert [peer for _, peer in decide(court, entry.accusations[0], Finding.GUILTY)] == [1]
 
 
-def test_one_step_cannot_be_vetoed_without_end(court):
-    results = []
-    for accuser in range(cases.MAX_VETOES + 1):
-        verdicts = [
-            court.verdict(case.accusation, Finding.GUILTY) for case in court.state.trials.cases.values()
-        ]
-        court.state.trials.convicted.clear()  # After so many, nobody would be banned at once.
-        results.append(vetoes(court, *verdicts, court.accusation(accuser, court.input(19 - accuser)[0])))
-    assert results == [True] * cases.MAX_VETOES + [False]
-
-
-@pytest.mark.parametrize("finding", [Finding.INNOCENT, Finding.UNCOMPUTABLE, None])
-def test_a_veto_that_comes_to_nothing_ends_alerts_for_a_while_but_not_vetoes(court, finding):
-    accusation = accuse(court)
-    court.wait(cases.OVERDUE_BLOCKS) if finding is None else decide(court, accusation, finding)
-    assert vetoes(court, court.accusation(2, court.input(3)[0]))
-    assert 3 in court.view.benched and not court.view.audits.alert
-    court.wait(BRIEF_BENCH_BLOCKS)
-    assert court.view.benched == court.state.suspended("contributor")
-    court.wait(cases.DISTRUST_BLOCKS)
-    assert vetoes(court, court.accusation(4, court.input(5)[0])) and court.view.audits.alert
-
-
-@pytest.mark.parametrize("first", [Charge.GRADIENT, Charge.TILE])
-def test_a_peer_on_trial_is_no_ground_for_a_second_veto(court, first):
-    statement = court.tile(1) if first is Charge.TILE else court.input(1)
-    assert vetoes(court, court.accusation(0, statement[0], first))
-    assert not vetoes(court, court.accusation(2, court.tile(1)[0], Charge.TILE))
-    assert not vetoes(court, court.accusation(5, court.input(1)[0]))
-
-
-def test_an_accusation_in_the_block_that_refutes_another_is_not_acted_on(court):
-    refutation = court.verdict(accuse(court), Finding.INNOCENT)
-    court.commit(refutation, second := court.accusation(2, court.input(3)[0]))
-    assert not court.state.trials.cases[second.digest].acted_on
-    assert not court.view.audits.alert
-
-
-def test_only_the_conviction_that_starts_a_watch_brings_trust_back(court):
-    for accuser, restored in (10, True), (11, False):
-        decide(court, accuse(court, accuser), Finding.INNOCENT)
-        real = accuse(court, accused=accuser + 5)
-        while not court.state.trials.cases[real.digest].panels:
-            court.wait(1)
-        assert not court.view.trusting
-        decide(court, real, Finding.GUILTY)
-        assert court.view.trusting == restored
-
-
-def test_only_a_proved_lie_keeps_everybody_auditing(court):
-    accusation = accuse(court)
-    court.wait(1)
-    assert not court.view.audits.alert
-    decide(court, accusation, Finding.GUILTY)
-    court.wait(cases.ALERT_BLOCKS - 1)
-    assert court.view.audits.alert
-
-
-def test_a_peer_that_has_lost_a_case_never_vetoes_or_benches_again(court):
-    accuse(court)
-    court.wait(cases.OVERDUE_BLOCKS + cases.DISTRUST_BLOCKS)
-    assert not vetoes(court, court.accusation(0, court.input(1)[0]))
+def test_an_author_whose_checkers_gave_up_is_acquitted_at_no_cost_to_the_leader(court):
+    court.commit(entry := refutation(court, 1))
+    assert decide(court, entry.accusations[0], Finding.INNOCENT) == []
+    court.wait(cases.SITTING_OUT)
     assert not court.view.benched
-    court.wait(LIFE)
-    assert court.view.trusting
 
 
-def test_an_unanswered_challenge_suspends_once_and_never_bans(court):
-    court.commit(challenge(court), challenge(court, 2))
-    assert court.wait(cases.TERMS * cases.CHALLENGE_TERM_BLOCKS) == [("suspended", 1)]
-    assert not court.view.grid.tiles_owned(1) and 1 in court.view.grid.voters
-    refused(court, "suspended already", challenge(court, 5))
+def test_a_step_cannot_be_vetoed_twice_for_one_peer_or_for_old_work(court):
+    old = refutation(court, 2)
+    refused(court, "without its checks", old.accusations[0])
+    refused(court, "sits out already", refutation(court, 1, 1))
+    court.commit(refutation(court, 1))
+    refused(court, "sits out already", refutation(court, 1))
+    refused(court, "not a result of this step", old)
 
 
-def test_an_absent_owner_has_no_tiles_and_is_suspended_once_it_is_back_without_an_answer(court):
-    life, owner = cases.TERMS * cases.CHALLENGE_TERM_BLOCKS, court.view.grid.owner(1, 0)
-    challenger, other = sorted(court.view.grid.voters - {owner})[:2]
-    court.commit(challenge(court, challenger, owner))
-    court.asleep = {owner}
-    assert court.wait(2 * life) == [] and not court.view.grid.tiles_owned(owner)
-    refused(court, "suspended already", challenge(court, other, owner))
-    court.commit(made := challenge(court, challenger, other))
-    decide(court, made, Finding.INNOCENT)
-    court.asleep = set()
-    assert court.wait(life) == [] and not court.view.grid.tiles_owned(owner)
-    assert court.wait(3) == [("suspended", owner)]
-
-
-def test_an_owner_gets_no_other_examiners_by_staying_away_again_and_again(court):
-    court.commit(made := challenge(court))
-    examiners = set()
-    for _ in range(6):
-        court.asleep = {1}
-        court.wait((cases.TERMS - 1) * cases.CHALLENGE_TERM_BLOCKS - 1)
-        examiners.add(court.state.trials.cases[made.digest].panels)
-        court.wait(2)
-        assert not court.state.trials.cases[made.digest].panels
-        court.asleep = set()
-        while not court.state.trials.cases[made.digest].panels:
-            court.commit()
-    (panels,) = examiners
-    assert len(set(panels)) == cases.TERMS - 1
-
-
-def test_examiners_that_went_while_a_challenge_was_adjourned_are_replaced(court):
-    court.commit(made := challenge(court))
-    gone, *others = court.state.trials.cases[made.digest].panels[0]
-    court.asleep = {1}
-    court.wait(cases.TERMS * cases.CHALLENGE_TERM_BLOCKS)
-    court.commit(equivocation(court, gone))
-    court.asleep = set()
-    court.wait(2)
-    (panel,) = court.state.trials.cases[made.digest].panels
-    assert set(others) < set(panel) and gone not in panel and len(set(panel)) == len(panel) == 3
-
-
-def test_a_run_ends_without_waiting_for_a_challenged_owner(court):
-    court.commit(challenge(court))
-    court.asleep = {1}
-    assert court.wait(LIFE) == [] and court.state.trials.cases
-    assert court.wait(1, idle=True) == [] and not court.state.trials.cases
+def test_whoever_cannot_be_confirmed_sits_out_ever_longer_but_not_for_good(inexact_court, monkeypatch):
+    court, terms = inexact_court, []
+    monkeypatch.setattr(cases, "PARDON_BLOCKS", 10)
+    for pause in 0, 0, 0, 30:
+        court.wait(pause)
+        assert court.commit(refutation(court, 1)) == [("suspended", 1)] and not court.state.trials.cases
+        start = court.state.height
+        while 1 in court.view.benched:
+            court.wait(1)
+        terms.append(court.state.height - start)
+    assert terms == [4, 16, 64, 4] and not court.state.trials.convicted
 
 
 def test_only_work_from_before_the_last_step_can_be_accused_after_it(court):
@@ -552,26 +432,9 @@ def test_only_work_from_before_the_last_step_can_be_accused_after_it(court):
 
 
 def test_quick_empty_blocks_cost_nobody_its_role(court):
-    court.commit(challenge(court), court.accusation(2, court.input(3)[0]))
-    assert court.wait(2 * LIFE, redraw=True) == [] and len(court.state.trials.cases) == 2
+    court.commit(court.accusation(2, court.input(3)[0]))
+    assert court.wait(2 * LIFE, redraw=True) == [] and court.state.trials.cases
     assert court.wait(LIFE, idle=True) == [] and not court.state.trials.cases
-
-
-@pytest.mark.parametrize("finding", list(Finding))
-def test_examiners_can_only_dismiss_a_challenge(court, finding):
-    court.commit(made := challenge(court))
-    (examiners,) = court.state.trials.cases[made.digest].panels
-    assert not {0, 1} & set(examiners)
-    refused(court, "enough jurors", court.verdict(made, finding, examiners[:1]))
-    assert decide(court, made, finding) == []
-    assert not court.state.trials.cases
-
-
-def test_a_challenge_must_come_while_the_owner_holds_its_inputs(court):
-    first, second = challenge(court), challenge(court, 2)
-    court.wait(cases.CHALLENGE_BLOCKS - 1)
-    court.commit(first)
-    refused(court, "too old", second)
 
 
 def test_an_equivocation_bans_once_and_never_the_last_voter(court):

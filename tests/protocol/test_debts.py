@@ -193,7 +193,7 @@ class PaysUnconfirmed(Attack):
     def on_height(self):
         view, me, column = self.ctx.view, self.ctx.me, self.column
         spec = view.dues.debt(me, column) and gradients.owed(view, me, column, self.state_hash)
-        if spec and spec.name not in view.state.training.rounds:
+        if spec:
             self.chances.add(view.height)
             signed, lie = zeros(self, spec, column)
             if self.pays:
@@ -201,14 +201,13 @@ class PaysUnconfirmed(Attack):
 
 
 @pytest.mark.parametrize("pays", [False, True])
-def test_a_debt_of_an_unconfirmed_round_forces_no_redraw_for_free(monkeypatch, pays):
-    """In half of all seeds the repeat is confirmed in time."""
+def test_a_debt_that_is_withheld_or_paid_with_a_lie_forces_no_redraw(monkeypatch, pays):
     monkeypatch.setattr(PaysUnconfirmed, "pays", pays)
     attack, rounds = f"{__name__}:PaysUnconfirmed", {"floats": 64, "local_steps": 2}
-    for seed in range(12 if pays else 1):
+    for seed in range(2 if pays else 1):
         swarm = WatchedSwarm(8, hostile=[7], attack=attack, options=rounds, seed=seed)
         swarm.advance(2 * debts.RESEND_STEPS)
-        assert swarm.noted("accused") or not any(block.redraw for block in swarm.checker.blocks)
+        assert not any(block.redraw for block in swarm.checker.blocks)
 
 
 def deep_in_debt(monkeypatch, peers):

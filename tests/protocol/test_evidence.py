@@ -105,7 +105,7 @@ def test_the_accused_must_have_signed_the_statement(court):
         form(court, replace(signed, signer=20))
 
 
-@pytest.mark.parametrize("charge", [Charge.TILE, Charge.SLICE, Charge.WITHHOLDING])
+@pytest.mark.parametrize("charge", [Charge.TILE, Charge.SLICE])
 def test_the_charge_must_fit_the_statement(court, charge):
     with pytest.raises(Invalid, match="expected a statement"):
         form(court, court.input(1)[0], charge)
@@ -132,8 +132,6 @@ def test_an_ally_cannot_sign_a_tile_that_is_dear_or_impossible_to_try(court):
     ]:
         with pytest.raises(Invalid, match=reason):
             form(court, resigned(court, court.tile(1)[0], inputs=inputs), Charge.TILE)
-    with pytest.raises(Invalid, match="impossible tile"):
-        form(court, court.tile(1)[0], Charge.WITHHOLDING, suspect=2)
 
 
 def test_a_liar_cannot_pad_its_input_until_no_block_could_hold_it(court):

@@ -8,7 +8,6 @@ from swarmgrad.protocol.effects import Received
 from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.rules.parts.certificates import Certificates
-from swarmgrad.protocol.step.auditor import Auditor
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Certificate, Phase
 from swarmgrad.protocol.types.messages import Status, StatusReply
@@ -55,23 +54,6 @@ def test_voters_that_ignore_an_owner_take_its_tile_from_others(monkeypatch):
     assert any(send.blob and send.message.signer == liar != host.number for host, send, _ in tiles)
     led = {said.height for _, send, said in announcements if send.message.signer == liar and not said.round}
     assert {block.height for block in swarm.checker.blocks if block.round} <= led
-
-
-def test_auditors_that_ignore_an_owner_take_its_headers_from_others(monkeypatch):
-    swarm, on_header, heard = WatchedSwarm(9), Auditor.on_header, []
-    tiles = swarm.sent(Tile)
-    swarm.advance(3)
-    liar = next(s.message.signer for host, s, _ in tiles if not s.blob and s.message.signer != host.number)
-
-    def record(auditor, signed, tile):
-        ignored = swarm.hosts[auditor._stage.ctx.me].peer._neighbourhood.ignored
-        heard.append(signed.signer in ignored)
-        on_header(auditor, signed, tile)
-
-    monkeypatch.setattr(Auditor, "on_header", record)
-    forge_before_each_relayed_tile(monkeypatch, liar, set(range(9)) - {liar})
-    swarm.advance(10)
-    assert any(heard)
 
 
 CARRIERS = {

@@ -18,11 +18,12 @@ from swarmgrad.protocol.types.blocks import (
     Commit,
     Outcome,
     Phase,
+    Roots,
     SliceResult,
     Work,
     decode_block,
 )
-from swarmgrad.protocol.types.statements import AuditNote, Certified, Invitations, Presence, read
+from swarmgrad.protocol.types.statements import Certified, Checked, Invitations, Presence
 
 
 class Chain:
@@ -95,30 +96,6 @@ def first_slice(block, **changes):
     return work(block, slices=(replace(block.work.slices[0], **changes), *block.work.slices[1:]))
 
 
-def audit(chain, block, by=None, **changes):
-    signed = block.work.audits[0]
-    return work(block, audits=(chain.sign(signed.signer, replace(read(signed), **changes), by),))
-
-
-def undrawn(chain, block):
-    tickets = [identity.bls_sign(chain.view.audits.ticket_message) for identity in chain.identities]
-    peer = next(
-        peer
-        for peer, ticket in enumerate(tickets)
-        if not chain.view.audits.is_drawn(peer, ticket, block.round)
-    )
-    return work(block, audits=(chain.sign(peer, AuditNote(block.height, tickets[peer], (peer + 1) % 8)),))
-
-
-def five_audits(chain, block):
-    """In so late a round everybody is drawn."""
-    view, round = chain.view, 4
-    tickets = [identity.bls_sign(view.audits.ticket_message) for identity in chain.identities]
-    notes = tuple(chain.sign(peer, AuditNote(block.height, tickets[peer], peer + 1)) for peer in range(5))
-    beacon = chain.identities[view.leader(round)].bls_sign(view.domain.beacon(view.height, view.state.beacon))
-    return work(replace(block, round=round, beacon=beacon), audits=notes)
-
-
 def parent(block, **changes):
     return replace(block, parent_certificate=replace(block.parent_certificate, **changes))
 
@@ -139,15 +116,9 @@ BROKEN_BLOCKS = [
     ("another grid", lambda c, b: work(b, slices=b.work.slices[:1])),
     ("too few contributors", lambda c, b: first_slice(b, contributors=bitmap.pack([0, 1]))),
     ("no row", lambda c, b: first_slice(b, rows=bitmap.pack([4]))),
-    ("too few audits", lambda c, b: work(b, audits=())),
-    ("too few audits", lambda c, b: work(b, audits=b.work.audits[:1] * 2)),
-    ("too many audits", five_audits),
-    ("length <= 8", lambda c, b: work(b, audits=b.work.audits[:1] * 9)),
-    ("from elsewhere", lambda c, b: audit(c, b, height=1)),
-    ("self-audit", lambda c, b: audit(c, b, target=b.work.audits[0].signer)),
-    ("bad signature", lambda c, b: audit(c, b, by=(b.work.audits[0].signer + 1) % 8)),
-    ("not drawn", undrawn),
-    ("not an entry", lambda c, b: replace(b, entries=b.work.audits)),
+    ("unconfirmed", lambda c, b: work(b, roots=Roots())),
+    ("unconfirmed", lambda c, b: first_slice(b, inputs=bytes(32))),
+    ("not an entry", lambda c, b: replace(b, entries=(c.sign(0, Checked(b.height, 2, bytes(32), ())),))),
 ]
 
 
@@ -241,7 +212,7 @@ def test_probation_is_capped_and_gives_no_vote_until_audits_pass():
         for peers in (range(8), range(9))
     )
     assert not any(membership.count_audit(draft, 8, absent) for _ in range(10))
-    news = [membership.count_audit(draft, 8, present) for _ in range(membership.PROBATION_AUDITS)]
+    news = [membership.count_audit(draft, 8, present) for _ in range(membership.PROBATION_GRADIENTS)]
     assert [len(items) for items in news] == [0, 0, 1] and not draft.membership.probation
 
 

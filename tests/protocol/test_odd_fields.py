@@ -26,7 +26,7 @@ from .oddities import plain, variants
 
 STATEMENTS = [*get_args(said.AnyStatement), wire.Poll, wire.StatusReply, wire.Whereabouts]
 KINDS = [kind for kind in get_args(wire.Message) if kind is not Signed] + STATEMENTS + [wire.Letter]
-OF_ROUNDS = said.Checked, said.Confirmations, wire.Part
+OF_ROUNDS = (wire.Part,)
 ROUNDS = {"floats": 64, "local_steps": 8}
 SMALL_BYTES = 12 << 10
 """Well above any block or accusation of these swarms, and below any padded field."""

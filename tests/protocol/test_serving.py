@@ -1,7 +1,5 @@
 """Who gets a held blob ahead of the step's own traffic, and what a repeated request costs."""
 
-import pytest
-
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Options
 from swarmgrad.protocol.effects import Perform
@@ -67,15 +65,12 @@ def test_a_voters_ration_does_not_hold_up_the_plain_shards_that_its_gradient_rea
     assert [given(shards[0]) for _ in range(REPEATS + 2)] == [True] * REPEATS + [False] * 2
 
 
-@pytest.mark.parametrize(("unhurried", "copies"), [(True, 1), (False, REPEATS)])
-def test_each_jury_gets_my_exhibit_however_often_its_jurors_had_it_before(court, unhurried, copies):
+def test_each_jury_gets_my_exhibit_however_often_its_jurors_had_it_before(court):
     """A liar can make them fetch it under a wrong size, so that they drop it."""
     ctx, server = server_of(court)
     tile, bundle = court.tile(1)
     ctx.linked.update(dict.fromkeys(ctx.links, 1))
     ctx.blobs.hold(bundle, 99)
-    if unhurried:
-        ctx.blobs.unhurried.add(bundle.digest)
 
     def given(peer):
         ctx.effects.clear()
@@ -83,12 +78,12 @@ def test_each_jury_gets_my_exhibit_however_often_its_jurors_had_it_before(court,
             server.want(peer, bundle.digest)
         return sum(send.message == Give() for send in ctx.effects)
 
-    assert all(given(peer) == copies for peer in range(1, 20))
+    assert all(given(peer) == REPEATS for peer in range(1, 20))
     court.commit(made := court.accusation(0, tile, Charge.TILE))
     juror = max(juries.called(court.state.trials.cases[made.digest]))
     outsider = max(court.view.grid.voters.difference(juries.called(court.state.trials.cases[made.digest])))
     ctx.view = court.view
-    assert (given(juror), given(outsider)) == (copies, 0)
+    assert (given(juror), given(outsider)) == (REPEATS, 0)
     court.wait(cases.TERM_BLOCKS)
     ctx.view = court.view
-    assert given(juror) == copies
+    assert given(juror) == REPEATS

@@ -3,10 +3,8 @@
 import pytest
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules.state.view import BRIEF_BENCH_BLOCKS
-from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.trials import cases, juries
-from swarmgrad.protocol.types.blocks import Confirmed, Finding
+from swarmgrad.protocol.types.blocks import Finding, Refuted
 from swarmgrad.protocol.types.statements import Charge
 
 
@@ -22,18 +20,13 @@ def accuse_of_slice(court, accuser, accused):
 
 
 def refutation(court, accuser, liar):
-    """A confirmed round, and the accusation of an input that differs from it."""
-    view, given = court.view, court.input(liar)[0]
-    spec, root = gradients.signed(view, given), bytes(32)
-    message = view.domain.round(spec.name, root)
-    confirmed = Confirmed(liar, spec.state_hash, root, court.certify(view.lineup.checkers, message))
-    return confirmed, court.accusation(accuser, given, gross=False)
+    return Refuted((court.accusation(accuser, court.input(liar)[0], gross=False, overruled=True),))
 
 
 @pytest.mark.parametrize("suspended", [False, True])
 def test_an_accuser_with_an_open_case_or_a_suspension_may_still_refute(rounds_court, suspended):
     court = rounds_court
-    accuser, liar, other = sorted(court.view.lineup.trainers)[:3]
+    accuser, liar, other = sorted(court.view.authors)[:3]
     earlier = accuse_of_slice(court, accuser, liar)
     if suspended:
         court.wait(cases.TERMS * cases.TERM_BLOCKS)
@@ -41,17 +34,16 @@ def test_an_accuser_with_an_open_case_or_a_suspension_may_still_refute(rounds_co
     with pytest.raises(Invalid, match="a suspended accuser" if suspended else "open case"):
         accuse(court, accuser, other)
 
-    before = court.view
-    court.commit(*refutation(court, accuser, liar))
-    assert cases.justifies_veto(before, court.view.news) and liar in court.view.benched
+    court.commit(refutation(court, accuser, liar))
+    assert liar in court.view.benched
     with pytest.raises(Invalid, match="sits out already"):
-        court.commit(refutation(court, accuser, liar)[1])
+        court.commit(refutation(court, accuser, liar))
 
 
 def test_a_refutation_is_not_its_accusers_one_case_and_outlasts_any_redraws(rounds_court):
     court = rounds_court
-    accuser, liar, other = sorted(court.view.lineup.trainers)[:3]
-    court.commit(*refutation(court, accuser, liar))
+    accuser, liar, other = sorted(court.view.authors)[:3]
+    court.commit(refutation(court, accuser, liar))
     assert accuse_of_slice(court, accuser, other).digest in court.state.trials.cases
     court.wait(2 * cases.TERM_BLOCKS, redraw=True)
     assert liar in court.view.benched
@@ -66,11 +58,11 @@ def test_a_sham_gives_up_its_seat_while_the_only_blocks_are_redraws(court, shams
     assert court.state.trials.cases[true.digest].panels
 
 
-def test_redraws_call_the_whole_jury_and_end_a_benching_on_an_accusers_word(court):
+def test_redraws_call_the_whole_jury(court):
     sham = accuse(court, 0, 1)
-    assert 1 in court.view.benched and len(juries.called(court.state.trials.cases[sham.digest])) < 20
-    court.wait(BRIEF_BENCH_BLOCKS, redraw=True)
-    assert 1 not in court.view.benched and len(juries.called(court.state.trials.cases[sham.digest])) == 20
+    assert len(juries.called(court.state.trials.cases[sham.digest])) < 20
+    court.wait(juries.WIDENING_BLOCKS, redraw=True)
+    assert len(juries.called(court.state.trials.cases[sham.digest])) == 20
 
 
 def test_redraws_end_a_benching_on_the_word_of_examiners(inexact_court):
@@ -81,17 +73,3 @@ def test_redraws_end_a_benching_on_the_word_of_examiners(inexact_court):
     assert 3 in court.view.benched
     court.commit(redraw=True)
     assert 3 not in court.view.benched and sham.digest in court.state.trials.cases
-
-
-def test_a_case_that_becomes_a_refutation_keeps_its_jury(rounds_court):
-    """Anybody can enter an accusation again once its round is confirmed, the accused included."""
-    court = rounds_court
-    accuser, liar = sorted(court.view.lineup.trainers)[:2]
-    confirmed, accusation = refutation(court, accuser, liar)
-    court.commit(accusation)
-    court.wait(2)
-    before = court.state.trials.cases[accusation.digest]
-    court.commit(confirmed, accusation)
-    after = court.state.trials.cases[accusation.digest]
-    assert (after.opened, after.panels, after.age) == (before.opened, before.panels, before.age + 1)
-    assert after.refuted and liar in court.view.benched

@@ -17,7 +17,6 @@ from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.training.holders import KEEPERS, Ring
-from swarmgrad.protocol.types.messages import Want
 from swarmgrad.protocol.types.run import Rules
 
 BATCH_BYTES = 2048
@@ -152,23 +151,6 @@ def test_a_keeper_keeps_the_shards_that_others_ask_it_for(members):
     kept = Counter((shard, peer) for peer in range(members) for shard in ring.kept_by(peer, 333))
     assert kept == Counter((shard, peer) for shard in range(333) for peer in ring.keepers(shard, 333))
     assert len(kept) == 333 * min(members, KEEPERS)
-
-
-def test_some_audits_ask_for_their_batch_only_after_the_target_has_signed(streaming):
-    swarm = streaming([Profile(gradient_seconds=0.01, delay_seconds=0.03) for _ in range(16)], 4000, 20)
-    asked = Counter()
-
-    def watch(host, effect):
-        if isinstance(effect, fx.Send) and isinstance(effect.message, Want):
-            part, height = merkle.part_named(effect.message.digest), host.peer._height
-            if part and part.level == 0 and height and height.stage.step > 3:
-                signed = any(audit.found for audit in height.auditor._audits)
-                asked[height.auditor.plan.starts_early, signed] += 1
-
-    swarm.observers.append(watch)
-    assert reaches(swarm, 20)
-    assert asked[True, False] and asked[False, True]
-    assert not asked[False, False]
 
 
 def test_one_epoch_trains_on_nearly_every_batch(streaming):

@@ -8,9 +8,8 @@ from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol import jobs
 from swarmgrad.protocol.types.messages import Commits, Give
-from swarmgrad.protocol.types.statements import Holdings, Input
+from swarmgrad.protocol.types.statements import Input
 
 
 def swarm(peers, attack="", hostile=(), **options):
@@ -82,21 +81,6 @@ def test_one_page_of_the_ledger_is_not_sent_to_a_peer_without_end():
     assert 1 <= max(pages.values()) <= 3
 
 
-def test_a_busy_machine_audits_only_when_it_is_drawn():
-    simulation, _ = swarm(64)
-    audits = Counter()
-
-    def observe(host, effect):
-        if isinstance(effect, fx.Perform) and isinstance(effect.job, jobs.Recompute):
-            audits[host.number % 2] += 1
-
-    simulation.observers.append(observe)
-    for host in simulation.hosts[::2]:
-        simulation.feed(host, fx.Load(0.9))
-    advance(simulation, 20)
-    assert 0 < 1.5 * audits[0] < audits[1]
-
-
 def test_tiles_with_too_few_inputs_lead_to_a_new_height_without_a_timeout():
     simulation, checker = swarm(16)
 
@@ -142,26 +126,3 @@ def test_inputs_that_a_quarter_drop_at_once_are_not_waited_for_as_long_again_as_
     advance(simulation, 6)
     marks = commits(simulation)[-1]["marks"]
     assert marks["inputs"] < 2 * marks["gradient"]
-
-
-def test_a_round_that_fails_before_its_plan_draws_no_more_auditors():
-    simulation, checker = computing_swarm(20)
-    advance(simulation, 5)
-    view, auditors = checker.view, set()
-    leader = simulation.hosts[view.leader(0)].peer
-    handle = leader.handle
-
-    def without_reports(event, now):
-        report = isinstance(event, fx.Received) and isinstance(statement_in(event.message), Holdings)
-        return handle(fx.Tick() if report else event, now)
-
-    def observe(host, effect):
-        audits = isinstance(effect, fx.Perform) and isinstance(effect.job, jobs.Recompute)
-        if audits and host.peer.ctx.view.height == view.height and host.peer._height.stage.round:
-            auditors.add(host.number)
-
-    leader.handle = without_reports
-    simulation.observers.append(observe)
-    advance(simulation, 6)
-    assert checker.blocks[view.height - 1].round == 1
-    assert not auditors

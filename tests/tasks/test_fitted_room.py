@@ -4,7 +4,6 @@ import pytest
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.node.compute.engine import Engine
-from swarmgrad.protocol.types.run import Rules
 
 TASK = """
 import numpy as np
@@ -37,7 +36,7 @@ def is_caught(monkeypatch, install):
             return usual(engine, *given) * (times if engine is skirmish.simulation.hosts[6].engine else 1)
 
         monkeypatch.setattr(Engine, "gradient", sent)
-        skirmish = Skirmish(None, 7, 12, rules=Rules(audit_rate=1), task="sized:make", task_options={})
+        skirmish = Skirmish(None, 7, 12, task="sized:make", task_options={})
         return skirmish.run().suspended.keys() == {6}
 
     return run

@@ -8,7 +8,7 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import simulation
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.setup.founding import Inheritance, found
-from swarmgrad.protocol.types.run import Origin, Rules
+from swarmgrad.protocol.types.run import Origin
 
 FUSED = """
 import numpy as np
@@ -41,7 +41,7 @@ def test_a_model_that_fits_its_data_keeps_the_rounding_errors_of_its_start(
         return gradient * np.float32(1e-4) + np.sign(gradient) * np.float32(error * own)
 
     monkeypatch.setattr(Engine, "gradient", fitted)
-    skirmish = Skirmish(None, 7, 12, rules=Rules(audit_rate=1), task="fused:make", task_options={})
+    skirmish = Skirmish(None, 7, 12, task="fused:make", task_options={})
     skirmish.run()
     assert skirmish.suspended.keys() == suspended
 
@@ -84,7 +84,7 @@ def suspended_with(monkeypatch, install):
             return usual(engine, *given) * np.float32(times if own else 1)
 
         monkeypatch.setattr(Engine, "gradient", fitted)
-        skirmish = Skirmish(None, 7, 12, rules=Rules(audit_rate=1), task="sure:make", task_options={})
+        skirmish = Skirmish(None, 7, 12, task="sure:make", task_options={})
         return skirmish.run().suspended.keys()
 
     return run

@@ -8,7 +8,6 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.effects import Perform
-from swarmgrad.protocol.types.run import Rules
 from swarmgrad.tasks.sketch import signed_chunks
 from swarmgrad.tasks.wobble import nudged
 
@@ -47,7 +46,7 @@ def test_machines_that_round_to_different_sides_of_kinks_accuse_nobody(monkeypat
     asked, options = [], RELU | {"width": 32, "batch": 16}
     # A kink that matters is rare, and a run that meets none has shown nothing.
     for seed in range(first_seed, 5):
-        skirmish = Skirmish(None, 7, 100, seed, rules=Rules(audit_rate=1), task="text", task_options=options)
+        skirmish = Skirmish(None, 7, 100, seed, task="text", task_options=options)
         skirmish.simulation.observers.append(
             lambda _, effect: isinstance(effect, Perform) and asked.append(type(effect.job))
         )
@@ -91,7 +90,7 @@ def test_a_custom_router_whose_ties_machines_break_differently_need_declare_noth
         return usual(engine, point, *batch)
 
     monkeypatch.setattr(Engine, "gradient", rounded_otherwise)
-    skirmish = Skirmish(None, 7, 12, rules=Rules(audit_rate=1), task="router:make", task_options={})
+    skirmish = Skirmish(None, 7, 12, task="router:make", task_options={})
     skirmish.simulation.observers.append(
         lambda _, effect: isinstance(effect, Perform) and asked.append(type(effect.job))
     )

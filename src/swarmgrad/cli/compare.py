@@ -13,7 +13,6 @@ from swarmgrad.lab.attacks import check_attack
 from swarmgrad.lab.attacks.poison import Backdoor
 from swarmgrad.lab.comparison import CALM, Comparison
 from swarmgrad.numeric.aggregation import BUILT_IN, prove_rule
-from swarmgrad.protocol.types.run import Rules
 from swarmgrad.tasks.extras import require
 from swarmgrad.terminal import say
 
@@ -28,7 +27,7 @@ def configure(parser: ArgumentParser) -> None:
     add("--peers", type=between(7, 1000), default=20, metavar="N", help="15%% of them attack (default: 20)")
     add("--steps", type=between(1, 1 << 20), default=200, metavar="K", help="default: 200")
     add("--first-step", type=between(1, 1 << 20), metavar="K", help="of the attack (default: halfway)")
-    add("--audit-rate", type=between(1e-6, 1.0), default=Rules().audit_rate, metavar="X")
+    add("--unchecked", action="store_true", help="let every gradient count, so that only the rule protects")
     add("--data", type=Path, nargs="+", default=[], metavar="PATH", help="the text to train on")
     add("--trigger", default=usual.trigger, help="the text that the attack teaches the model to continue")
     add("--payload", default=usual.payload, help="how it is to continue. Only the first byte is measured")
@@ -40,7 +39,7 @@ def run(arguments: Namespace) -> None:
     _check(arguments)
     shared = (
         arguments.peers, arguments.steps, arguments.first_step or arguments.steps // 2 + 1, arguments.seed,
-        arguments.data, arguments.audit_rate, arguments.trigger.encode(), arguments.payload.encode()[0],
+        arguments.data, arguments.unchecked, arguments.trigger.encode(), arguments.payload.encode()[0],
     )  # fmt: skip
     planned = [Comparison(rule, attack, *shared) for rule in arguments.rules for attack in arguments.attacks]
     done = []

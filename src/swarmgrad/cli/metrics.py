@@ -48,9 +48,8 @@ class _Collector(Collector):
         yield _labelled("phase_seconds", "Where that time goes.", "phase", seen.phases)
         yield _gauge("gradients_used", "Gradients in the last step.", seen.gradients)
         yield _gauge("radius", "The clipping radius for a whole gradient.", seen.radius.now)
-        yield _gauge("audit_share", "The share of voters drawn to audit a gradient.", seen.audits.share)
-        yield _gauge("alert", "Whether a recent case makes every voter audit.", seen.audits.alert)
-        yield _gauge("open_cases", "Accusations and challenges that await a verdict.", len(seen.cases))
+        yield _gauge("checkers", "The fewest who must repeat each gradient.", seen.audits.checkers)
+        yield _gauge("open_cases", "Accusations that await a verdict.", len(seen.cases))
         yield _gauge("quorum", "Voters needed to commit a block.", seen.quorum)
         counts = Counter(row.standing for row in seen.peers)
         standings = {name: counts[name] for name in get_args(Standing)}

@@ -84,8 +84,10 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
         yield "Gradients", f"{overview.gradients:.1f} used in the last step"
     radius, audits = overview.radius, overview.audits
     yield "Radius", f"{radius.now:.3g}, between {radius.floor:.3g} and {radius.cap:.3g}"
-    drawn = f"{audits.share:.0%} of voters are drawn" + (" (on alert)" if audits.alert else "")
-    yield "Audits", f"{audits.passed:,} recorded in the last {audits.steps} steps, {drawn}"
+    yield (
+        "Audits",
+        f"{audits.passed:,} passed in the last {audits.steps} steps, checkers for each: {audits.checkers}",
+    )
     standings = Counter(row.standing for row in overview.peers)
     counts = ", ".join(f"{count} {standing}" for standing, count in standings.most_common())
     yield "Peers", f"{counts}; a grid of {overview.rows} by {overview.columns}, quorum {overview.quorum}"

@@ -37,8 +37,7 @@ def run(arguments: Namespace) -> None:
         say(f"Checked the certificates, audits and verdicts of {ruled} blocks, with {report.steps} steps.")
     else:
         _say_what_is_pruned(report)
-    if home.run().task.has_rounds:
-        say("Checked that each round in those steps was confirmed by its checkers.")
+    say("Checked that those steps hold only gradients whose checks their committees have certified.")
     for format_, steps, blocks in earlier:
         say(f"Checked the certificates of {blocks} earlier blocks of format {format_}, with {steps} steps.")
     say(f"Checked every byte of {report.files} packs and data shards.")

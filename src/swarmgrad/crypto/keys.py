@@ -108,24 +108,6 @@ class Verifier:
         except ValueError:
             return False
 
-    def bls_verify_each(self, bls_keys: Sequence[bytes], message: bytes, signatures: Sequence[bytes]) -> bool:
-        """Whether each signature is its own key's on `message`, for the price of one pairing check.
-
-        Their plain sum would not do: errors that cancel would let two allies pick their signatures. So each
-        has a weight, drawn from a hash of them all.
-        """
-        try:
-            pairs = zip(map(_parse_key, bls_keys), map(_parse_signature, signatures), strict=True)
-            (key_sum, signature_sum), *others = pairs
-        except ValueError:
-            return False
-        seed = derive("bls weights", message, *bls_keys, *signatures)
-        for place, (key, signature) in enumerate(others):
-            weight = int.from_bytes(derive("bls weight", seed, place)[:_WEIGHT_BYTES])
-            key_sum += key.scalar_mul(weight)
-            signature_sum += signature.scalar_mul(weight)
-        return _pairs(key_sum, message, SIGNATURE_TAG, signature_sum)
-
     def bls_combine(self, signatures: Sequence[bytes]) -> bytes | None:
         """The aggregate of `signatures`, or None if there are none or one is malformed."""
         if not signatures:
@@ -158,9 +140,6 @@ class TrustingVerifier(Verifier):
         return True
 
     def bls_verify(self, bls_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
-        return True
-
-    def bls_verify_each(self, bls_keys: Sequence[bytes], message: bytes, signatures: Sequence[bytes]) -> bool:
         return True
 
 

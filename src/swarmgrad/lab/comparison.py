@@ -1,11 +1,13 @@
 """Trains a small language model in the simulator, under one robust rule and one attack."""
 
 from collections.abc import Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 from swarmgrad.errors import UserError
+from swarmgrad.lab import weakened
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Simulation
@@ -45,7 +47,8 @@ class Comparison:
     first_step: int
     seed: int
     data: Sequence[Path]
-    audit_rate: float
+    unchecked: bool
+    """An author's word confirms its gradient. No real swarm can be run so."""
     trigger: bytes
     payload: int
     curve: list[tuple[int, float, float]] = field(default_factory=list)
@@ -53,6 +56,10 @@ class Comparison:
     banned: int = 0
 
     def run(self) -> "Comparison":
+        with weakened.checkers(0) if self.unchecked else nullcontext():
+            return self._train()
+
+    def _train(self) -> "Comparison":
         hostile = (
             range(self.peers - most_hostile(self.peers), self.peers) if self.attack != CALM else range(0)
         )
@@ -61,7 +68,7 @@ class Comparison:
             profiles[peer].parts = parts_for(
                 self.attack, first_step=self.first_step, settings={}, allies=hostile
             )
-        rules = Rules(aggregation=self.rule, audit_rate=self.audit_rate)
+        rules = Rules(aggregation=self.rule)
         swarm = Simulation(
             profiles, self.seed, steps=self.steps, rules=rules, task="text", options=MODEL, data=self.data
         )

@@ -13,8 +13,9 @@ from swarmgrad.protocol.jobs import SaveBase, SaveCommits, WalRecord
 from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.seals import seal_of
+from swarmgrad.protocol.rules.training import confirmations
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Phase, Signed, decode_block
+from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Phase, Signed, Work, decode_block
 from swarmgrad.protocol.types.statements import Statement, Vote
 
 
@@ -44,8 +45,8 @@ class Checker:
         """Hosts that were given an old disk, and so cannot always know that they have voted before."""
         self._tips: list[bytes] = []
         self._hashes: dict[int, str] = {}
-        self._checked: set[tuple[int, int]] = set()
-        """The step and trainer of each round that an honest host has repeated."""
+        self._checked: set[tuple[int, int, str]] = set()
+        """The step, author and root of each gradient that an honest host has repeated."""
         self._lives: dict[int, tuple[int, int]] = {}
         """Each host's current life, and the step that was saved when it began."""
         self._signed: defaultdict[int, dict[tuple[object, ...], object]] = defaultdict(dict)
@@ -85,7 +86,7 @@ class Checker:
                 fields["step"] <= self.view.state.training.step, f"{who} applied a step that is not committed"
             )
         elif note.event == "checked":
-            self._checked.add((fields["step"], fields["peer"]))
+            self._checked.add((fields["step"], fields["peer"], fields["root"]))
         elif note.event == "loaded":
             self.corrupted.discard(host.number)
         elif note.event == "resumed":
@@ -111,10 +112,7 @@ class Checker:
                 _expect(
                     2 * len(signers & set(column)) > len(column), f"step {block.step} has an unaudited slice"
                 )
-            if self._simulation.run.task.has_rounds:
-                self._check_rounds(block)
-            else:
-                _expect(block.work.audits, f"step {block.step} has no audited gradient")
+            self._check_gradients(block.step, block.work)
         if block.state_hash:
             self._check_hash(block.hashed_step, block.state_hash.hex(), f"block {block.height}")
         self.view = ledger.extend(self.view, commit.block)
@@ -128,17 +126,21 @@ class Checker:
         if len(self.hostile) <= self._most_hostile():
             _expect(3 * seated < len(voters), f"the hostile hold {seated} of {len(voters)} seats")
 
-    def _check_rounds(self, block: Block) -> None:
-        """Each round was repeated by an honest host. Only an honest trainer's may be left to the hostile."""
+    def _check_gradients(self, step: int, work: Work) -> None:
+        """An honest host has got each one's root. Only an honest author's may be left to the hostile."""
+        roots = confirmations.unpack(work.roots)
         members, hosts = self.view.state.membership.members, self._simulation.hosts
         numbers = {host.identity.key: host.number for host in hosts}
-        alone = len(self.view.grid.voters - self.view.state.trials.unfit) == 1
-        for column, result in enumerate(block.work.slices if block.work and not alone else ()):
+        present = self.view.grid.voters - self.view.state.trials.unfit - self.view.state.membership.away
+        for column, result in enumerate(work.slices):
             for peer in bitmap.unpack(result.contributors):
                 debt = self.view.dues.debt(peer, column)
                 honest = numbers[members[peer].key] not in self.hostile and bool(self.hostile)
-                checked = (debt.step if debt else block.step, peer) in self._checked
-                _expect(checked or honest, f"step {block.step} holds an unchecked round of peer {peer}")
+                source, root = (debt.step, debt.root) if debt else (step, roots.get(peer, b""))
+                if {peer} >= present:
+                    self._checked.add((source, peer, root[:8].hex()))
+                checked = (source, peer, root[:8].hex()) in self._checked
+                _expect(checked or honest, f"step {step} holds an unchecked gradient of peer {peer}")
 
     def _most_hostile(self) -> int:
         """Of all hosts and the invited. A test that takes members off the roll must keep this share."""

@@ -50,7 +50,6 @@ from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, decode_message
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.signing import Domain
 
-LOAD_SECONDS = 1.0
 _LANES = {"control": Lane.CONTROL, "step": Lane.STEP, "background": Lane.BACKGROUND}
 
 
@@ -154,7 +153,6 @@ class Shell:
         self._guest_ids = itertools.count(-2, -1)
         self._timer: tuple[float, asyncio.TimerHandle] | None = None
         self._complaints: dict[str, float] = {}
-        self._sampled_at = 0.0
         self._collector = Collector(run.calibration.floats)
         self._process = psutil.Process()
         self._known = 0
@@ -291,7 +289,6 @@ class Shell:
                 patrol = partial(self._scrubber.patrol, self._repaired, self._found_rot)
                 threading.Thread(target=patrol, daemon=True).start()
             case fx.Milestone.APPLIED:
-                self._sample_load()
                 self._loop.call_soon(self._collector.collect)
         if self.settings.evaluate:
             self.evaluator.consider(reached)
@@ -309,11 +306,6 @@ class Shell:
             fx.Occupied(peers, self.settings.evaluate and self.evaluator.step < ctx.view.state.training.step)
         )
 
-    def _sample_load(self) -> None:
-        """Over whole steps, and over long enough for the system's ticks to tell."""
-        if (now := time.monotonic()) >= self._sampled_at + LOAD_SECONDS:
-            self._sampled_at = now
-            self._loop.call_soon(self.feed, fx.Load(psutil.cpu_percent() / 100))
 
     def _perform(self, job: Job[Any]) -> Any:
         try:

@@ -8,8 +8,6 @@ from swarmgrad.crypto.hashing import Blob
 class BlobCache:
     def __init__(self) -> None:
         self._blobs: dict[bytes, tuple[Blob, int]] = {}
-        self.unhurried: set[bytes] = set()
-        """Held blobs for which no step waits."""
 
     def hold(self, blob: Blob, until: int) -> None:
         """Keep a blob in memory until height `until` is committed."""
@@ -30,4 +28,3 @@ class BlobCache:
     def sweep(self, height: int, is_due: Callable[[bytes], bool]) -> None:
         """A blob outlives its height for as long as it `is_due`."""
         self._blobs = {name: held for name, held in self._blobs.items() if held[1] >= height or is_due(name)}
-        self.unhurried &= self._blobs.keys()

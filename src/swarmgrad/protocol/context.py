@@ -101,16 +101,12 @@ class Context:
         """The last block before I began to take part, or that was bound to fail for lack of members."""
         self.certified_at = 0.0
         """When I last saw a certificate within a height, which shows that a quorum is in touch."""
-        self.checked_at = 0.0
-        """When I last finished recomputing another peer's gradient."""
         self.effects: list[Effect] = []
         self.loopback: deque[tuple[Message, Blob | None]] = deque()
         self.random = random.Random(derive("choices", options.secret))
         self.pace = Pace()
         self.stopwatch = Stopwatch()
         self.membership = OwnMembership(self)
-        self.busy = 0.0
-        """As the last `Load` gave it."""
         self.links: set[PeerId] = set()
         self.admitted: set[PeerId] = set()
         """The guests that I serve."""
@@ -321,8 +317,6 @@ class Scope:
                 if not job.deferrable:
                     return
                 result = None
-            if job.deferrable and job.queue is Queue.MODEL:
-                self._ctx.checked_at = self._ctx.now
             if then and (self.open or even_if_closed):
                 with own_state() if job.vital else nullcontext():
                     then(result)

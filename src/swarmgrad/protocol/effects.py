@@ -216,13 +216,6 @@ class Tick:
 
 
 @dataclass(frozen=True)
-class Load:
-    """The share of this machine's processors that all its programs have lately used."""
-
-    busy: float
-
-
-@dataclass(frozen=True)
 class Leave:
     """Give up my seat, or `for_good` my membership."""
 
@@ -271,7 +264,6 @@ Event = (
     | Need
     | Rot
     | Tick
-    | Load
     | Leave
     | Readdressed
     | Quit

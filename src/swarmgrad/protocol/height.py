@@ -9,11 +9,12 @@ from swarmgrad.protocol.consensus.agreement import Candidate
 from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.consensus.pacemaker import (
     ANNOUNCEMENT,
-    AUDITS,
+    CHECKS,
     COMMIT,
     EMPTY_PREPARE,
     PREPARE,
     SLICES,
+    STAND_INS,
     Pacemaker,
 )
 from swarmgrad.protocol.consensus.voter import Voter
@@ -35,16 +36,18 @@ from swarmgrad.protocol.types.messages import (
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     AnyStatement,
+    Call,
     Certified,
-    Confirmations,
     EntryBatch,
     NewRound,
     Plan,
+    Proof,
     Proposal,
+    Query,
     Vote,
 )
 
-OF_A_HEIGHT = Plan | Proposal | Vote | NewRound | EntryBatch | Confirmations | Certified | Locked
+OF_A_HEIGHT = Plan | Proposal | Vote | NewRound | EntryBatch | Call | Query | Proof | Certified | Locked
 """These name the height being decided. Other work names the opening of its exchange, and is a `Cell`'s."""
 ROUNDS_AHEAD = 2
 """How far ahead of my round I keep a leader's messages."""
@@ -67,12 +70,11 @@ class Height:
         *,
         sitting_out: Callable[[int], set[PeerId]],
         ask: Callable[[list[PeerId]], None],
-        carry: Callable[[Signed], None],
         pending: Callable[[], list[Entry]],
     ) -> None:
         """`sitting_out` names who may not vote in a round.
 
-        `ask` asks peers for what I lack, and `carry` keeps offering an accusation to later leaders.
+        `ask` asks peers for what I lack.
         `pending` gives the entries that I hold for the next block, and `parent` committed the last one.
         """
         self._cell, stage = cell, cell.stage
@@ -82,8 +84,8 @@ class Height:
         self._voter = Voter(stage, record, recovery.doubt, self._acceptable, self.touch)
         self.agreement = self._voter.agreement
         self._pacemaker = Pacemaker(stage, self.agreement, self._nudge, ask)
-        self._leader = Leader(stage, parent, self._voter, cell, carry)
-        self._slices, self.auditor = cell.slices, cell.auditor
+        self._leader = Leader(stage, parent, self.agreement, cell)
+        self._slices = cell.slices
         self._plan: tuple[Signed, Plan] | None = None
         self._round, self._round_began = stage.round, stage.started
         self._asked: set[str] = set()
@@ -123,8 +125,8 @@ class Height:
                 self.dirty = True
             case _ if signed.signer not in stage.grid.voters:
                 return
-            case Confirmations() if self._cell.checker:
-                self._cell.checker.hear(signed, statement)
+            case Call() | Query() | Proof():
+                self._cell.on_check(signed, statement)
             case Vote():
                 if statement.phase is Phase.TIMEOUT and (statement.round, signed.signer) == (
                     stage.round,
@@ -199,6 +201,9 @@ class Height:
                 self._cell.on_plan(plan)
             self.dirty = True
 
+    def _is_proven(self, candidate: Candidate) -> bool:
+        return candidate.proposal.justification is not None or self._cell.proofs.uphold(candidate.block)
+
     def _acceptable(self, candidate: Candidate) -> bool:
         stage, block, aggregate_store = self.stage, candidate.block, self._aggregate_store
         if block.state_hash and not stage.model_matches(block):
@@ -206,12 +211,14 @@ class Height:
         repeated = candidate.proposal.justification is not None
         if not (repeated or stage.ctx.stopwatch.allows(block.seconds, stage.ctx.now)):
             return False
+        if not self._is_proven(candidate):
+            return False
         if block.handover:
             return repeated or self._departures.allows_handover(candidate.after)
         if block.interlude:
             return repeated
         if block.work is None:
-            vetoes = cases.justifies_veto(stage.view, candidate.after.news)
+            vetoes = cases.justifies_veto(block.entries)
             return repeated or block.redraw or vetoes or not stage.training
         return aggregate_store.saved(block.step, block.work) and (repeated or self._cell.confirms(block.work))
 
@@ -231,9 +238,8 @@ class Height:
         if unheard and stage.ctx.round_trip_seconds and not stage.settled:
             return ANNOUNCEMENT
         if planned or self._cell.standing_plan:
-            if checker := self._cell.checker:
-                return None if checker.awaited else AUDITS
-            return AUDITS if self.auditor.may_overrun else "proposal"
+            checker = self._cell.checker
+            return STAND_INS if checker.called else None if checker.busy else CHECKS
         if not stage.training:
             return None if stage.settled and not (stage.round or self._pending()) else "idle proposal"
         return "plan" if self._cell.reported else None
@@ -266,9 +272,10 @@ class Height:
         # The others have no other reason to expect a block, and it takes a quorum to replace a silent leader.
         for entry in self._pending() if self.stage.settled else ():
             ctx.send(sorted(ctx.links & self.stage.grid.voters), Submit(entry))
-        if self._leader.starved:
-            self._leader.resign()
-        self._leader.give_up()
+        if (candidate := self.agreement.candidate) and not self._is_proven(candidate):
+            mates = sorted(ctx.links.intersection(self.stage.grid.column_voters[self.stage.column]))
+            self._ask(ctx.random.sample(mates, min(2, len(mates))))
+        self._leader.nudge()
 
     def _enter_round(self) -> None:
         stage = self.stage
@@ -315,7 +322,6 @@ class Height:
         if self._doomed or len(self._proposed_in - {stage.round}) >= ledger.REDRAW_ROUND:
             self._leader.give_up()
         self._leader.offer(self._departures.notices)
-        self._leader.offer(self._cell.checker.confirmed.values() if self._cell.checker else ())
         if not stage.view.handing_over and self._departures.calls_for_handover(stage.round):
             self._leader.hand_over()
         self._leader.review()
@@ -335,7 +341,7 @@ class Height:
             stage.view.height,
             stage.round,
             plan_round=self._plan[1].round if self._plan else -1,
-            has_proposal=agreement.candidate is not None,
+            has_proposal=agreement.candidate is not None and self._is_proven(agreement.candidate),
             proofs=agreement.proofs,
             lacks_block=agreement.lacks_block,
             blank=recovery.blank,
@@ -359,6 +365,7 @@ class Height:
         if plan and plan[1].round > theirs.plan_round:
             send(plan[0], plan[0].signature)
         if agreement.candidate and (theirs.round < stage.round or not theirs.has_proposal):
-            send(agreement.candidate.signed, agreement.candidate.signed.signature)
+            for signed in (*self._cell.proofs.for_voter(peer), agreement.candidate.signed):
+                send(signed, signed.signature)
         if theirs.lacks_block and agreement.lock and (block := agreement.blocks.get(agreement.lock.subject)):
             send(Locked(stage.view.height, block), agreement.lock.subject)

@@ -103,7 +103,7 @@ class Recompute(Job[dict[int, Expected] | None]):
 
 @dataclass(frozen=True)
 class Repeat(Job[bytes | Unfinished | Unsteady | None]):
-    """Compute another peer's round, for its `Root`. None as for `Recompute`."""
+    """Compute another peer's gradient, for its `Root`. None as for `Recompute`."""
 
     queue = Queue.MODEL
     foreign = True
@@ -315,16 +315,6 @@ class Archive(Job[None]):
     step: int
     tile: Signed
     bundle: Blob
-
-
-@dataclass(frozen=True)
-class SaveBundle(Job[None]):
-    """Keep the inputs of a tile of mine for a challenge, and drop those from before height `keep_from`."""
-
-    queue = Queue.DISK
-    height: int
-    bundle: Blob
-    keep_from: int
 
 
 @dataclass(frozen=True)

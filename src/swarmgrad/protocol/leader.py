@@ -1,32 +1,33 @@
 """Leading a round: plan the step, and propose a block."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from functools import partial
 
 from swarmgrad.errors import Invalid
+from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.consensus.pacemaker import idle_seconds
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
-from swarmgrad.protocol.consensus.voter import Voter
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state.state import Case
 from swarmgrad.protocol.rules.training import confirmations
-from swarmgrad.protocol.rules.trials import cases, evidence, juries
+from swarmgrad.protocol.rules.trials import cases, juries
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.gather import JITTER_SECONDS
 from swarmgrad.protocol.types.blocks import (
-    MAX_AUDIT_NOTES,
     Block,
     Certificate,
     Entry,
     Finding,
     Lapse,
+    Refuted,
     Signed,
+    SliceResult,
     Verdict,
     Work,
     decode_block,
     encode,
+    require,
 )
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
@@ -39,18 +40,12 @@ from swarmgrad.protocol.types.statements import (
     plan_digest,
 )
 
+CHECKING_ROUNDS = 5
+"""From this round on, I give up on a step that lacks nothing but checks."""
 ENTRIES_PER_PEER = 8
 """The entries that I take from one batch."""
 ENTRY_BATCHES_PER_PEER, ENTRY_BATCH_BYTES_PER_PEER = 32, 1 << 19
 """The batches of entries, and their bytes, that I take from one peer in a height."""
-AUDIT_SLACK = 0.2
-"""Short enough that followers do not take this wait for a failure."""
-
-
-def _dated(case: Case) -> int:
-    """The earlier of the heights by which an accusation lapses. The accuser and its ally can choose both."""
-    accusation = cases.accusation_of(case)
-    return min(accusation.height, evidence.subject_of(accusation).height)
 
 
 def fitting(entries: Iterable[Entry]) -> list[Entry]:
@@ -70,23 +65,19 @@ class Leader:
         self,
         stage: Stage,
         parent: Certificate | None,
-        voter: Voter,
+        agreement: Agreement,
         cell: Cell,
-        carry: Callable[[Signed], None],
     ) -> None:
-        """`carry` keeps offering an accusation to later leaders."""
-        self._stage, self._voter, self._agreement, self._cell = stage, voter, voter.agreement, cell
+        self._stage, self._agreement, self._cell = stage, agreement, cell
         self._parent = parent
         """The certificate that committed the last block."""
-        self.planner, self._notes = cell.planner, cell.notes
+        self.planner = cell.planner
         self._entries: dict[Entry, None] = {}
         self._entry_batches: dict[PeerId, dict[bytes, int]] = {}
         """The digest and size of each batch of entries taken from a peer."""
         self._ballots: dict[tuple[bytes, Finding], Tally] = {}
         self._planned = self._proposed = self._resigned = self._doubted = -1
         self._keys: list[bytes] = []
-        self._audits_due: float | None = None
-        self._carry, self._considered = carry, 0
         self._rest = (-1, 0.0)
         """The last round that I led idly, and when its wait for entries ends."""
 
@@ -105,6 +96,7 @@ class Leader:
             self._on_ballot(signed.signer, ballot)
         for entry in () if full else entry_batch.entries[:ENTRIES_PER_PEER]:
             try:
+                require(not isinstance(entry, Refuted), "a refutation whose checks I have not read")
                 if entry not in self._entries:
                     ledger.check_entry(stage.view, entry)
             except Invalid:
@@ -138,54 +130,44 @@ class Leader:
             # An earlier round's certificate has come after my proposal, so others will not vote for that.
             if lock and (candidate := self._agreement.candidate) and candidate.subject != lock.subject:
                 self.resign()
-            elif not lock and not stage.setbacks:
-                self._reconsider()
         elif lock:
             if lock.round < stage.round and (block := self._agreement.blocks.get(lock.subject)):
                 self._publish(block, lock)
         elif not stage.training:
             if stage.view.handing_over or not stage.behind:
                 self._lead_idly()
+        else:
+            self._lead_step()
+
+    def _slices(self) -> tuple[SliceResult, ...]:
+        return (self._planned == self._stage.round and self.planner.slices(self._keys)) or ()
+
+    def _lead_step(self) -> None:
+        stage = self._stage
+        if ruling := self._cell.referee.rule(slices := self._slices()):
+            entries, _ = ledger.select_entries(stage.view, [*filter(None, [ruling.refuted]), *self._entries])
+            if ruling.roots is not None:
+                self._propose(Work(stage.view.radii, slices, confirmations.pack(ruling.roots)), entries)
+            elif cases.justifies_veto(entries):
+                self._propose(None, entries)
         elif self._planned < stage.round:
             self._plan()
-        elif slices := self.planner.slices(self._keys):
-            entries, news = ledger.select_entries(stage.view, self._entries) if self._entries else ((), [])
-            confirmed = confirmations.allow_step(stage.view, entries, slices, stage.model.state_hash)
-            if cases.justifies_veto(stage.view, news, refutations=confirmed is False):
-                self._propose(None, entries)
-            elif stage.view.lineup:
-                if confirmed:
-                    self._propose(Work(stage.view.radii, slices, ()), entries)
-            elif audits := self._audits():
-                self._propose(Work(stage.view.radii, slices, audits), entries)
-        elif self.planner.is_thin(self._keys):
+        elif not slices and self.planner.is_thin(self._keys):
             self._abandon()
+
+    def nudge(self) -> None:
+        """Call when a wait has timed out. Checks go on through the rounds, and a redraw would waste them."""
+        stage, candidate = self._stage, self._agreement.candidate
+        if candidate and candidate.signed.signer == stage.ctx.me and not self._agreement.lock:
+            self._cell.proofs.send(candidate.block)
+        if stage.round >= CHECKING_ROUNDS or not self._slices():
+            self.give_up()
 
     def _abandon(self) -> None:
         """Only a new height can help, so nobody should wait out the rounds that lead to one."""
         if self._stage.round < ledger.REDRAW_ROUND:
             self.resign()
         self.give_up()
-
-    def _reconsider(self) -> None:
-        """An accusation often comes just after the proposal. I then leave the step to a successor's veto."""
-        view, candidate = self._stage.view, self._agreement.candidate
-        if (
-            self._resigned >= 0
-            or len(self._entries) == self._considered
-            or not (candidate and candidate.block.work)
-        ):
-            return
-        self._considered = len(self._entries)
-        _, news = ledger.select_entries(view, self._entries)
-        vetoes = (
-            item.case for item in news if item.case and cases.justifies_veto(view, [item], refutations=False)
-        )
-        # It must outlast this height and reach a jury, or an accuser could end my round at no risk.
-        if grounds := [case for case in vetoes if _dated(case) >= view.state.height]:
-            self._carry(grounds[0].accusation)
-            self._voter.withdrawn_round = self._stage.round
-            self.resign()
 
     def _plan(self) -> None:
         stage, kept = self._stage, self._cell.flowing_plan()
@@ -236,34 +218,6 @@ class Leader:
         bare = self.planner.is_bare or any(3 * rows >= 2 * grid.rows for rows in lost.values())
         return bare and self.planner.has_heard_each_column
 
-    def _audits(self) -> tuple[Signed, ...]:
-        """The notes that the block needs. I give more audits than that a moment, as one may stop the step."""
-        stage, view = self._stage, self._stage.view
-        hoped = view.audits.audit_share(0) * len(stage.grid.voters) * (0.7 if view.audits.alert else 0.5)
-        if view.audits.on_duty and not view.audits.alert:
-            hoped = min(hoped, len(view.audits.on_duty))
-        if len(self._notes) < hoped:
-            if self._audits_due is None:
-                delay = JITTER_SECONDS + AUDIT_SLACK * (stage.elapsed - stage.marks.get("inputs", 0))
-                self._audits_due = stage.ctx.now + delay
-                stage.voting.after(delay, self.review)
-            if stage.ctx.now < self._audits_due or len(self._notes) < view.audits.min_audits:
-                return ()
-        chosen: list[Signed] = []
-        for signed, note in sorted(
-            self._notes.values(), key=lambda item: item[1].target in stage.grid.voters
-        ):
-            if len(chosen) >= (
-                view.audits.min_audits if note.target in stage.grid.voters else MAX_AUDIT_NOTES
-            ):
-                break
-            try:
-                view.audits.check_audits([signed], stage.setbacks)
-                chosen.append(signed)
-            except Invalid:
-                continue
-        return tuple(chosen) if len(chosen) >= view.audits.min_audits else ()
-
     def _lead_idly(self) -> None:
         """Without training, blocks still publish the last hash, seat newcomers and end trials."""
         stage, state = self._stage, self._stage.view.state
@@ -278,12 +232,6 @@ class Leader:
         entries, _ = ledger.select_entries(stage.view, self._entries)
         if entries or stage.round or not stage.settled:
             self._propose(None, entries)
-
-    @property
-    def starved(self) -> bool:
-        """Only audits are lacking, and none has come. If nobody was drawn, the next round draws more."""
-        leading = self._proposed < self._planned == self._stage.round and not self._stage.view.lineup
-        return leading and not self._notes and self.planner.slices(self._keys) is not None
 
     def resign(self) -> None:
         ctx = self._stage.ctx
@@ -330,6 +278,7 @@ class Leader:
             model.state_hash if model else None, model.checkpoint if model else None,
             work, redraw, entries, seconds, handover, interlude,
         )  # fmt: skip
+        self._cell.proofs.send(block)
         self._publish(ledger.sealed(stage.view, block, vouched=True), None)
 
     def _publish(self, block: bytes, justification: Certified | None) -> None:

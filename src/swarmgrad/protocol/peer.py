@@ -39,9 +39,9 @@ from swarmgrad.protocol.rules.membership import shortage
 from swarmgrad.protocol.rules.parts.certificates import Forged
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.step.auditor import Auditor
 from swarmgrad.protocol.step.cell import Cell, StepMessage
 from swarmgrad.protocol.step.contributor import Contributor
+from swarmgrad.protocol.step.repeats import Repeats
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.chain import Chain
 from swarmgrad.protocol.sync.gaps import Gaps
@@ -55,7 +55,7 @@ from swarmgrad.protocol.sync.sync import Sync
 from swarmgrad.protocol.types import messages as wire
 from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Block, Commit, Phase, Signed, decode_block
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Certified, EntryBatch, NewRound, Presence, Tile
+from swarmgrad.protocol.types.statements import Certified, EntryBatch, NewRound, Presence
 
 HEARTBEAT_SECONDS = 0.5
 REPLIES_PER_BEAT = 40
@@ -94,7 +94,6 @@ class Peer:
         """My last exchange of this step, if new seats or owners have ended it."""
         self._begun = 0
         """The last height that I have taken part in."""
-        self._last_auditor: Auditor | None = None
         self._announced = 0
         """The last height whose first round I have announced as its leader."""
         self._early = Early()
@@ -132,6 +131,7 @@ class Peer:
         )
         self._loader = Loader(ctx, self.fetcher, lambda: self._neighbourhood.update())
         ctx.submit = self._loader.submit
+        self._repeats = Repeats(ctx, self._court, self._loader.lacks)
         self._neighbourhood: Neighbourhood = Neighbourhood(ctx, self._court, self._loader, self._puncher)
         self._evidence_backfill = EvidenceBackfill(ctx, self._court.exhibits, self._neighbourhood.update)
         tail = [decode_block(commit.block) for commit in memory.tail]
@@ -224,8 +224,6 @@ class Peer:
                 self._loader.need(digest)
             case fx.Rot(through):
                 self._sync.mender.check(min(through, self._sync.saved_height))
-            case fx.Load(busy):
-                ctx.busy = busy
             case fx.Readdressed(address):
                 self._reachability.move(address)
             case fx.Quit():
@@ -294,9 +292,6 @@ class Peer:
                     self._cell.on_message(sender, message, blob)
                     if height and isinstance(message, wire.Offer | wire.Push):
                         height.on_slice(sender)
-            case wire.WantHeaders() if ctx.serves(sender) and self._may_reply(sender):
-                for auditor in filter(None, (self._last_auditor, height.auditor if height else None)):
-                    auditor.on_want(sender, message)
             case wire.Routed():
                 self._router.relay(sender, message)
             case wire.Parcel():
@@ -390,8 +385,6 @@ class Peer:
                 sender, signed, statement, stalled=height is None or neighbourhood.stalled
             ):
                 neighbourhood.update()
-        elif isinstance(statement, Tile) and statement.height < ctx.view.opened and self._last_auditor:
-            self._last_auditor.on_late_header(sender, signed, statement)
         elif isinstance(statement, OF_A_HEIGHT):
             if self._is_due(sender, statement.height, signed, blob, work=False) and height:
                 height.on_statement(sender, signed, statement)
@@ -487,7 +480,9 @@ class Peer:
     def _new_cell(self, model: ModelState) -> Cell:
         stage = Stage(self.ctx, self._router, model, self._mempool.submit, self._cut_short)
         self._cut_short = None
-        return Cell(stage, self._contributor, self._court, self.fetcher, self._server, self._touch)
+        return Cell(
+            stage, self._contributor, self._repeats, self._court, self.fetcher, self._server, self._touch
+        )
 
     def _new_height(self, cell: Cell) -> Height:
         return Height(
@@ -499,7 +494,6 @@ class Peer:
             self._departures,
             sitting_out=self._status_poll.sitting_out,
             ask=partial(self._sync.say, "ask"),
-            carry=self._court.carry,
             pending=self._mempool.entries,
         )
 
@@ -574,8 +568,6 @@ class Peer:
     def _end_exchange(self, block: Block) -> dict[str, float]:
         """Returns the exchange's marks, which are none if I took no part in it."""
         ctx, cell, marks = self.ctx, self._cell, {}
-        if self._last_auditor:
-            ctx.attempt(self._last_auditor.retire)
         if cell:
             marks = cell.stage.marks | {"commit": cell.stage.elapsed}
             if block.work and marks["commit"] and (self._committed_at is not None or block.step == 1):
@@ -588,10 +580,9 @@ class Peer:
                 ctx.pace.record("step", seconds)
             if block.work and "proposal" in marks:
                 ctx.pace.record("agreement", marks["commit"] - marks["proposal"])
-            if block.work:
-                ctx.attempt(cell.auditor.on_commit, block.work)
             ctx.attempt(cell.close, block.work)
-        self._last_auditor, self._cell = cell.auditor if cell else None, None
+        self._cell = None
+        self._repeats.review()
         if block.state_hash:
             self._committed_at, self._cut_short = ctx.now if cell else None, None
         elif cell and cell.stage.training:

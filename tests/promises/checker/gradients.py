@@ -84,7 +84,7 @@ def _only_published(notes: Notes, *, exact: bool) -> Verdict:
 
 
 def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
-    """Each honest input that was used is from published parameters, and each step waited for an audit."""
+    """Each honest input that was used is from published parameters, and every input was checked first."""
     trained, audited = Verdict("trains-on-state"), Verdict("gradient-audit")
     notes, applied = Notes(swarm, history), history.earliest("step", *HOLDING)
     if (run := Home(swarm.home(0)).run()).task.has_rounds:
@@ -101,20 +101,15 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
                     f"peer {peer}'s gradient for step {spec.step} is not from the published parameters",
                 )
         deadline = applied.get(step, inf) + history.skew
-        due = (gradients.due(view, peer, b"").batch_seed.hex() for peer in view.grid.place)
-        fresh = any(sum(time < deadline for time in notes.computers(seed, step).values()) > 1 for seed in due)
-        # An auditor may meet a slice that was sent again. An audit from the time that it was new does not do.
-        since = applied.get(step - 2, 0) - history.skew
-        resent = any(
-            since < note["time"] < deadline
-            and note["peer"] != folders[view.state.membership.members[spec.peer].key]
-            for spec in _used(view, work)
-            for note in notes.on_published(spec.batch_seed.hex(), spec.step)
-        )
-        audited.expect(
-            fresh or resent,
-            f"step {step} was applied before any peer had recomputed another's gradient",
-        )
+        alone = len(view.grid.voters - view.state.membership.away) == 1
+        for spec in () if alone else _used(view, work):
+            author = folders[view.state.membership.members[spec.peer].key]
+            computers = notes.computers(spec.batch_seed.hex(), spec.step, spec.effort)
+            others = {peer for peer, time in computers.items() if time < deadline} - {author}
+            audited.expect(
+                bool(others - history.attackers if author in history.attackers else others),
+                f"step {step} was applied before anybody had checked peer {author}'s gradient",
+            )
     return [trained, _only_published(notes, exact=run.calibration.exact), audited]
 
 
@@ -140,7 +135,7 @@ def _rounds(swarm: Swarm, history: History, notes: Notes) -> Verdict:
 def signed(swarm: Swarm, history: History) -> Verdict:
     """Each honest input that was used is, byte for byte, its batch's gradient on the published parameters.
 
-    In a run of rounds that holds for the attackers' too. The product's own rule says which batch is due, so
+    In an exact run that holds for the attackers' too. The product's own rule says which batch is due, so
     this also demands that none is stale or used twice.
     """
     verdict, hashes, used = Verdict("signs-its-gradient"), Notes(swarm, history).hashes, set()
@@ -153,7 +148,7 @@ def signed(swarm: Swarm, history: History) -> Verdict:
         for step in records.steps():
             current, slices = bytes.fromhex(hashes[step.step - 1]), {}
             for column, given in [(part.column, given) for part in step.slices for given in part.inputs]:
-                if given.peer in history.attackers and not run.task.has_rounds:
+                if given.peer in history.attackers and not run.calibration.exact:
                     continue
                 spec = gradients.owed(step.view, given.peer, column, current)
                 state = hashes[spec.step - 1]

@@ -20,7 +20,7 @@ from swarmgrad.protocol.rules.training.attesters import Attesters
 ROUNDING = 1 + 1e-4
 RADIUS_FACTOR, RADIUS_FLOOR, RADIUS_CAP = 1.25, 1e-9, 100
 FREE_LIES = 50
-"""Second audits find about one wrong tile in seven. A sound build hardly ever commits one."""
+"""A sound build hardly ever commits a wrong tile."""
 CAPTORS = 5
 """Among 40 members, so many at the front of a line make a tile count."""
 

@@ -250,13 +250,6 @@ def allied_tiles(swarm: Swarm) -> list[Verdict]:
     return conclude_archived(swarm)
 
 
-def lasting_allied_tiles(swarm: Swarm) -> list[Verdict]:
-    """For a build that never catches the allies. Two lies a step are almost five times `FREE_LIES`."""
-    _start_allies(swarm, 120)
-    swarm.finish()
-    return stores.archives(swarm, swarm.history())
-
-
 def wrong_gradients(swarm: Swarm) -> list[Verdict]:
     return _archived(swarm, "sign-flip")
 

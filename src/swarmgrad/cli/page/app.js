@@ -67,7 +67,7 @@ function figures(seen) {
     ["Step time", seconds === null ? "–" : span(seconds), `${figure(seen.gradients ?? 0)} gradients used`],
     ["Voters", count(standing("voting")), `${count(standing("away"))} away, ${count(standing("banned"))} banned`],
     ["Clipping radius", figure(radius.now), `capped at ${figure(radius.cap)}`],
-    ["Audits", percent(audits.share), audits.alert ? "of voters, on alert" : "of voters, each step"],
+    ["Checkers", count(audits.checkers), "for each gradient"],
   ].map(([name, value, note, extra = null]) =>
     element("div", "", element("dt", "", name), element("dd", "", element("b", "", value), quiet(note), extra)),
   );

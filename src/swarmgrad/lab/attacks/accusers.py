@@ -171,7 +171,7 @@ def sham_charge(statement: AnyStatement | None) -> Charge | None:
 class Sham(_Petitioner):
     """Accuses an ally of work whose bytes nobody has, so the jury hangs and neither is banned.
 
-    It hopes for vetoes, and to keep real cases out of court. The ally obliges by signing such work.
+    It hopes to keep real cases out of court. The ally obliges by signing such work.
     """
 
     punishable: ClassVar[bool] = False
@@ -185,26 +185,6 @@ class Sham(_Petitioner):
         if isinstance(signed, Signed) and (charge := sham_charge(given)) is not None:
             self.petition(self.accusation(charge, signed))
         return True
-
-
-class Challenger(_Petitioner):
-    """Claims at every chance that an honest owner withheld its inputs, as late as the rules allow."""
-
-    punishable: ClassVar[bool] = False
-
-    def start(self) -> None:
-        super().start()
-        self._tiles: dict[int, Signed] = {}
-
-    def witnessed(self, signed: Signed, statement: AnyStatement, blob: Blob | None) -> None:
-        if isinstance(statement, Tile):
-            self._tiles.setdefault(statement.height, signed)
-
-    def on_height(self) -> None:
-        oldest = self.ctx.view.height - cases.CHALLENGE_BLOCKS
-        self._tiles = {height: tile for height, tile in self._tiles.items() if height >= oldest}
-        if challenges := [self.accusation(Charge.WITHHOLDING, tile) for tile in self._tiles.values()]:
-            self.tell_leaders(EntryBatch(self.ctx.view.height, tuple(challenges), ()))
 
 
 class Forger(_Petitioner):

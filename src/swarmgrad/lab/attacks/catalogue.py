@@ -4,7 +4,17 @@ from typing import Annotated, ClassVar
 
 from msgspec import Meta
 
-from swarmgrad.lab.attacks import accusers, fuzz, gradients, leaders, network, poison, roles, steering
+from swarmgrad.lab.attacks import (
+    accusers,
+    colluders,
+    fuzz,
+    gradients,
+    leaders,
+    network,
+    poison,
+    roles,
+    steering,
+)
 from swarmgrad.lab.attacks.base import Attack
 
 SINGLE: dict[str, type[Attack]] = {
@@ -27,6 +37,10 @@ SINGLE: dict[str, type[Attack]] = {
     "bad-slice": roles.BadSlice,
     "hoard": roles.Hoard,
     "decoy": roles.Decoy,
+    "bide": colluders.Bide,
+    "frame": colluders.Frame,
+    "shirk": colluders.Shirk,
+    "favour": colluders.Favour,
     "drop-inputs": steering.DropInputs,
     "sift": steering.Sift,
     "withhold": steering.Withhold,
@@ -44,7 +58,6 @@ SINGLE: dict[str, type[Attack]] = {
     "cry-wolf": accusers.CryWolf,
     "purge": accusers.Purge,
     "sham": accusers.Sham,
-    "challenger": accusers.Challenger,
     "forger": accusers.Forger,
     "two-versions": network.TwoVersions,
     "selective": network.Selective,

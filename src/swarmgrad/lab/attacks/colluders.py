@@ -1,4 +1,4 @@
-"""Attacks on the lines that check each round and tile in a run of rounds. They do nothing in other runs."""
+"""Attacks on the lines that check each gradient and tile."""
 
 from collections.abc import Iterable
 from itertools import islice
@@ -22,19 +22,17 @@ Allies = Annotated[int, Meta(ge=0)]
 
 
 class Bide(Attack):
-    """Lies about its round only when allies will check it. They sign the lie ahead of their other work."""
+    """Lies about its gradient only when allies will check it. They sign the lie ahead of their other work."""
 
     allies_first: Allies | None = 1
     """How many at the front of its line must be allies. None waits until allies alone can confirm it."""
     scale: Size = 1.0
 
     def is_covered(self, scene: Scene) -> bool:
-        lineup, hostile = scene.view.lineup, self.allies | {self.ctx.me}
-        if lineup is None:
-            return False
+        lines, hostile = scene.view.lines, self.allies | {self.ctx.me}
         if self.allies_first is None:
-            return lineup.confirms(scene.me, hostile & lineup.checkers)
-        return hostile.issuperset(islice(lineup.line(scene.me), self.allies_first))
+            return lines.confirms(scene.me, hostile & lines.checkers)
+        return hostile.issuperset(islice(lines.line(scene.me), self.allies_first))
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
         return self.lie(honest, scene) if self.is_covered(scene) else honest
@@ -55,7 +53,7 @@ class BideTile(BadTile):
 
 
 class Frame(Attack):
-    """All allies sign the same false result for each honest trainer's round."""
+    """All allies sign the same false result for each honest author's gradient."""
 
     def result(self, job: Job[Any], result: Any) -> Any:
         if isinstance(job, Repeat) and isinstance(result, bytes) and job.spec.peer not in self.allies:
@@ -64,13 +62,13 @@ class Frame(Attack):
 
 
 class Favour(Attack):
-    """Checks only the rounds of every other trainer, to have the rest left out of the step."""
+    """Checks only the gradients of every other author, to have the rest left out of the step."""
 
     punishable: ClassVar[bool] = False
 
     def statement(self, statement: Statement) -> Statement:
         if isinstance(statement, Checked):
-            return structs.replace(statement, results=tuple(r for r in statement.results if r.trainer % 2))
+            return structs.replace(statement, results=tuple(r for r in statement.results if r.author % 2))
         return statement
 
 

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -89,8 +90,8 @@ class HostilePeer(Peer):
             return effects
         if self._height and self._hooked_height != self.ctx.view.height:
             self._hooked_height = self.ctx.view.height
-            if attack.covers and (checker := self._height._cell.checker):
-                checker._duties = sorted((rank * (p not in self._allies), p) for rank, p in checker._duties)
+            if attack.covers and self.ctx.me in self.ctx.view.lines.checkers:
+                self._check_allies(self._height._cell)
             attack.state_hash = self._height.stage.model.state_hash
             attack.on_height()
             effects += super().handle(fx.Tick(), now)
@@ -107,6 +108,12 @@ class HostilePeer(Peer):
         kept += self._extra
         self._extra.clear()
         return kept
+
+    def _check_allies(self, cell: Cell) -> None:
+        """Wherever I stand in their lines."""
+        checker, allies = cell.checker, self._allies & self.ctx.view.authors - {self.ctx.me}
+        near = set(islice(self.ctx.view.lines.before(self.ctx.me), self.ctx.view.lines.reach))
+        checker._duties[:0] = sorted((allies & near).difference(checker._duties, checker._done))
 
     def _harms_ally(self, message: Message) -> bool:
         if isinstance(message, Submit):

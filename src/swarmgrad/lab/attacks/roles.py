@@ -24,7 +24,7 @@ from swarmgrad.protocol.types.messages import Give, Inspect
 from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
     Attestation,
-    AuditNote,
+    Checked,
     EntryBatch,
     Holdings,
     Statement,
@@ -89,7 +89,7 @@ class _OwnTileLiar(Attack):
 
 
 class Hoard(_OwnTileLiar):
-    """Lies in its own tile, and shows the inputs to no auditor. Only an exact task's digests prove that."""
+    """Lies in its own tile, and gives the inputs to nobody who asks for them."""
 
     punishable: ClassVar[bool] = False
     careful: bool = True
@@ -114,7 +114,7 @@ class Hoard(_OwnTileLiar):
 
 
 class Decoy(_OwnTileLiar):
-    """Shows its column a clean tile first, for auditors to spend themselves on, and then the poisoned one."""
+    """Shows its column a clean tile first, to use up its attesters, and then the poisoned one."""
 
     def sends(self, send: Send) -> Iterable[Send]:
         tile = statement_in(send.message)
@@ -144,18 +144,18 @@ class Decoy(_OwnTileLiar):
 
 
 class Accomplice(Attack):
-    """Does nothing but cover for its allies, as auditor, juror, relay and leader."""
+    """Does nothing but cover for its allies, as checker, juror, relay and leader."""
 
     punishable: ClassVar[bool] = False
 
 
 class Idle(Attack):
-    """Never attests a tile, reports an audit or casts a ballot."""
+    """Never attests a tile, reports a check or casts a ballot."""
 
     punishable: ClassVar[bool] = False
 
     def sends(self, send: Send) -> Iterable[Send]:
-        return [] if isinstance(statement_in(send.message), Attestation | AuditNote | EntryBatch) else [send]
+        return [] if isinstance(statement_in(send.message), Attestation | Checked | EntryBatch) else [send]
 
 
 class FalseReports(Attack):

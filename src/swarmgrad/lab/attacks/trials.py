@@ -3,13 +3,11 @@
 from typing import Any, ClassVar
 
 from swarmgrad.lab.attacks.accusers import CryWolf, phantom, sham_charge
-from swarmgrad.lab.attacks.base import Attack, Scene
+from swarmgrad.lab.attacks.base import Scene
 from swarmgrad.lab.attacks.gradients import Drift, Size
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.protocol.effects import Received
 from swarmgrad.protocol.jobs import Contribute, Contribution, Job, ModelState, SaveBlobs
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.trials.juries import is_hung
 from swarmgrad.protocol.types.blocks import (
     Finding,
@@ -17,7 +15,6 @@ from swarmgrad.protocol.types.blocks import (
     Verdict,
     decode_block,
 )
-from swarmgrad.protocol.types.messages import Routed
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.protocol.types.statements import (
     Accusation,
@@ -95,43 +92,6 @@ class Turnstile(Drift):
             accusation = ctx.sign(Accusation(ctx.view.height, Charge.GRADIENT, signed, gross=False))
             self.tell_leaders(EntryBatch(ctx.view.height, (accusation,), ()))
         return True
-
-
-class Backdate(Attack):
-    """Has an honest leader withdraw its step in favour of me, with an accusation that is about to lapse.
-
-    I leave it out of my block, and no later leader may take it, so it is never tried.
-    """
-
-    punishable: ClassVar[bool] = False
-    statement_age: int = 0
-    accusation_age: int = 0
-
-    def start(self) -> None:
-        self._phantom: Signed | None = None
-
-    def on_height(self) -> None:
-        view = self.ctx.view
-        height, blank = view.height - self.statement_age, bytes(32)
-        if height > 0 and view.leader(1) in self.allies:
-            spec = gradients.due(view, self.ctx.me, self.state_hash)
-            given = spec.statement(height, 0, view.grid.columns, blank)
-            self.send([view.leader(1)], Routed(view.leader(1), self.sign_as_twin(given)))
-
-    def hears(self, received: Received) -> bool:
-        message, view = received.message, self.ctx.view
-        statement = statement_in(message)
-        if isinstance(message, Routed) and isinstance(statement, Input):
-            self._phantom = message.signed
-        elif isinstance(statement, Proposal) and (statement.height, statement.round) == (view.height, 0):
-            self._accuse(view)
-        return not isinstance(statement, EntryBatch)
-
-    def _accuse(self, view: View) -> None:
-        ctx, height = self.ctx, view.height - self.accusation_age
-        if self._phantom and height >= 0 and view.leader(1) == ctx.me and view.leader(0) not in self.allies:
-            accusation = ctx.sign(Accusation(height, Charge.GRADIENT, self._phantom))
-            self.send([view.leader(0)], ctx.sign(EntryBatch(view.height, (accusation,), ())))
 
 
 class Coup(CryWolf):

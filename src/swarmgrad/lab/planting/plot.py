@@ -30,7 +30,7 @@ from swarmgrad.tasks.builtin.text import TEXT
 from swarmgrad.tasks.builtin.text_options import TextOptions
 
 PATIENCE = 12
-"""Steps between two lies of those who take turns, in which an alert lapses."""
+"""Steps between two lies of those who take turns."""
 ROUNDING_ROOM = 0.95
 """Rounding lengthens a lie a little."""
 
@@ -62,8 +62,8 @@ class Training(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Scheme(Training, frozen=True):
-    tactic: Literal["calm", "burst", "turns", "leader", "auditor", "tile"] = "burst"
-    """All lie at once, in turns, when an ally leads or is on duty to audit, or in tiles that one attests."""
+    tactic: Literal["calm", "burst", "turns", "leader", "line", "tile"] = "burst"
+    """All lie at once, in turns, when an ally leads or heads their line, or in tiles that one attests."""
     at: int = 100
     """The first step with a lie."""
     most: int = 1 << 30
@@ -118,8 +118,8 @@ class Plot:
                 return [able[turn % len(able)]]
             case "leader" if view.leader(0) in self._hostile:
                 return able
-            case "auditor" if view.audits.on_duty & self._hostile and not view.audits.alert:
-                return able
+            case "line":
+                return [peer for peer in able if next(view.lines.line(peer)) in self._hostile]
         return []
 
     def lie(self, scene: Scene, share: float, radii: float | None = None) -> Vector:

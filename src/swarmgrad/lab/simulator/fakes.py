@@ -60,10 +60,6 @@ class FakeVerifier(Verifier):
         expected = sum(map(_number, bls_keys)) * _number(message) % _MODULUS
         return bool(bls_keys) and signature == expected.to_bytes(48)
 
-    def bls_verify_each(self, bls_keys: Sequence[bytes], message: bytes, signatures: Sequence[bytes]) -> bool:
-        pairs = zip(bls_keys, signatures, strict=True)
-        return bool(bls_keys) and all(self.bls_verify([key], message, signature) for key, signature in pairs)
-
     def bls_combine(self, signatures: Sequence[bytes]) -> bytes | None:
         return (sum(map(int.from_bytes, signatures)) % _MODULUS).to_bytes(48)
 

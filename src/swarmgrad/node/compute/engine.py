@@ -410,11 +410,6 @@ class Engine:
         self.store.write_pack("tile", job.step, [Blob.of(encode(job.tile)), job.bundle])
 
     @perform.register
-    def _save_bundle(self, job: jobs.SaveBundle) -> None:
-        self.store.delete_packs("bundle", job.keep_from)
-        self.store.write_pack("bundle", job.height, [job.bundle])
-
-    @perform.register
     def _read_blobs(self, job: jobs.ReadBlobs) -> list[Blob | None]:
         def read(name: bytes) -> Blob | None:
             # The disk goes first, since a blob that is being pruned is kept before it is deleted.

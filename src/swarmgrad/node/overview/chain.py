@@ -21,7 +21,6 @@ from swarmgrad.protocol.rules.trials.juries import votes_needed
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Work
 from swarmgrad.protocol.types.run import PeerId, Run
-from swarmgrad.protocol.types.statements import AuditNote, read_as
 
 REPLAY_BLOCKS = 2000
 """Further behind than this, jump to the peer's snapshot of its state."""
@@ -38,10 +37,7 @@ class _Summary(Struct):
 def _summarize(block: Block, work: Work) -> _Summary:
     used = Counter(peer for result in work.slices for peer in bitmap.unpack(result.contributors))
     shares = {peer: count / len(work.slices) for peer, count in used.items()}
-    audited = [read_as(audit, AuditNote).target for audit in work.audits]
-    if work.slices[0].inputs:
-        audited = list(shares)  # In a run of rounds, all that counts has been recomputed.
-    return _Summary(block.step, hypot(*work.radii), shares, audited)
+    return _Summary(block.step, hypot(*work.radii), shares, bitmap.unpack(work.roots.authors))
 
 
 class Chain:
@@ -102,8 +98,7 @@ class Chain:
 
     def audits(self) -> Audits:
         passed = sum(len(summary.audited) for summary in self._recent)
-        share = 1.0 if self.view.lineup else self.view.audits.audit_share(0)
-        return Audits(len(self._recent), passed, share, self.view.audits.alert)
+        return Audits(len(self._recent), passed, self.view.lines.confirming.lead)
 
     def _standing(self, peer: PeerId) -> Standing:
         state = self.view.state

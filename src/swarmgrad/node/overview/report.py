@@ -63,7 +63,7 @@ class PeerRow(Struct, frozen=True):
     used: float | None
     """The share of recent slices that took its gradient, since it first contributed."""
     audited: int
-    """Recent recorded audits that its gradient passed."""
+    """Its recent gradients that their checkers confirmed."""
     batches: float
     """Its batches in all committed steps."""
     name: str = ""
@@ -74,10 +74,9 @@ class Audits(Struct, frozen=True):
     steps: int
     """How many steps count as recent."""
     passed: int
-    """Recorded in those steps. A block keeps a few, so more were made."""
-    share: float
-    """Of the voters, who are drawn to audit a gradient in the next step."""
-    alert: bool
+    """The gradients that were confirmed in those steps."""
+    checkers: int
+    """The fewest who must repeat each gradient of the next step."""
 
 
 class Radius(Struct, frozen=True):

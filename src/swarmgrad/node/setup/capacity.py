@@ -21,7 +21,7 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import moment_bytes
 from swarmgrad.numeric.specs import FITTED_BITS
 from swarmgrad.protocol.rules.state.batches import hand_bytes
-from swarmgrad.protocol.rules.trials.cases import CHALLENGE_BLOCKS, LIMITATION_BLOCKS
+from swarmgrad.protocol.rules.trials.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.run import Run
 
@@ -34,13 +34,13 @@ GRADIENT_BYTES = 4.3
 ROUND_BYTES = 12
 """A round's own point, gradient and moments."""
 BUNDLE_BYTES, FITTED_BUNDLE_BYTES = 6, 3
-"""The inputs and carries of tiles, which wait some steps for a challenge."""
+"""The inputs and carries of tiles."""
 EXCHANGE_BYTES, ROUND_EXCHANGE_BYTES = 6, 4
 """The other inputs, and tiles, slices and residues. Only some members send a round, and in fewer bits."""
 ATTESTED_COPIES = 3
 """An attester keeps a bundle for two heights, and the busiest attests half as many again as is usual."""
-OWNED_COPIES = CHALLENGE_BLOCKS + 2
-"""An owner keeps each bundle in case of a challenge, beside the one that it makes and that one's inputs."""
+OWNED_COPIES = 3
+"""An owner holds a bundle and its inputs, and may still be sending the last one."""
 BUSIEST = 1.15
 """A member that owns several tiles has taken this many times the memory."""
 ROOMY = 1.25

@@ -15,7 +15,7 @@ from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.muon import ITERATIONS
 from swarmgrad.numeric.specs import FITTED_BITS, Precision, TensorSpec
-from swarmgrad.protocol.rules.parts.rounds import rounds_per_peer, trainer_count
+from swarmgrad.protocol.rules.parts.lines import trainer_count, turns
 from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, MAX_LOCAL_STEPS, Rules, TaskSpec
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.founding.arithmetic import may_be_exact
@@ -162,10 +162,10 @@ class Forecast:
         return self.upload_bytes(length, steps, precision) * 8e-6 / self.mbit
 
     def step_seconds(self, length: int, steps: int, precision: Precision) -> float:
-        """With rounds of this `length`. Others' rounds are recomputed during the exchange."""
+        """With rounds of this `length`. Others' work is checked during the exchange."""
         computing, sending = self.computing_seconds(length), self.sending_seconds(length, steps, precision)
         exchange = sending + ROUND_TRIPS * ROUND_TRIP_SECONDS[self.network]
-        repeats = rounds_per_peer(self.peers, self.rules.trainers, steps) if length > 1 else 1
+        repeats = turns(self.peers, self.trainers if length > 1 else self.peers, steps)
         return max(computing + exchange, repeats * computing)
 
     def best_length(self, gradients: int) -> int:

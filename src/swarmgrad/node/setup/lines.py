@@ -4,7 +4,7 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules.parts import carries
 from swarmgrad.protocol.rules.parts.grid import column_count, committee_count, most_hostile
-from swarmgrad.protocol.rules.parts.rounds import Standard
+from swarmgrad.protocol.rules.parts.lines import standards, step_odds
 from swarmgrad.protocol.types.run import Rules, Run
 
 LARGE_SWARM = 1000
@@ -26,7 +26,7 @@ def most_peers(run: Run) -> int:
 def length(rules: Rules, peers: int, steps: int) -> int:
     """So many members get each tile's bundle, and so a member attests as many on average."""
     hostile = most_hostile(peers, rules.hostile_percent)
-    return max(1, Standard.of(peers, hostile, peers, max(steps, 1)).needed())
+    return max(1, standards(peers, hostile, peers, step_odds(steps))[0].lead)
 
 
 def bundle_bytes(floats: int, precision: Precision, peers: int, owners: int = LARGE_SWARM) -> int:

@@ -20,7 +20,7 @@ from swarmgrad.node.setup.overrides import overridden
 from swarmgrad.numeric.rates import in_rounds
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules.parts.grid import most_hostile
-from swarmgrad.protocol.rules.parts.rounds import trainer_count
+from swarmgrad.protocol.rules.parts.lines import trainer_count
 from swarmgrad.protocol.types.run import Rules, Run, TaskSpec
 from swarmgrad.tasks.builtin.hf_options import PLACES, HfOptions
 from swarmgrad.tasks.builtin.synthetic import SyntheticOptions
@@ -124,7 +124,7 @@ class RunFile:
         if rules.sources != Rules().sources:
             raise UserError(f"{self.path}: you are the run's only founder and source: remove rules.sources")
         if rules.admission == "open" and rules.min_peers > 1:
-            # Only voters count, and a newcomer to an open run becomes one by passing audits during training.
+            # Only voters count, and a newcomer to an open run becomes one by training.
             raise UserError(f"{self.path}: an open run cannot wait for peers on probation: set min_peers = 1")
         if rules.admission == "open" and most_hostile(rules.planned_peers, rules.hostile_percent):
             raise UserError(
@@ -304,6 +304,8 @@ def _explain_rounds(length: int, trainers: int, given: Forecast, report: Callabl
 
 
 def _advice(key: str, known: list[str]) -> str:
+    if key == "audit_rate":
+        return "every gradient is now checked before it counts, so remove that line"
     places = {"at the top": _Document, "under [rules]": Rules, "under [optimizer]": OptimizerSpec}
     places["under [expect]"] = Expectation
     for place, kind in places.items():

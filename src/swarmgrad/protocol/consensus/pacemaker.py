@@ -1,7 +1,7 @@
 """When to remind a leader, and when to vote for the next. Timing decides only speed, never safety."""
 
 from collections.abc import Callable
-from math import inf
+from math import inf, sqrt
 
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.consensus.stage import Stage
@@ -26,8 +26,8 @@ LEADERS_GRACE = 3
 SLICES = "slices"
 """The wait for a proposal's slices. It is rarely the leader's fault, and a new round would not shorten it."""
 PLAN, PREPARE = "plan", "prepare"
-AUDITS = "audits"
-"""The wait for a proposal, where audits follow their auditors' own gradients and so take as long again."""
+CHECKS, STAND_INS = "checks", "stand-ins"
+"""The waits for a proposal once my own checks are done: before the leader has called for more, and after."""
 ANNOUNCEMENT, EMPTY_PREPARE, COMMIT = ROUND_TRIPS = "announcement", "empty prepare", "commit"
 """These waits hold no work, so a leader that fails in one is replaced in a few round trips."""
 MAX_JITTER_SECONDS = 1.0
@@ -140,9 +140,10 @@ class Pacemaker:
             # On slow links they may also take all of a usual step, however early mine were.
             unspent = ctx.pace.typical("step", 0) - ctx.pace.typical("agreement", inf) - self._stage.elapsed
             least = max(least, unspent)
-        elif what == AUDITS:
-            # Medians lag, so this alone shows that the work has suddenly become slow.
-            least = max(least, ctx.gradient_seconds)
+        elif what in (CHECKS, STAND_INS):
+            # These are usually over at once, and otherwise take a few more gradients.
+            turns = sqrt(1 + self._stage.view.lines.confirming.lead)
+            least = max(least, turns * ctx.gradient_seconds, ctx.step_seconds / 2 if what == STAND_INS else 0)
         return max(MIN_PATIENCE_SECONDS, 1.5 * ctx.round_trip_seconds, 2 * usual, least)
 
     def _remind(self) -> None:

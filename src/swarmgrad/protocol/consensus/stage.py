@@ -61,7 +61,7 @@ class Stage:
         """When each part of the step ended, in seconds from the start.
 
         All are logged, and four also steer waits: "gradient" a round's timeout (`Cell.worked`), "inputs" the
-        waits for audits and messages, "proposal" the estimate of how long agreement takes, and "prepared"
+        waits for messages, "proposal" the estimate of how long agreement takes, and "prepared"
         ends the wait for an attester.
         """
         self.round = self.setbacks = 0
@@ -90,6 +90,10 @@ class Stage:
     @property
     def leader(self) -> PeerId:
         return self.view.leader(self.round)
+
+    def is_leading(self, peer: PeerId, round: int) -> bool:
+        """In my round, or in the next, whose certificate may be just behind its leader's word."""
+        return 0 <= round - self.round <= 1 and peer == self.view.leader(round)
 
     @property
     def elapsed(self) -> float:

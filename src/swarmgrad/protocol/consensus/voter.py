@@ -34,8 +34,6 @@ class Voter:
         stage.setbacks += stage.round
         self._tallies: dict[tuple[int, Phase], Tally] = {}
         self._collector = Collector(stage)
-        self.withdrawn_round = -1
-        """The last round in which I have led and will certify nothing but its end."""
 
     def save(self, record: WalRecord, then: Callable[[], None]) -> None:
         self._stage.voting.run(SaveRecord(record), lambda _: then())
@@ -77,8 +75,6 @@ class Voter:
             return
         if vote.phase is Phase.TIMEOUT:
             subject, audit = NO_SUBJECT, None
-        elif vote.round == self.withdrawn_round:
-            return
         elif candidate and vote.phase in (Phase.PRECOMMIT, candidate.prevote_phase):
             proof = agreement.lock if vote.phase is Phase.PRECOMMIT else candidate.proposal.justification
             subject, audit = candidate.subject, proof.proof_of_audit if proof else None

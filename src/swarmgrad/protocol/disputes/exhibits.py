@@ -10,21 +10,19 @@ from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.routes import MIN_RELAYS, routes_of
 from swarmgrad.protocol.rules.state.state import Case, LedgerEvent
 from swarmgrad.protocol.rules.trials import cases, evidence, juries
-from swarmgrad.protocol.types.messages import Give
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Charge
 
 SMALL_EVIDENCE_BYTES = 1 << 20
 """Every peer keeps a ban's exhibits up to this size. Larger ones stay with jurors and archives."""
 SHARING_JURORS = 6
 """How many of a case's jurors I dial for its exhibits."""
-ANSWER_BLOCKS = 2
-"""How often an owner sends its inputs to another examiner of an overdue challenge."""
+HELD_BLOCKS = 4
+"""A case's exhibits stay in memory for so long after it, for those who keep its verdict."""
 
 
 def _parties(case: Case) -> list[PeerId]:
     """Who should have the exhibits: first the one that loses the case without them."""
-    return [case.accused[0]] if case.charge is Charge.WITHHOLDING else [case.accuser, case.accused[0]]
+    return [case.accuser, case.accused[0]]
 
 
 class Exhibits:
@@ -59,7 +57,7 @@ class Exhibits:
         view = self._ctx.view
         return self._dialable(case)[: max(SHARING_JURORS, 2 * routes_of(view).width)]
 
-    def _carry(self) -> None:
+    def review(self) -> None:
         """Where few take calls, no honest one may be on a jury. So all pass on a hung case's exhibits."""
         ctx, view = self._ctx, self._ctx.view
         for key in self._carried.keys() - view.state.trials.cases.keys():
@@ -78,39 +76,13 @@ class Exhibits:
         """
         ctx = self._ctx
         for case in ctx.view.state.trials.cases.values():
-            if ctx.me in (case.accuser, *case.accused) or case.charge is Charge.WITHHOLDING:
+            if ctx.me in (case.accuser, *case.accused):
                 for blob in self._held(case):
-                    ctx.blobs.hold(blob, ctx.view.height + cases.CHALLENGE_BLOCKS)
+                    ctx.blobs.hold(blob, ctx.view.height + HELD_BLOCKS)
 
     def _held(self, case: Case) -> list[Blob]:
         wanted = evidence.exhibits(self._ctx.view, cases.accusation_of(case))
         return [blob for digest, _ in wanted if (blob := self._ctx.blobs.held(digest))]
-
-    def review(self) -> None:
-        """Call after each commit."""
-        self._carry()
-        for case in self._ctx.view.state.trials.cases.values():
-            if case.charge is Charge.WITHHOLDING and case.accused[0] == self._ctx.me:
-                self._answer(case)
-
-    def _answer(self, case: Case) -> None:
-        """On a full uplink a bundle never leaves. Once a panel has waited in vain, it goes before my step.
-
-        One examiner at a time is enough, since the others get it from that one.
-        """
-        if len(case.panels) > 1 and case.age % ANSWER_BLOCKS == 0:
-            ctx, examiners = self._ctx, juries.called(case)
-            examiner = examiners[case.age // ANSWER_BLOCKS % len(examiners)]
-
-            def give(blobs: Sequence[Blob | None]) -> None:
-                for blob in filter(None, blobs):
-                    ctx.send([examiner], Give(), blob, relay=True)
-
-            if held := self._held(case):
-                give(held)
-            else:
-                wanted = evidence.exhibits(ctx.view, cases.accusation_of(case))
-                ctx.forever.run(ReadBlobs([digest for digest, _ in wanted]), give)
 
     def record(self, news: Iterable[LedgerEvent], ended: Callable[[Case, bool], None]) -> None:
         """Collect the exhibits behind the last block's bans, for `swarmgrad verify`."""
@@ -171,13 +143,7 @@ class Exhibits:
         wanted = evidence.exhibits(self._ctx.view, cases.accusation_of(case))
 
         def fetched(blobs: list[Blob]) -> None:
-            if case.charge is Charge.WITHHOLDING:
-                for blob in blobs:
-                    self._ctx.blobs.hold(blob, self._ctx.view.height)
-                    self._ctx.blobs.unhurried.add(blob.digest)
-                then(blobs)
-            else:
-                scope.run(SaveBlobs("evidence", case.opened, blobs), lambda _: then(blobs))
+            scope.run(SaveBlobs("evidence", case.opened, blobs), lambda _: then(blobs))
 
         def looked(found: list[Blob | None]) -> None:
             pairs = zip(found, wanted, strict=True)
@@ -189,7 +155,6 @@ class Exhibits:
                 parties = _parties(case)
                 hidden = self._ctx.view.dialable.isdisjoint([self._ctx.me, parties[0]])
                 likely = parties + self._sharers(case) if hidden else parties
-                likely += (case.accuser, *juries.called(case)) if case.charge is Charge.WITHHOLDING else ()
                 self._fetcher.get_all(wanted, scope, fetched, sources or likely)
 
         if wanted:

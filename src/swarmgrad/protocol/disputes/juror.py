@@ -1,9 +1,8 @@
-"""Jury duty: at most one gradient in each block, and in place of my own if both would make me late."""
+"""Jury duty: at most one gradient in each block, behind my own and my checks."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
-from math import ceil
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Scope
@@ -12,18 +11,11 @@ from swarmgrad.protocol.disputes.health import Health
 from swarmgrad.protocol.disputes.weighing import weigh
 from swarmgrad.protocol.jobs import Pin, Recompute
 from swarmgrad.protocol.rules.state.state import Case
-from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.trials import cases, juries
 from swarmgrad.protocol.rules.trials.claims import Claim, Expected
 from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.statements import Accusation, Ballot, Charge
-
-ROTA_BLOCKS = 3
-ROTA_SHARE = 0.25
-"""Judges give up their gradients in turns, over up to so many blocks if more than this share is called."""
-MIN_ROTA_VOTERS = 16
-"""In a smaller swarm, judges keep their own gradients."""
 
 
 @dataclass
@@ -44,32 +36,15 @@ def recomputation(accusation: Accusation) -> Recompute:
     return Recompute(spec, [given.column], given.columns)
 
 
-def _rota_blocks(view: View) -> int:
-    """As few as leave every step enough contributors."""
-    trials = (case for case in view.state.trials.cases.values() if case.charge is Charge.GRADIENT)
-    called = {peer for case in trials for peer in juries.called(case)}
-    return min(max(1, ceil(len(called) / (ROTA_SHARE * len(view.grid.voters)))), ROTA_BLOCKS)
-
-
 class Juror:
     def __init__(
-        self,
-        ctx: Context,
-        exhibits: Exhibits,
-        health: Health,
-        on_change: Callable[[], None],
-        on_answer: Callable[[Accusation, Blob, Callable[[], None]], None],
+        self, ctx: Context, exhibits: Exhibits, health: Health, on_change: Callable[[], None]
     ) -> None:
-        """`on_answer` gets the bundle that a challenged owner has shown, and a call that accepts it."""
-        self._ctx, self._exhibits, self._on_change, self._on_answer = ctx, exhibits, on_change, on_answer
+        self._ctx, self._exhibits, self._on_change = ctx, exhibits, on_change
         self._health = health
         self._trials: dict[bytes, _Trial] = {}
         self._working: Scope | None = None
         self._may_work = False
-        self._overdue = False
-        """An audit took my last turn on the rota."""
-        self._skipped = -1
-        """The last committed step, when I last gave up my gradient."""
 
     def ballots(self) -> list[Ballot]:
         return [ballot for trial in self._trials.values() for ballot in trial.ballots.values()]
@@ -94,7 +69,7 @@ class Juror:
         def obtained(blobs: list[Blob]) -> None:
             trial.blobs = blobs
             self._weigh(trial)
-            self.work()
+            self._work()
 
         if case.charge is Charge.GRADIENT:
             self._ctx.forever.run(Pin(case.step))
@@ -105,7 +80,7 @@ class Juror:
         case, ctx = trial.case, self._ctx
         # A recomputation can mean a replay, so one that fails is repeated only with the next jury.
         untried = trial.expected is None and trial.attempted < len(case.panels)
-        promising = (case.benches or case.upheld) and not juries.is_hung(ctx.view.state, case)
+        promising = case.upheld and not juries.is_hung(ctx.view.state, case)
         ready = trial.blobs is not None or promising
         return case.charge is Charge.GRADIENT and untried and ready and ctx.me in juries.judges(case)
 
@@ -114,42 +89,18 @@ class Juror:
             return None
         due = [trial for trial in self._trials.values() if self._is_due(trial)]
         # An examiner is one of three, and a juror one of thirty.
-        return min(due, key=lambda trial: (not self._is_urgent(trial), bool(trial.case.panels)), default=None)
+        return min(due, key=lambda trial: bool(trial.case.panels), default=None)
 
-    def _is_urgent(self, trial: _Trial) -> bool:
-        return bool(trial.case.panels) and juries.is_urgent(self._ctx.view.state, trial.case)
-
-    def plan(self, *, one_gradient_fits: bool, auditing: bool) -> bool:
-        """Call as a height begins. Returns whether I give up my gradient, other than for `auditing`.
-
-        Where only `one_gradient_fits` in a step, an `auditing` peer has spent it.
-        """
-        view, trial = self._ctx.view, self._next()
-        # After a veto my own gradient is ready, so there is time for another.
-        if not one_gradient_fits or view.state.trials.vetoes or len(view.grid.voters) < MIN_ROTA_VOTERS:
-            # Three gradients would make me late, so an audit that I owe puts a trial off by one block.
-            owes_audit = self._ctx.me in view.audits.on_duty and not (
-                self._overdue or view.state.trials.vetoes
-            )
-            self._overdue = owes_audit and trial is not None and not self._is_urgent(trial)
-            self._may_work = not self._overdue
-            # If I gave it up before the veto, it would now come too late.
-            return one_gradient_fits and view.redoing and self._skipped == view.state.training.step
-        on_rota = trial is not None and (
-            self._overdue or (view.height + self._ctx.me) % _rota_blocks(view) == 0
-        )
-        excused, self._overdue = on_rota and not auditing, on_rota and auditing
-        self._may_work = excused or (trial is not None and self._is_urgent(trial))
-        if excused or auditing:
-            self._skipped = view.state.training.step
-        return excused
+    def begin(self) -> None:
+        """Call as a height begins, after my own gradient and my checks have been asked for."""
+        self._may_work = True
+        self._work()
 
     @property
     def busy(self) -> bool:
         return self._working is not None and self._working.open
 
-    def work(self) -> None:
-        """Call after my own gradient has been asked for, so that it goes first."""
+    def _work(self) -> None:
         if not self._may_work or (trial := self._next()) is None:
             return
         scope = self._working = trial.scope.child()
@@ -159,7 +110,7 @@ class Juror:
             scope.close()
             trial.expected = next(iter(results.values())) if results else None
             self._weigh(trial)
-            self.work()
+            self._work()
 
         trial.attempted = len(trial.case.panels)
         scope.run(recomputation(trial.accusation), recomputed)
@@ -169,20 +120,12 @@ class Juror:
         if blobs is None or (accusation.charge is Charge.GRADIENT and expected is None):
             return
         trial.blobs = trial.expected = None
-        if accusation.charge is Charge.WITHHOLDING:
-            self._on_answer(accusation, blobs[0], partial(self._cast, trial, Finding.INNOCENT))
-        else:
-            trial.attempted = cases.TERMS  # No later jury needs me to recompute it.
-            weigh(
-                self._health,
-                trial.scope,
-                Claim(view, accusation, blobs, expected),
-                partial(self._cast, trial),
-            )
+        trial.attempted = cases.TERMS  # No later jury needs me to recompute it.
+        weigh(self._health, trial.scope, Claim(view, accusation, blobs, expected), partial(self._cast, trial))
 
-    def _cast(self, trial: _Trial, finding: Finding) -> None:
+    def _cast(self, trial: _Trial, finding: Finding | None) -> None:
         ctx = self._ctx
-        if finding not in trial.ballots:
+        if finding is not None and finding not in trial.ballots:
             signature = ctx.options.identity.bls_sign(ctx.view.domain.ballot(trial.key, finding))
             trial.ballots[finding] = Ballot(trial.key, finding, signature)
             self._on_change()

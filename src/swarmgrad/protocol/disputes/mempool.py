@@ -10,10 +10,10 @@ from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.state import clock, roll
 from swarmgrad.protocol.types.blocks import (
     MAX_ENTRIES,
-    Confirmed,
     Entry,
     Equivocation,
     Lapse,
+    Refuted,
     Signed,
     Verdict,
     encode,
@@ -46,7 +46,7 @@ class Mempool:
     def submit(self, entry: Entry) -> None:
         """My room goes by a block's order of entries, so frequent announcers cannot keep anything out."""
         if (
-            isinstance(entry, Verdict | Lapse | Confirmed)
+            isinstance(entry, Verdict | Lapse | Refuted)
             or entry in self._waiting
             or len(encode(entry)) > MAX_CARRIED_BYTES
         ):

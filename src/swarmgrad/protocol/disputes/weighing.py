@@ -1,4 +1,4 @@
-"""From a claim to a finding, for an auditor and a juror alike."""
+"""From a claim to a finding, for a checker and a juror alike."""
 
 from collections.abc import Callable
 
@@ -11,7 +11,7 @@ from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.statements import Charge
 
 
-def weigh(health: Health, scope: Scope, claim: Claim, then: Callable[[Finding], None]) -> None:
+def weigh(health: Health, scope: Scope, claim: Claim, then: Callable[[Finding | None], None]) -> None:
     """Work is found wrong only if two computations agree on that.
 
     There is no finding if they do not, or if I no longer hold the parameters.
@@ -20,16 +20,12 @@ def weigh(health: Health, scope: Scope, claim: Claim, then: Callable[[Finding], 
     def confirmed(result: Finding | Unsteady | None) -> None:
         if isinstance(result, Unsteady):
             health.on_unsteady(result.reason)
-        elif result is Finding.INNOCENT or (result is not None and health.fit):
-            then(result)
+            result = None
+        then(result if result is Finding.INNOCENT or health.fit else None)
 
     def checked(result: Finding | Unsteady) -> None:
         if result is Finding.INNOCENT or claim.accusation.charge is not Charge.GRADIENT:
             return confirmed(result)
-        spec, _ = gradients.disputed(claim.accusation)
-        true = claim.view.state.training.rounds.get(spec.name)
-        if isinstance(claim.expected, bytes) and true and claim.expected == true.root:
-            return confirmed(result)  # The round's checkers have made the second computation.
-        return scope.run(Confirm(spec, claim), confirmed)
+        return scope.run(Confirm(gradients.disputed(claim.accusation)[0], claim), confirmed)
 
     scope.run(Check(claim), checked)

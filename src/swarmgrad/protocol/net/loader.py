@@ -82,7 +82,7 @@ class Loader:
             self._ctx.forever.run(ListData(), listed)
 
     def links(self) -> set[PeerId]:
-        """A peer that streams keeps its links to the sources, since a dial would delay each audit."""
+        """A peer that streams keeps its links to the sources, since a dial would delay each check."""
         late = {peer for order in self._orders.values() if order.late for peer in order.holders}
         standing = *self._ctx.view.run.rules.sources, *self._helpers
         return late.union(standing if self._orders or self._room < 1 else ())
@@ -98,6 +98,10 @@ class Loader:
             self._ctx.effects.append(request)
         else:
             self._order(name, owner=spec.peer).requests.append(request)
+
+    def lacks(self, spec: GradientSpec) -> bool:
+        dataset = self._task.dataset
+        return bool(dataset and self._file_of(dataset.batch(spec.batch_seed).name) not in (self._held or ()))
 
     def need(self, name: bytes) -> None:
         """The host has found this missing or damaged."""

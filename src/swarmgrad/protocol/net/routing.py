@@ -1,6 +1,7 @@
 """Getting signed statements to any member: on a link if there is one, and otherwise through relays."""
 
 from collections import deque
+from collections.abc import Collection
 
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.net.quota import Quota
@@ -141,3 +142,18 @@ class Router:
             # A stand-in takes no part in the height, so it can pass on only what is addressed.
             in_letters = origin == ctx.me and bool(self._stand_ins())
             ctx.send(sorted(peers - {ctx.me, origin}), message, relay=in_letters)
+
+    def spread_among(
+        self, origin: PeerId, signed: Signed, members: Collection[PeerId], heralds: Collection[PeerId]
+    ) -> None:
+        """A broadcast to one committee. Beyond a star it enters that through the `heralds`."""
+        ctx, first = self._ctx, origin == self._ctx.me
+        if self.routes.star:
+            peers = self.routes.audience(ctx.me, origin, ctx.links.__contains__) - {ctx.me, origin}
+            relays = ctx.view.dialable if first and origin not in ctx.view.dialable else ()
+            ctx.send(sorted(peers & {*members, *relays}), signed, relay=first and bool(self._stand_ins()))
+            return
+        for herald in heralds if first else ():
+            self.to(herald, signed)
+        if ctx.me in heralds:
+            ctx.send([peer for peer in members if peer not in (ctx.me, origin)], signed)

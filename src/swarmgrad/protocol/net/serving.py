@@ -12,7 +12,6 @@ from swarmgrad.protocol.rules.trials import cases, evidence, juries
 from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Block, Work
 from swarmgrad.protocol.types.messages import Give, Lack
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Charge
 
 REPEATS = 3
 """How often one peer may have the same blob from me within a minute."""
@@ -21,7 +20,7 @@ READS_PER_PEER = 8
 WAITING_READS = 256
 """So many more wait their turn, since a refusal would send a downloader to peers that have less."""
 RATION_BATCHES = 4
-"""The batches that a voter may fetch in a step: one to refill its hand, and the rounds that it repeats."""
+"""The batches that a voter may fetch in a step: for its hand and its trials. Its checks come on top."""
 URGENT_BLOBS = 2
 """The blobs that one neighbour gets at once in a step. It spreads its requests, so the rest can wait."""
 RESTART_BLOCKS = 64
@@ -36,8 +35,6 @@ class Server:
         self._served = Quota(REPEATS)
         self._reading: Counter[PeerId] = Counter()
         self._waiting: dict[PeerId, deque[bytes]] = {}
-        self._given: dict[tuple[PeerId, bytes], tuple[int, bytes]] = {}
-        """The unhurried blobs that I have sent, with the height at which the link came up and the account."""
         self._shards = frozenset(ctx.view.run.task.shards)
         self._since = self.asked_at = 0.0
         self._spent: Counter[PeerId] = Counter()
@@ -45,8 +42,6 @@ class Server:
         self._renewed = -1, 0.0
         """The height of the present rations, and the time from which they last for a step."""
         self._work: Work | None = None
-        self._on_duty = deque([ctx.view.audits.on_duty], maxlen=2)
-        """At the last height and at this one. They may audit in place of contributing."""
         self._restarted: dict[PeerId, int] = {}
         """For each voter, the height of the last link over which I have believed that."""
 
@@ -58,7 +53,6 @@ class Server:
 
     def learn(self, block: Block) -> None:
         self._work = block.work
-        self._on_duty.append(self._ctx.view.audits.on_duty)
 
     def _is_rationed(self, peer: PeerId) -> bool:
         """A peer that votes is not catching up, unless it has restarted since.
@@ -75,7 +69,7 @@ class Server:
             return (linked == 1 and not view.run.origin) or seen > linked + 1
         moving = ctx.now < ctx.committed_at + 1 + 1.5 * ctx.step_seconds
         present = seen == view.state.height or bool(self._work and self._work.share_of(peer))
-        return seen > linked + 1 or (moving and (present or peer in self._on_duty[0]))
+        return seen > linked + 1 or (moving and present)
 
     def _renew(self) -> None:
         ctx = self._ctx
@@ -91,7 +85,8 @@ class Server:
         self._renew()
         view = self._ctx.view
         aggregate = view.grid.columns * view.codec().size("slice")
-        ration = max(aggregate, CHUNK_BYTES, RATION_BATCHES * view.run.task.batch_bytes)
+        batches = RATION_BATCHES + 2 * view.lines.confirming.lead
+        ration = max(aggregate, CHUNK_BYTES, batches * view.run.task.batch_bytes)
         return not self._is_rationed(peer) or self._spent[peer] < ration
 
     def lane(self, peer: PeerId) -> Urgency:
@@ -128,10 +123,8 @@ class Server:
         free = repeatable and part is None and self.allow(sender, digest)
 
         def answer(blob: Blob | None, *, fresh: bool) -> None:
-            due = blob and (free or self._has_ration(sender)) and not self._is_under_way(sender, digest)
+            due = blob and (free or self._has_ration(sender))
             if blob and due and (repeatable or self.allow(sender, account)):
-                if digest in ctx.blobs.unhurried and sender in ctx.links:
-                    self._given[sender, digest] = ctx.linked[sender], account
                 self._spent[sender] += 0 if free else blob.size
                 lane: Urgency = self.lane(sender) if fresh else "background"
                 ctx.send([sender], Give(), blob, "step" if awaited else lane, relay=True)
@@ -148,7 +141,7 @@ class Server:
                 self._serve(sender, following)
 
         if (blob := ctx.blobs.held(digest)) or self._reading[sender] >= READS_PER_PEER:
-            answer(blob, fresh=self._is_neighbour(sender) and digest not in ctx.blobs.unhurried)
+            answer(blob, fresh=self._is_neighbour(sender))
         elif not (free or self._has_ration(sender)) or (
             not repeatable and self._served.is_spent((sender, account)) and not self.allow(sender, account)
         ):
@@ -164,20 +157,10 @@ class Server:
         """
         ctx = self._ctx
         for key, case in ctx.view.state.trials.cases.items():
-            owed = (
-                case.accuser == ctx.me
-                and case.charge is not Charge.WITHHOLDING
-                and peer in juries.called(case)
-            )
+            owed = case.accuser == ctx.me and peer in juries.called(case)
             if owed and digest in dict(evidence.exhibits(ctx.view, cases.accusation_of(case))):
                 return digest + key + bytes([len(case.panels)])
         return digest
-
-    def _is_under_way(self, peer: PeerId, digest: bytes) -> bool:
-        """A link loses nothing. Copies of a bundle that waits behind my steps would hold up the others."""
-        ctx = self._ctx
-        self._given = {key: link for key, link in self._given.items() if key[1] in ctx.blobs.unhurried}
-        return self._given.get((peer, digest)) == (ctx.linked.get(peer), self._account(peer, digest))
 
     def _is_neighbour(self, peer: PeerId) -> bool:
         """Any member may dial me, but no step waits for what I send to the others."""

@@ -15,7 +15,6 @@ from swarmgrad.protocol.rules.parts.debts import LANES, NOTHING_OWED
 from swarmgrad.protocol.rules.parts.exchange import Cast
 from swarmgrad.protocol.rules.parts.grid import Layout
 from swarmgrad.protocol.rules.state import batches, clock, roll
-from swarmgrad.protocol.rules.state.audits import MAX_REQUIRED_AUDITS
 from swarmgrad.protocol.rules.state.leaders import FAVOURED_ROUNDS
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import LedgerEvent, Membership, State, Training, Trials
@@ -29,11 +28,11 @@ from swarmgrad.protocol.types.blocks import (
     Application,
     Block,
     Commit,
-    Confirmed,
     Entry,
     Equivocation,
     Lapse,
     Phase,
+    Refuted,
     Signed,
     Verdict,
     Work,
@@ -46,14 +45,12 @@ from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.protocol.types.statements import (
     DRAW_BYTES,
     Accusation,
-    AuditNote,
     Deferral,
     Effort,
     Fitness,
     Invitations,
     Presence,
     read,
-    read_as,
 )
 
 REDRAW_ROUND = 2
@@ -119,7 +116,7 @@ def _draft(view: View) -> State:
 def _defer(view: View, state: State, signed: Signed, deferral: Deferral) -> list[LedgerEvent]:
     """Only before the step that asks for the batch again, or its member could choose between two values."""
     peer, turn = signed.signer, deferral.step + LANES - state.training.step - 1
-    require(0 < turn < LANES and not view.lineup, "a deferral out of turn")
+    require(0 < turn < LANES and not view.run.task.has_rounds, "a deferral out of turn")
     source = state.training.lanes[turn].missed.get(peer)
     require(source and source.step == deferral.step, "a deferral of no unused gradient")
     view.check_signed(signed)
@@ -140,9 +137,8 @@ def _enter(view: View, state: State, entry: Entry) -> list[LedgerEvent]:
     if isinstance(entry, Lapse):
         resting.lapse(view, state, entry)
         return []
-    if isinstance(entry, Confirmed):
-        confirmations.enter(view, state, entry)
-        return []
+    if isinstance(entry, Refuted):
+        return cases.refute(view, state, entry)
     if isinstance(entry, Application):
         return admission.admit(view, state, entry)
     statement = read(entry)
@@ -167,12 +163,14 @@ def check_entry(view: View, entry: Entry) -> None:
 
 def fits_interlude(entry: Entry) -> bool:
     """The others may ban a voter, or were signed for the exchange's last block."""
-    return not isinstance(entry, Verdict | Equivocation | Lapse)
+    return not isinstance(entry, Verdict | Equivocation | Lapse | Refuted)
 
 
 def priority(view: View, entry: Entry) -> tuple[int, int]:
     """Presences cost nothing and could fill every block. So they wait, and frequent ones wait longest."""
-    if isinstance(entry, Verdict | Equivocation | Lapse | Confirmed):
+    if isinstance(entry, Refuted):
+        return -1, 0
+    if isinstance(entry, Verdict | Equivocation | Lapse):
         return 0, 0
     if isinstance(entry, Application):
         return 2, 0
@@ -233,47 +231,30 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
             bitmap.count(result.contributors) >= view.min_contributors, "a slice with too few contributors"
         )
         require(int.from_bytes(result.rows, "little") >> grid.rows == 0, "a tile from no row")
-    require(
-        len({audit.signer for audit in work.audits}) == len(work.audits) >= view.audits.min_audits,
-        "too few audits",
-    )
-    audits = work.audits
-    notes = (
-        [read_as(a, AuditNote) for a in audits] if vouched else view.audits.check_audits(audits, block.round)
-    )
-    require(sum(note.target in grid.voters for note in notes) <= MAX_REQUIRED_AUDITS, "too many audits")
-    targets = {note.target for note in notes}
-    if view.lineup:
-        require(
-            confirmations.cover(view, state.training.rounds, work.slices, state_hash), "an unconfirmed round"
-        )
-        targets = set(view.lineup.trainers)
+    roots = confirmations.check(view, work)
 
     state.training.radii = radius.follow(view.gauges, calibration, view.sampled, work.slices, state.beacon)
-    state.training.step, state.membership.redraws, state.trials.vetoes = state.training.step + 1, 0, 0
+    state.training.step, state.membership.redraws = state.training.step + 1, 0
     state.training.carries = state.training.carries.after(grid, state.training.step, work)
     turnout = sum(bitmap.count(result.contributors) for result in work.slices) / grid.columns
     usual = view.usual_inputs(round(turnout))
     state.training.turnout = usual + (turnout - usual) / min(
         state.training.step - view.run.start, TURNOUT_STEPS
     )
-    unconfirmed = confirmations.lacking(view, state.training.rounds, state_hash)
-    settled, waived = view.dues.settle(work, state_hash, view.effort, state.training.waivers, unconfirmed)
+    settled, waived = view.dues.settle(work, state_hash, view.effort, state.training.waivers, roots)
     state.training.lanes, state.training.draw = (
         (*state.training.lanes[1:], settled),
         state.beacon[:DRAW_BYTES],
     )
     forfeits.count(state.training.waivers, sorted(waived))
     batches.strike_off(view.run, state, view.picks)
-    confirmations.prune(state, work)
-    excused = view.audits.on_duty | view.benched
     state.training.speeds = state.training.speeds.after(
-        state.training.step, state.training.step - view.run.start, view.dues, work, excused
+        state.training.step, state.training.step - view.run.start, view.dues, work, view.benched
     )
     resting.note_deliveries(view, state, work)
     before, members = view.state.training, len(view.state.membership.members)
     state.training.credit = credit.after(before.credit, members, work, before.efforts)
-    return [news for target in sorted(targets) for news in membership.count_audit(state, target, work)]
+    return [news for author in roots for news in membership.count_confirmed(state, author, work)]
 
 
 def _make_way(view: View, state: State) -> None:
@@ -301,8 +282,8 @@ def _cast(view: View, state: State, block: Block) -> Cast:
 def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
     """Check a block, apart from its certificates and its state hash, and return the view after it.
 
-    A block is `vouched` for once a quorum has committed it. Honest voters have then checked its beacon, its
-    parent's certificate and its audit tickets, which are most of the cost of catching up.
+    A block is `vouched` for once a quorum has committed it. Honest voters have then checked its beacon and
+    its parent's certificate, which are most of the cost of catching up.
     """
     tip = digest(data)
     if known := view.successors.get(tip):
@@ -356,8 +337,7 @@ def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
     news = [news for entry in block.entries for news in _enter(view, state, entry)]
     checked = block.state_hash or all(cases.fits_hash(entry, state, None) for entry in block.entries)
     require(checked, "an accusation of a gradient at unpublished parameters")
-    veto = not (block.work or block.interlude) and cases.justifies_veto(view, news)
-    state.trials.vetoes += veto
+    veto = not block.work and cases.justifies_veto(block.entries)
     if block.work:
         news += _do_work(view, state, block, block.work, vouched=vouched)
         state.first_step = state.first_step or tip

@@ -1,1 +1,1 @@
-"""The work of one training step: gradients, tiles, slices and audits."""
+"""The work of one training step: gradients, tiles, slices and checks."""

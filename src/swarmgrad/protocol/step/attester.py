@@ -11,10 +11,10 @@ from swarmgrad.protocol.jobs import Join, RemakeTile
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.rules.training.attesters import Attesters
-from swarmgrad.protocol.rules.trials.evidence import bundle_size, split
+from swarmgrad.protocol.rules.trials.evidence import bundle_size
 from swarmgrad.protocol.step.column import VERSIONS, well_formed
 from swarmgrad.protocol.step.tiles import SMALL_TILE_BYTES, keep_residue
-from swarmgrad.protocol.types.blocks import Signed, require
+from swarmgrad.protocol.types.blocks import Finding, Signed, require
 from swarmgrad.protocol.types.messages import Part
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
@@ -62,10 +62,10 @@ class Attester:
         stage.signatures.verify(signed, tile)
         if not self._requests.spend(place):
             return
-        kept = stage.ctx.blobs.held(tile.carry) if tile.carry and stage.view.lineup else None
+        kept = stage.ctx.blobs.held(tile.carry) if tile.carry and stage.view.run.task.has_rounds else None
         if bundle:
             self._check(signed, tile, bundle)
-        elif tile.carry and stage.view.lineup and not kept:
+        elif tile.carry and stage.view.run.task.has_rounds and not kept:
             size, check = bundle_size(stage.codec, tile), partial(self._check, signed, tile)
             self._fetcher.get(tile.bundle, size, stage.scope, check, [signed.signer], exclusive=True)
         else:
@@ -89,39 +89,26 @@ class Attester:
         stage = self._stage
         require(bundle.digest == tile.bundle, "not the bundle of this tile")
         require(bundle.size == bundle_size(stage.codec, tile), "a bundle of the wrong size")
-        attest = partial(self._attest, signed, tile, bundle)
+        attest = partial(self._attest, signed, tile)
 
         def remade(made: Clipped | None) -> None:
             if made is None:
                 return self._court.examine(Accusation(stage.height, Charge.TILE, signed), [bundle], attest)
             if len(made.data) > SMALL_TILE_BYTES and stage.scope.open:
                 stage.ctx.send([stage.ctx.me], signed, Blob(tile.outcome.digest, made.data))
-            if stage.view.lineup:
+            if stage.view.run.task.has_rounds:
                 keep_residue(stage, tile.outcome, made.residue)
             return attest()
 
         # A lie is worth finding even once the height is over.
         stage.ctx.forever.run(RemakeTile(stage.view, tile, bundle), remade)
 
-    def _attest(self, signed: Signed, tile: Tile, bundle: Blob) -> None:
+    def _attest(self, signed: Signed, tile: Tile, finding: Finding | None = Finding.INNOCENT) -> None:
+        if finding is not Finding.INNOCENT:
+            return
         stage, ctx = self._stage, self._stage.ctx
-        if ctx.me in Attesters(stage.view, tile.row, tile.column).keepers:
-            self._keep(tile, bundle)
         attestation = Attestation(stage.height, tile.row, tile.column, signed.digest)
         stage.outbox.post([signed.signer], ctx.sign(attestation), relay=True)
-
-    def _keep(self, tile: Tile, bundle: Blob) -> None:
-        """Auditors ask me as well, so an owner can neither hide these inputs nor lose them in a crash.
-
-        Their audits go on for a block after the tile's.
-        """
-        stage, ctx = self._stage, self._stage.ctx
-        parts, _ = split(stage.codec, bundle.data, len(tile.inputs))
-        for given, part in zip(tile.inputs, parts, strict=True):
-            ctx.blobs.hold(Blob(read_as(given, Input).digest, part), stage.view.height + 1)
-        if len(tile.inputs) > 1 or tile.carry:
-            ctx.blobs.hold(bundle, stage.view.height + 1)
-            ctx.blobs.unhurried.add(bundle.digest)
 
     def close(self) -> None:
         self._parts.clear()

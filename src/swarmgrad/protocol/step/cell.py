@@ -1,4 +1,4 @@
-"""The work of my place in the grid during one exchange: a gradient, tiles, a slice and audits."""
+"""The work of my place in the grid during one exchange: a gradient, tiles, a slice and checks."""
 
 from collections.abc import Callable
 
@@ -11,33 +11,49 @@ from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
 from swarmgrad.protocol.rules.training import bounds
 from swarmgrad.protocol.step.attester import Attester
-from swarmgrad.protocol.step.auditor import Auditor
 from swarmgrad.protocol.step.checker import Checker
 from swarmgrad.protocol.step.column import Column, tile_duties
 from swarmgrad.protocol.step.complaints import Complainant, Complaints
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.gather import HALF_OF_THE_TILES, Gather
 from swarmgrad.protocol.step.planner import Planner
+from swarmgrad.protocol.step.proofs import Proofs
+from swarmgrad.protocol.step.referee import Referee
+from swarmgrad.protocol.step.repeats import Repeats
+from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.step.slices import Slices
 from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types.blocks import Signed, Work, require
-from swarmgrad.protocol.types.messages import Abstain, Ask, Inspect, Offer, Part, Push, WantHeader, WantTile
+from swarmgrad.protocol.types.messages import (
+    Abstain,
+    Ask,
+    Inspect,
+    Offer,
+    Part,
+    Push,
+    Show,
+    WantInputs,
+    WantTile,
+)
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     AnyStatement,
     Attestation,
-    AuditNote,
+    Call,
     Checked,
     Claim,
     Complaint,
     Holdings,
     Input,
     Plan,
+    Proof,
+    Query,
+    Strays,
     Tile,
     plan_digest,
 )
 
-StepMessage = Abstain | Ask | Inspect | Offer | Part | Push | WantTile | WantHeader
+StepMessage = Abstain | Ask | Inspect | Offer | Part | Push | WantTile | WantInputs | Show
 MIN_FALLBACK_SECONDS = 0.5
 """The shortest wait before the fallback closes my tiles."""
 TILE_LIMIT = 0.4
@@ -51,6 +67,7 @@ class Cell:
         self,
         stage: Stage,
         contributor: Contributor,
+        repeats: Repeats,
         court: Court,
         fetcher: Fetcher,
         server: Server,
@@ -59,7 +76,6 @@ class Cell:
         self.stage, self._contributor, self._juror, self._server = stage, contributor, court.juror, server
         self._health, self._on_change = court.health, on_change
         self.planner, self.complaints = Planner(stage), Complaints(stage)
-        self.notes: dict[PeerId, tuple[Signed, AuditNote]] = {}
         self.plan: Plan | None = None
         self._planned_after = -1
         """The setbacks before that plan."""
@@ -70,14 +86,13 @@ class Cell:
             index: Column(stage, index, self._tiles, court, fetcher, server, self.slices.publish, on_change)
             for index in stage.columns
         }
-        lineup = stage.view.lineup if stage.training else None
         self._attester = Attester(stage, court, fetcher)
         self.complainant = Complainant(stage, self.columns.values())
         tiles = stage.grid.tiles_owned(stage.ctx.me) if stage.training else []
-        self.checker = Checker(stage, lineup, court, on_change) if lineup else None
-        refuted = self.checker.refutes if self.checker else court.keeps_out
-        self._owned = {tile: TileOwner(stage, *tile, contributor.deposits, refuted) for tile in tiles}
-        self.auditor = Auditor(stage, self.columns, contributor, court, fetcher)
+        self._owned = {tile: TileOwner(stage, *tile, contributor.deposits) for tile in tiles}
+        self._reports = Reports(stage)
+        self.checker = Checker(stage, self._reports, repeats, court.health, on_change)
+        self.referee, self.proofs = Referee(stage, self._reports, on_change), Proofs(stage, self._reports)
         self._hurried: set[tuple[int, int]] = set()
         self._timed = self._report_timed = self._sampled = self._halfway = False
 
@@ -120,30 +135,18 @@ class Cell:
         )
 
     def begin(self) -> None:
-        stage, contributor, juror = self.stage, self._contributor, self._juror
         self._health.begin()
-        plan = self.auditor.plan
-        auditing, one_gradient_fits = plan.replaces_gradient, stage.training and plan.one_gradient_fits
-        auditing |= contributor.auditing_at == stage.height
-        if plan.replaces_next_gradient and stage.training:
-            contributor.auditing_at = stage.height + 1
-        judging = juror.plan(one_gradient_fits=one_gradient_fits, auditing=auditing)
-        if stage.training:
+        if self.stage.training:
             self.slices.subscribe()
             for column in self.columns.values():
                 column.begin()
-            contributor.begin(stage, auditing or judging, self._contributed, self._health)
-        juror.work()
-        self.auditor.judging = one_gradient_fits and juror.busy and not auditing
+            self._contributor.begin(self.stage, self._contributed, self._health)
+            self.checker.begin()
+        self._juror.begin()
 
     def _contributed(self) -> None:
-        def arm() -> None:
-            self._arm_fallback(self.stage.ctx.step_seconds)
-
-        if self.checker:
-            self.checker.begin(self._contributor.last, arm)
-        else:
-            arm()
+        ctx = self.stage.ctx
+        self.checker.contributed(self._contributor.last, lambda: self._arm_fallback(ctx.step_seconds))
 
     def _arm_fallback(self, guess: float) -> None:
         """Every wait has a denominator. This is the fallback for when even that is never reached.
@@ -154,12 +157,9 @@ class Cell:
         stage = self.stage
 
         def close_tiles() -> None:
-            if self.auditor.computing and not stage.ctx.gradient_seconds:
-                # I have timed no gradient, and the others' take as long as the one that I audit.
-                return self._arm_fallback(guess)
             for owner in self._owned.values():
                 owner.gather.close()
-            return stage.scope.after(patience / 2, report)
+            stage.scope.after(patience / 2, report)
 
         def report() -> None:
             self._report_timed = True
@@ -185,7 +185,8 @@ class Cell:
         match statement:
             case Input() | Tile() | Attestation():
                 self._on_work(sender, signed, statement, blob)
-                news = isinstance(statement, Tile) and self.auditor.active
+            case Checked() | Strays():
+                self.on_check(signed, statement)
             case _ if signed.signer not in stage.grid.voters:
                 return
             case Holdings():
@@ -193,31 +194,17 @@ class Cell:
             case Complaint():
                 self.complaints.hear(signed, statement)
                 news = True
-            case Checked() if self.checker:
-                self.checker.hear(signed, statement)
-            case AuditNote():
-                self._on_note(signed, statement)
-                news = True
             case Claim():
                 self._on_work(sender, signed, statement, None)
                 news = self.planner.on_claim(signed, statement)
         if news:
             self._on_change()
 
-    def _on_note(self, signed: Signed, note: AuditNote) -> None:
-        stage = self.stage
-        drawn = stage.view.audits.is_drawn(signed.signer, note.ticket, stage.setbacks + 1)
-        if drawn and signed.signer not in self.notes:
-            stage.signatures.verify(signed, note)
-            self.notes[signed.signer] = signed, note
-
     def _on_work(
         self, sender: PeerId, signed: Signed, statement: Input | Tile | Attestation | Claim, blob: Blob | None
     ) -> None:
         stage, column = self.stage, self.columns.get(statement.column)
         match statement:
-            case Tile() if not blob:
-                self.auditor.on_header(signed, statement)
             case _ if not (column and stage.training):
                 return
             case Input():
@@ -257,12 +244,28 @@ class Cell:
                 self._attester.on_inspect(message.tile, blob)
             case WantTile() if message.column in self.columns:
                 self.columns[message.column].on_want(sender, message)
-            case WantHeader() if column := self._holder_of(message.fingerprint):
-                if sender in stage.grid.voters and self._server.allow(sender, message.fingerprint):
-                    stage.ctx.send([sender], column.tiles[message.fingerprint].signed)
+            case WantInputs() if stage.training:
+                self.checker.showing.on_want(sender)
+            case Show() if blob:
+                self.checker.showing.on_show(sender, message.given, blob)
+                self.checker.review()
 
-    def _holder_of(self, fingerprint: bytes) -> Column | None:
-        return next((column for column in self.columns.values() if fingerprint in column.tiles), None)
+    def on_check(self, signed: Signed, statement: Checked | Call | Query | Strays | Proof) -> None:
+        """Any peer may come to lead, so each keeps the reports that it is sent."""
+        match statement:
+            case _ if not self.stage.training:
+                return
+            case Checked():
+                self._reports.add(signed, rationed=True)
+            case Call():
+                self.checker.on_call(signed, statement)
+            case Query() if statement.column in self.columns:
+                self.columns[statement.column].on_query(signed, statement)
+            case Strays():
+                self.referee.on_strays(signed, statement)
+            case Proof():
+                self.proofs.on_proof(signed, statement)
+        self._on_change()
 
     def on_plan(self, plan: Plan) -> None:
         self.plan, self._planned_after = plan, self.stage.setbacks
@@ -270,7 +273,6 @@ class Cell:
             column.on_plan(plan)
         if not any(row in dict(plan.columns[column]) for row, column in self._owned):
             self.stage.outbox.stop_uploading_tiles()
-        self.auditor.on_plan(plan)
         self.complainant.on_plan(plan)
 
     def on_link_down(self, peer: PeerId) -> None:
@@ -292,7 +294,7 @@ class Cell:
         """`work` is the step that was committed."""
         self.slices.close(work.digests if work else ())
         self.stage.close()
-        self.auditor.end()
+        self.checker.showing.close()
         self._attester.close()
         for column in self.columns.values():
             column.close()
@@ -305,11 +307,8 @@ class Cell:
             return
         for column in columns:
             column.review()
-        self.auditor.review()
+        self.checker.review()
         self.complainant.review()
-        if self.checker:
-            tiles = (held.tile for column in columns for held in column.tiles.values())
-            self.checker.review(given for tile in tiles for given in tile.inputs)
         if not self._timed and self._tiles.closed:
             self._timed = True
             stage.ctx.pace.record("tiles", min(stage.elapsed, stage.ctx.step_seconds))

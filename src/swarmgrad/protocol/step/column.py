@@ -1,4 +1,4 @@
-"""A committee member's duty in one column: audit a tile if drawn, hold the tiles, and recompute the slice."""
+"""A committee member's duty in one column: hold the tiles, and recompute the slice."""
 
 from collections import defaultdict
 from collections.abc import Callable
@@ -31,11 +31,15 @@ from swarmgrad.protocol.types.statements import (
     Charge,
     Claim,
     Holdings,
+    Input,
     Plan,
+    Query,
     Recipe,
+    Strays,
     Tile,
     TileList,
     plan_digest,
+    read_as,
 )
 
 VERSIONS = 3
@@ -100,12 +104,14 @@ class Column:
         self.tiles: dict[bytes, HeldTile] = {}
         self._attesters = cache(lambda row: Attesters(stage.view, row, index))
         self._attestations: dict[tuple[int, bytes], dict[PeerId, Signed]] = {}
-        """By row, whole digest and signer, so that no auditor can take the place of another's word."""
+        """By row, whole digest and signer, so that no attester can take the place of another's word."""
         self.ready: dict[int, bytes] = {}
         """For each row, the fingerprint of the first attested tile."""
         self.reported = False
         self.results: dict[bytes, tuple[Recipe, SliceResult] | None] = {}
         """By plan digest. None while the slice is being computed."""
+        self._inputs: dict[bytes, list[Signed]] = {}
+        """Those of each slice, by their summary."""
         self._attested: dict[bytes, HeldTile] = {}
         self._versions = Quota(VERSIONS)
         self._plan: TileList | None = None
@@ -141,9 +147,6 @@ class Column:
     def _has_room(self, kind: str, row: int, fingerprint: bytes) -> bool:
         return self._versions.spend((kind, row)) or (row, fingerprint) in (self._plan or ())
 
-    def _auditors(self, row: int) -> list[PeerId]:
-        return self._attesters(row).line
-
     def on_tile(self, signed: Signed, tile: Tile, blob: Blob) -> None:
         stage, fingerprint = self._stage, signed.digest[:FINGERPRINT_BYTES]
         if fingerprint in self.tiles or tile.column != self.index or not well_formed(stage, signed, tile):
@@ -158,12 +161,12 @@ class Column:
     def on_attestation(self, sender: PeerId, signed: Signed, attestation: Attestation) -> None:
         stage, row, fingerprint = self._stage, attestation.row, attestation.tile[:FINGERPRINT_BYTES]
         known = self._attestations.get((row, attestation.tile), {})
-        if row >= stage.grid.rows or signed.signer in known or signed.signer not in self._auditors(row):
+        if row >= stage.grid.rows or signed.signer in known or signed.signer not in self._attesters(row).line:
             return
         if self._attesters(row).suffice(known):
             return
         stage.signatures.verify(signed, attestation)
-        # Counted by who brings it, or an auditor could use up the room for the one that the owner passes on.
+        # Counted by who brings it, or an attester could use up the room for the one that the owner passes on.
         if self._has_room(f"attestation of {signed.signer} from {sender}", row, fingerprint):
             self._attestations[row, attestation.tile] = known | {signed.signer: signed}
             self._complete(fingerprint)
@@ -206,7 +209,7 @@ class Column:
     def write_off(self) -> None:
         """Stop waiting for each tile whose owner or senders are all gone."""
         stage, gone = self._stage, self._stage.ctx.down
-        for row, owner in enumerate(self._owners) if gone or stage.view.lineup else ():
+        for row, owner in enumerate(self._owners) if gone or stage.view.run.task.has_rounds else ():
             senders = stage.view.dues.senders(row, self.index)
             if owner in gone or senders <= gone:
                 self.give_up(row)
@@ -416,7 +419,9 @@ class Column:
             contributors = bitmap.pack(given.signer for tile in tiles for given in tile.inputs)
             measured = (([given.signer for given in tile.inputs], tile.outcome.lengths) for tile in tiles)
             lengths = radius.report(stage.view.sampled, measured)
-            inputs = confirmations.summary(stage.view, (given for tile in tiles for given in tile.inputs))
+            held_inputs = [given for tile in tiles for given in tile.inputs]
+            inputs = confirmations.summary(held_inputs)
+            self._inputs[inputs] = held_inputs
             timed = speeds.is_timed(stage.step, self.index, stage.grid.columns, len(stage.grid.place))
             timings = speeds.report(tiles) if timed else b""
             result = SliceResult(
@@ -436,6 +441,19 @@ class Column:
 
     def confirms(self, result: SliceResult) -> bool:
         return any(mine and mine[1] == result for mine in self.results.values())
+
+    def on_query(self, signed: Signed, query: Query) -> None:
+        stage, inputs = self._stage, self._inputs.get(query.inputs)
+        if not (inputs and stage.is_leading(signed.signer, query.round)):
+            return
+        stage.signatures.verify(signed, query)
+        if self._versions.spend(("query", query.height, query.round)):
+            roots, told = confirmations.unpack(query.roots), ((s, read_as(s, Input)) for s in inputs)
+            strays = (
+                s for s, given in told if given.step == stage.step and given.root != roots.get(s.signer)
+            )
+            answer = Strays(stage.height, self.index, tuple(strays), query.roots)
+            stage.router.to(signed.signer, stage.ctx.sign(answer))
 
     def on_claim(self, signed: Signed, claim: Claim) -> None:
         """A claim that differs from mine on the same recipe is a provable lie."""

@@ -8,7 +8,6 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.detector import Duty
 from swarmgrad.protocol.rules.membership import resting
-from swarmgrad.protocol.rules.trials import juries
 from swarmgrad.protocol.step.column import Column
 from swarmgrad.protocol.step.gather import MOST, stragglers
 from swarmgrad.protocol.types import bitmap
@@ -81,9 +80,7 @@ class Deliveries:
     def _judge_deliveries(self) -> set[PeerId]:
         stage, ctx, view, grid = self._stage, self._stage.ctx, self._stage.view, self._stage.grid
         viable = self._inputs.total() >= view.min_contributors
-        # Judges may give up their gradients, and then with the auditors are most of some rows.
-        judges = {peer for case in view.state.trials.cases.values() for peer in juries.called(case)}
-        excused = view.benched.union(view.quiet, ctx.down, judges, view.audits.on_duty if judges else ())
+        excused = view.benched.union(view.quiet, ctx.down)
         short = self._falling_short(excused if viable else view.benched)
         if viable and not self._scarce:
             short -= self._took.keys()

@@ -14,7 +14,7 @@ from swarmgrad.protocol.disputes.health import Health
 from swarmgrad.protocol.effects import Milestone
 from swarmgrad.protocol.jobs import Contribute, Contribution, Unfinished, Unsteady
 from swarmgrad.protocol.rules.parts.debts import LANES, RESEND_STEPS, onward, unpaid
-from swarmgrad.protocol.rules.parts.rounds import rounds_per_peer
+from swarmgrad.protocol.rules.parts.lines import turns
 from swarmgrad.protocol.rules.training import efforts, gradients
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.trials.claims import Failure
@@ -25,14 +25,8 @@ from swarmgrad.protocol.types.messages import Abstain, Submit
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Deferral, Effort, Input
 
-COMPUTE_BOUND_SHARE = 0.35
-"""Above this share of a step, a second gradient no longer hides behind the exchange."""
-DOMINANCE = 4
-"""A gradient that takes so many times the exchange is nearly all of a step."""
-MIN_DOMINANT_SECONDS = 0.5
-"""It must also take this long. Shorter steps jitter by as much as an audit takes."""
 MAX_MISSES = 6
-"""The steps that I may miss in a row before I shrink my batch. An audit or a trial can cost a few."""
+"""The steps that I may miss in a row before I shrink my batch. A trial can cost a few."""
 TIMELY_SHARE = 0.5
 """A gradient that takes at most this share of a step is not what makes its peer late."""
 TIMELY_FACTOR = 1.25
@@ -57,10 +51,8 @@ class Contributor:
         """When my last height began."""
         self._training = False
         """I have begun a gradient since the last step."""
-        self.auditing_at = 0
-        """A height into which an audit from the one before will run."""
         self.last: Contribution | None = None
-        """The last round that I have sent."""
+        """The last gradient that I have sent."""
         self._sent: dict[tuple[GradientSpec, int], tuple[Input, Blob]] = {}
         """Slices that I may have to send again, by gradient and column."""
         self.deposits = Deposits(ctx)
@@ -75,31 +67,19 @@ class Contributor:
     def _seconds(self) -> float:
         return self._ctx.view.effort(self._ctx.me) * self._ctx.pace.typical("gradient", 0)
 
-    @property
-    def compute_bound(self) -> bool:
-        return self._seconds > COMPUTE_BOUND_SHARE * self._ctx.step_seconds
-
-    @property
-    def dominant(self) -> bool:
-        """My gradient far outlasts the exchange, which I judge by waits that no audit lengthens."""
-        pace = self._ctx.pace
-        half_exchange = pace.typical("attest", 0) + pace.typical("agreement", inf)
-        return self._seconds > max(DOMINANCE * 2 * half_exchange, MIN_DOMINANT_SECONDS)
-
-    def begin(self, stage: Stage, auditing: bool, then: Callable[[], None], health: Health) -> None:
-        """`auditing` excuses me. `then` runs once I have nothing more to send, either way."""
+    def begin(self, stage: Stage, then: Callable[[], None], health: Health) -> None:
+        """`then` runs once I have nothing more to send, either way."""
         ctx, view, columns = self._ctx, stage.view, range(stage.grid.columns)
         self._began, benched = stage.started, ctx.me in view.benched or not health.fit
         debts = {} if benched else self._debts(stage)
         fresh = [column for column in columns if column not in view.dues.batch(ctx.me).displaced]
         backlog = self._deposit()
-        if auditing or benched or backlog or not fresh or self._rests(stage):
-            # This shows that I audit, but not whom: the target may be in any row.
+        if benched or backlog or not fresh or self._rests(stage):
             unserved = {self._owner(stage, column) for column in columns if column not in debts}
             stage.outbox.post(sorted(unserved), Abstain(stage.height), relay=True)
             self._send(stage, debts)
-            self._misses -= not view.lineup
-            if (auditing or ctx.me in view.dues.idle) and not benched:
+            self._misses -= not view.run.task.has_rounds
+            if ctx.me in view.dues.idle and not benched:
                 ctx.note("abstained", step=stage.step)
             return then()
         self._training = True
@@ -133,7 +113,7 @@ class Contributor:
                 stage.mark("gradient")
                 if stage.elapsed <= TIMELY_FACTOR * ctx.pace.typical(f"inputs to {stage.columns[-1]}", 0):
                     self._timely = stage.step, fresh
-                self.last = result if view.lineup else None
+                self.last = result
                 slices = {c: (result.statement(stage.height, c), result.inputs[c]) for c in fresh}
                 self._sent |= {(result.spec, column): held for column, held in slices.items()}
                 self._send(stage, slices)
@@ -228,22 +208,24 @@ class Contributor:
         """Shrink my batch while computing it is what makes me late, and grow it when there is room."""
         ctx = self._ctx
         used = work.share_of(ctx.me)
-        if ctx.view.lineup:
+        if ctx.view.run.task.has_rounds:
             self._misses, self._training = 0 if used >= 0.5 else self._misses + self._training, False
             return self._fit_round()
         self._misses = 0 if used >= 0.5 else self._misses + 1
         wasted, self._training = self._training and self._misses > 1, False
         self._defer(work)
         self._deposit()
-        patience = 2 if self._seconds > ctx.step_seconds else MAX_MISSES
+        # The checks take the rest of a step, and no tile waits for those.
+        step = min(ctx.step_seconds, ctx.pace.typical("tiles", inf) + ctx.pace.typical("agreement", inf))
+        patience = 2 if self._seconds > step else MAX_MISSES
         late, effort = self._misses >= patience, ctx.view.effort(ctx.me)
-        room = (TIMELY_SHARE if late else HOPEFUL_SHARE) * ctx.step_seconds
+        room = (TIMELY_SHARE if late else HOPEFUL_SHARE) * step
         fitting = self._fitting(room)
         if fitting < effort if late else fitting > effort and used and self._seconds:
             self._announce(fitting)
         elif used:
             self._rest = FIRST_REST
-        elif effort == 1 and wasted and self._seconds > HOPEFUL_SHARE * ctx.step_seconds:
+        elif effort == 1 and wasted and self._seconds > HOPEFUL_SHARE * step:
             self._rest_until = ctx.now + self._rest * self._seconds
             self._rest = min(2 * self._rest, LONGEST_REST)
         return None
@@ -257,8 +239,8 @@ class Contributor:
         run, effort = ctx.view.run, ctx.view.effort(ctx.me)
         # My first timings of the tiles may be cut short by a guess or a restart. A step's time is not.
         step = ctx.pace.typical("step", 0, fewest_samples=3) or max(ctx.step_seconds, ctx.now - self._began)
-        size = len(ctx.view.grid.place), run.rules.trainers, run.steps
-        tiles = max(ctx.pace.typical("tiles", 0), step / max(2, rounds_per_peer(*size)))
+        size = len(ctx.view.grid.place), ctx.view.places, run.steps
+        tiles = max(ctx.pace.typical("tiles", 0), step / max(2, turns(*size)))
         limit = tiles / (HOPEFUL_SHARE if self._misses else TIMELY_SHARE)
         if self._seconds:
             missing = self._misses >= MAX_MISSES

@@ -1,17 +1,15 @@
-"""An owner's duty: clip a row's inputs into a tile, have it audited, and hand it to the committee."""
+"""An owner's duty: clip a row's inputs into a tile, have it attested, and hand it to the committee."""
 
-from collections.abc import Callable
 from functools import partial
 from math import ceil
 
 from swarmgrad.crypto.hashing import Blob, Buffer
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.detector import Duty
-from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile, SaveBundle
+from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile
 from swarmgrad.protocol.rules.parts import speeds
 from swarmgrad.protocol.rules.training import roots
 from swarmgrad.protocol.rules.training.attesters import Attesters
-from swarmgrad.protocol.rules.trials.cases import CHALLENGE_BLOCKS, oldest_to_show
 from swarmgrad.protocol.step.deposits import Deposits
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, Gather
 from swarmgrad.protocol.types.blocks import Outcome, Signed
@@ -36,11 +34,8 @@ def keep_residue(stage: Stage, outcome: Outcome, residue: Buffer | None) -> None
 
 
 class TileOwner:
-    def __init__(
-        self, stage: Stage, row: int, column: int, deposits: Deposits, refuted: Callable[[Signed], bool]
-    ) -> None:
-        """`refuted` tells whether an input is known to be wrong."""
-        self._stage, self._row, self._column, self._refuted = stage, row, column, refuted
+    def __init__(self, stage: Stage, row: int, column: int, deposits: Deposits) -> None:
+        self._stage, self._row, self._column = stage, row, column
         ctx, self._deposits = stage.ctx, deposits
         self._promised: set[PeerId] = set()
         self._senders = stage.view.dues.senders(row, column) - stage.view.benched
@@ -68,11 +63,16 @@ class TileOwner:
         self._carry = ctx.blobs.held(due) if due else None
         self._barred = not (self._carry or carries.admits(ctx.me, row, column, None))
         """I have lost a second residue too soon, so the column would refuse my tile."""
-        slow_links = stage.view.lineup or ctx.pace.typical("upload", 0) > STREAMING_SHARE * ctx.step_seconds
+        slow_links = (
+            stage.view.run.task.has_rounds
+            or ctx.pace.typical("upload", 0) > STREAMING_SHARE * ctx.step_seconds
+        )
         self._following = self._more_attesters() if slow_links and not self._barred else []
         """The attesters that get each part of the bundle as I do."""
         if self._carry:
-            if not stage.view.lineup:  # There the same members attest at each step, and keep the residue.
+            if (
+                not stage.view.run.task.has_rounds
+            ):  # There the same members attest at each step, and keep the residue.
                 self._pass_on(self._carry)
         elif self._barred:
             self._abstain()
@@ -135,22 +135,13 @@ class TileOwner:
         if self._barred:
             return
         inputs = [self._inputs.pop(peer) for peer in sorted(self._inputs)]
-        inputs = [(signed, blob) for signed, blob in inputs if not self._refuted(signed)]
-        if not inputs:
-            self._abstain()
-            return
         statements = tuple(signed for signed, _ in inputs)
         middle = speeds.middle(self._timings.values() or [speeds.timing(stage.elapsed / ctx.step_seconds, 0)])
         timings = speeds.pack(self._timings.get(signed.signer, middle) for signed in statements)
 
         def publish(result: Clipping) -> None:
             bundle = result.parts[0]
-            if len(inputs) > 1:
-                ctx.blobs.unhurried.add(bundle.digest)
-            # Where nobody audits, a challenge is rare enough to be answered from disk.
-            unaudited = stage.view.lineup and stage.view.lineup.is_certain
-            for part in result.parts:
-                ctx.blobs.hold(part, stage.view.height + (0 if unaudited else CHALLENGE_BLOCKS))
+            ctx.blobs.hold(bundle, stage.view.height)
             keep_residue(stage, result.outcome, result.residue)
             radius = stage.view.reaches[self._column]
             tile = Tile(
@@ -159,13 +150,10 @@ class TileOwner:
                 carry.digest if carry else None, timings,
             )  # fmt: skip
             signed = ctx.sign(tile)
-            # Whoever has seen the tile can challenge it, so it leaves only once its inputs are on my disk.
-            save = (
-                Archive(stage.step, signed, bundle)
-                if ctx.options.archive
-                else SaveBundle(stage.height, bundle, oldest_to_show(stage.view.state, ctx.me))
-            )
-            stage.scope.run(save, lambda _: self._send(signed, result))
+            if ctx.options.archive:
+                stage.scope.run(Archive(stage.step, signed, bundle), lambda _: self._send(signed, result))
+            else:
+                self._send(signed, result)
 
         blobs = [blob for _, blob in inputs]
         stage.scope.run(ClipTile(stage.view, self._row, self._column, blobs, carry), publish)
@@ -216,7 +204,7 @@ class TileOwner:
         """Each one that is passed over makes a line need more."""
         ctx = self._stage.ctx
         failures = ctx.detector.failures(peer)
-        if self._stage.view.lineup:
+        if self._stage.view.run.task.has_rounds:
             # Its substitute would also lack the residue.
             return (peer in ctx.down or failures > 1,)
         return peer in ctx.down, ctx.suspects(peer), not ctx.is_lively(peer), failures

@@ -16,7 +16,6 @@ from swarmgrad.protocol.sync.backfill import Backfill
 from swarmgrad.protocol.sync.download import Download
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Work
-from swarmgrad.protocol.types.statements import Charge
 
 STALLED_SECONDS = 5
 

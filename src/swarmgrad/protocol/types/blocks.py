@@ -15,9 +15,9 @@ from swarmgrad.protocol.types.run import Member, MemberId, PeerId
 T = TypeVar("T")
 
 MAX_COLUMNS = 1024
-MAX_AUDIT_NOTES = 8
-"""Beyond those that a step needs, there is room for the notes by which newcomers pass probation."""
 MAX_ENTRIES = 128
+MAX_REFUTED = 512
+MAX_AUTHORS = 1 << 13
 MAX_BLOCK_BYTES = 1 << 20
 DIGEST_BYTES = 32
 
@@ -116,9 +116,16 @@ class SliceResult(Record, frozen=True):
     carried: bool = False
     """It holds the last slice's residue."""
     inputs: Annotated[bytes, Meta(max_length=DIGEST_BYTES)] = b""
-    """In a run of rounds, the digest of the contributors' roots."""
+    """The digest of the contributors' roots."""
     timings: Timings = b""
     """Of its inputs, in the order of their senders' numbers, if it was this column's turn."""
+
+
+class Roots(Record, frozen=True):
+    """One for each author, in the order of their numbers."""
+
+    authors: Bitmap = b""
+    roots: Annotated[bytes, Meta(max_length=DIGEST_BYTES * MAX_AUTHORS)] = b""
 
 
 class Work(Record, frozen=True):
@@ -127,7 +134,8 @@ class Work(Record, frozen=True):
     radii: Annotated[tuple[Length, ...], Meta(max_length=MAX_COLUMNS)]
     """The published clipping radius of each slice."""
     slices: Annotated[tuple[SliceResult, ...], Meta(min_length=1, max_length=MAX_COLUMNS)]
-    audits: Annotated[tuple[Signed, ...], Meta(max_length=MAX_AUDIT_NOTES)]
+    roots: Roots
+    """Of the gradients that their lines have confirmed."""
 
     @property
     def digests(self) -> tuple[bytes, ...]:
@@ -167,13 +175,10 @@ class Lapse(Record, tag="lapse", frozen=True):
     certificate: Certificate
 
 
-class Confirmed(Record, tag="confirmed", frozen=True):
-    """Enough of a trainer's line have repeated its round of this step, and got this root."""
+class Refuted(Record, tag="refuted", frozen=True):
+    """Accusations of results that their lines have overruled in this step. Each voter reads the checks."""
 
-    trainer: MemberId
-    state_hash: Digest
-    root: Root
-    certificate: Certificate
+    accusations: Annotated[tuple[Signed, ...], Meta(min_length=1, max_length=MAX_REFUTED)]
 
 
 class Invitation(Record, frozen=True):
@@ -196,7 +201,7 @@ class Application(Record, tag="application", frozen=True):
     """As in `Signed`. The block that holds it shows an earlier key that it has never voted."""
 
 
-Entry = Signed | Verdict | Equivocation | Lapse | Confirmed | Application
+Entry = Signed | Verdict | Equivocation | Lapse | Refuted | Application
 """A signed entry is an accusation, a presence, an effort or news of invitations."""
 
 

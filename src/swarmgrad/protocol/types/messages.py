@@ -130,19 +130,17 @@ class WantTile(Record, tag="want-tile", frozen=True):
     fingerprint: Fingerprint | None = None
 
 
-class WantHeader(Record, tag="want-header", frozen=True):
-    """From an auditor in another column: the signed tile, without its bytes."""
+class WantInputs(Record, tag="want-inputs", frozen=True):
+    """From a checker, where machines differ: show me your gradient as soon as you have it."""
 
     height: Count
-    fingerprint: Fingerprint
 
 
-class WantHeaders(Record, tag="want-headers", frozen=True):
-    """From an auditor that no plan has led to a committed tile: those of this place, without their bytes."""
+class Show(Record, tag="show", frozen=True):
+    """The blob is that of my input."""
 
     height: Count
-    row: Count
-    column: Count
+    given: Signed
 
 
 class Want(Record, tag="want", frozen=True):
@@ -297,7 +295,7 @@ class Rival(Record, tag="rival", frozen=True):
 
 Message = (
     Signed | Certified | Routed | Abstain | Inspect | Part | Offer | Push | WantTile | Want | Give
-    | Lack | WantHeader | WantHeaders | Submit | Deposit | Kept
+    | Lack | WantInputs | Show | Submit | Deposit | Kept
     | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
     | Parcel | Returned | Meet | Compare | Rival | WantCommits | Pruned | WantBase | Base
 )  # fmt: skip

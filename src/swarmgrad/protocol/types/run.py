@@ -173,7 +173,7 @@ class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def exact(self) -> bool:
-        """Every machine computes the same bytes for a gradient, so audits compare digests."""
+        """Every machine computes the same bytes for a gradient, so checkers compare roots."""
         return self.suspend_gap == 0
 
 
@@ -189,7 +189,6 @@ class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     """The share of the roll that may be hostile. Friends who lower it get a swarm that pauses less."""
     expiry_days: Annotated[float, Meta(ge=0)] = 14
     """So long an absence takes a member, or an unused invitation, off the roll. 0 is never."""
-    audit_rate: Annotated[float, Meta(gt=0, le=1)] = 0.115
     trainers: Annotated[int, Meta(ge=1, le=64)] = 32
     """The most members that train in one step of a run of rounds. The others recompute their rounds."""
     aggregation: str = CENTERED_CLIPPING
@@ -225,7 +224,7 @@ class Origin(Struct, frozen=True, forbid_unknown_fields=True):
     data_since: int = 0
     """The step after which that data began."""
     probation: tuple[tuple[PeerId, int], ...] = ()
-    """Those of `former` who were on probation, with the audits that each has still to pass."""
+    """Those of `former` who were on probation, with the confirmed gradients that each still needs."""
     ancestors: tuple[tuple[bytes, int], ...] = ()
     """The runs before the earlier one, newest first, each with the last of its steps that was kept."""
     admitted: Annotated[int, Meta(ge=0)] = 0

@@ -24,14 +24,8 @@ class Domain:
     def beacon(self, height: int, previous: bytes) -> bytes:
         return derive("beacon", self.run_id, height, previous)
 
-    def ticket(self, height: int, beacon: bytes) -> bytes:
-        return derive("ticket", self.run_id, height, beacon)
-
     def ballot(self, case: bytes, finding: Finding) -> bytes:
         return derive("ballot", self.run_id, case, finding)
-
-    def round(self, name: bytes, root: bytes) -> bytes:
-        return derive("round's inputs", self.run_id, name, root)
 
     def lapse(self, height: int, owner: PeerId) -> bytes:
         return derive("lapse", self.run_id, height, owner)

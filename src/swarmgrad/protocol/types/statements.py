@@ -11,13 +11,13 @@ from swarmgrad.errors import Invalid
 from swarmgrad.numeric import pieces
 from swarmgrad.protocol.types.blocks import (
     DIGEST_BYTES,
+    MAX_AUTHORS,
     MAX_COLUMNS,
     MAX_ENTRIES,
     Bitmap,
     BlockBytes,
     BlsSignature,
     Certificate,
-    Confirmed,
     Count,
     Digest,
     Entry,
@@ -27,6 +27,7 @@ from swarmgrad.protocol.types.blocks import (
     Phase,
     Record,
     Root,
+    Roots,
     Signed,
     SliceResult,
     Timings,
@@ -42,6 +43,10 @@ Fingerprint = Annotated[bytes, Meta(min_length=FINGERPRINT_BYTES, max_length=FIN
 DRAW_BYTES = 16
 Draw = Annotated[bytes, Meta(min_length=DRAW_BYTES, max_length=DRAW_BYTES + BATCH_NUMBER_BYTES)]
 MAX_PATH_BYTES = 2 * DIGEST_BYTES * pieces.MOST.bit_length()
+MAX_RESULTS = 24
+MAX_CALLS = 16
+"""Of one leader in one round."""
+Peers = Annotated[tuple[MemberId, ...], Meta(max_length=MAX_AUTHORS)]
 TileList = Annotated[tuple[tuple[Count, Fingerprint], ...], Meta(max_length=1 << 14)]
 """Rows with the start of their signed tile's digest. Full digests bind the result, in `Recipe`."""
 
@@ -174,35 +179,55 @@ class Complaint(Statement, frozen=True):
     owners: Annotated[tuple[tuple[MemberId, BlsSignature], ...], Meta(max_length=MAX_ENTRIES)]
 
 
-class AuditNote(Statement, frozen=True):
-    """I was drawn, as my ticket shows, and I recomputed this peer's gradient and found it right."""
-
-    ticket: BlsSignature
-    target: MemberId
-
-
-class RoundResult(Record, frozen=True):
-    trainer: MemberId
+class Result(Record, frozen=True):
+    author: MemberId
     effort: Eighths
     draw: Draw
     root: Root
-    signature: BlsSignature
-    """My share of a `Confirmed`."""
+    """Empty if I cannot confirm any."""
 
 
 class Checked(Statement, frozen=True):
-    """The rounds of this step that I have computed."""
+    """Gradients of this step that I have computed: my own, or those in whose lines I stand."""
 
     step: Count
     state_hash: Digest
-    results: Annotated[tuple[RoundResult, ...], Meta(max_length=MAX_ENTRIES)]
+    results: Annotated[tuple[Result, ...], Meta(max_length=MAX_RESULTS)]
 
 
-class Confirmations(Statement, frozen=True):
-    """From a leader: nobody need repeat these rounds any more."""
+class Call(Statement, frozen=True):
+    """From a leader: each gradient that is still open, with the checkers that it wants for it."""
 
     round: Count
-    rounds: Annotated[tuple[Confirmed, ...], Meta(max_length=MAX_ENTRIES)]
+    number: Annotated[int, Meta(ge=1, le=MAX_CALLS)]
+    stand_ins: Annotated[tuple[tuple[MemberId, Peers], ...], Meta(max_length=MAX_AUTHORS)]
+
+
+class Query(Statement, frozen=True):
+    """From a leader: these roots do not give a slice's `inputs`. Which of its inputs have others?"""
+
+    round: Count
+    column: Count
+    inputs: Digest
+    roots: Roots
+
+
+class Strays(Statement, frozen=True):
+    """The answer to a query, with its roots."""
+
+    column: Count
+    inputs: Annotated[tuple[Signed, ...], Meta(max_length=MAX_AUTHORS)]
+    others: Roots
+
+
+class Proof(Statement, frozen=True):
+    """From a leader: the reports behind its proposal that one committee must read, or else every voter."""
+
+    round: Count
+    committee: Count | None
+    heralds: Peers
+    """Those who are to pass it on."""
+    reports: Annotated[tuple[Signed, ...], Meta(max_length=MAX_AUTHORS)]
 
 
 class Plan(Statement, frozen=True):
@@ -269,8 +294,6 @@ class Charge(IntEnum):
     GRADIENT = 0
     TILE = 1
     SLICE = 2
-    WITHHOLDING = 3
-    """A challenge to a tile's owner, to show inputs that it would not give to an auditor."""
 
 
 class Accusation(Statement, frozen=True):
@@ -281,10 +304,9 @@ class Accusation(Statement, frozen=True):
     attestation: Signed | None = None
     recipe: Recipe | None = None
     suspect: Count = 0
-    """In a challenge, the place in the tile of the input that I wanted to audit.
-
-    Against a `Checked`, the place of the wrong result.
-    """
+    """Against a `Checked`, the place of the wrong result."""
+    overruled: bool = False
+    """I have only read a line's reports. It belongs in a `Refuted`, and can cost me nothing."""
 
 
 class Presence(Statement, frozen=True):
@@ -344,9 +366,11 @@ AnyStatement = (
     | Attestation
     | Holdings
     | Complaint
-    | AuditNote
     | Checked
-    | Confirmations
+    | Call
+    | Query
+    | Strays
+    | Proof
     | Plan
     | Claim
     | NewRound

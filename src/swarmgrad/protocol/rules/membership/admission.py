@@ -49,7 +49,7 @@ def admit(view: View, state: State, application: Application) -> list[LedgerEven
         state.membership.unused_invitations = max(0, state.membership.unused_invitations - 1)
         state.membership.waiting.add(peer)
     else:
-        state.membership.probation[peer] = membership.PROBATION_AUDITS
+        state.membership.probation[peer] = membership.PROBATION_GRADIENTS
     state.membership.members.append(member)
     state.membership.seen.append(state.height)
     return [LedgerEvent("joined", peer)]

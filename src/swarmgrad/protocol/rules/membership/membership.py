@@ -35,10 +35,10 @@ GATHERING_SECONDS = 600
 """The longest that a large swarm gathers changes for its next layout."""
 CONTRIBUTORS_PER_SEAT = 3
 """The most without a vote. Voters then fill half of the rows, so a step needs none of the others."""
-PROBATION_AUDITS = 3
-"""The audits that a member on probation must pass."""
+PROBATION_GRADIENTS = 3
+"""The confirmed gradients that end probation."""
 PROBATION_STEPS = 64
-"""After so many steps without passing one, it makes way. It has a step more for each other place."""
+"""After so many steps without one, it makes way. It has a step more for each other place."""
 NO_ROOM_ON_PROBATION = "too many peers are on probation: try later"
 
 
@@ -125,8 +125,8 @@ def changes_standing(state: State, peer: PeerId, presence: Presence) -> bool:
     return presence.leaving != (peer in state.membership.away)
 
 
-def count_audit(state: State, target: PeerId, work: Work) -> list[LedgerEvent]:
-    """An ally will vouch for anything, so the newcomer must also have put work before the honest auditors."""
+def count_confirmed(state: State, target: PeerId, work: Work) -> list[LedgerEvent]:
+    """A gradient counts towards probation if the step has used most of it."""
     if target not in state.membership.probation or work.share_of(target) < 0.5:
         return []
     state.membership.probation[target] -= 1
@@ -138,7 +138,7 @@ def count_audit(state: State, target: PeerId, work: Work) -> list[LedgerEvent]:
 
 
 def _end_probations(state: State) -> list[LedgerEvent]:
-    """Call at each step. Whoever passes no audit must not keep others out, so it waits ever longer."""
+    """Call at each step. Whoever gets none confirmed must not keep others out, so it waits ever longer."""
     term, news = PROBATION_STEPS + _room_without_votes(state.membership.layout.seats) - 1, []
     for peer in state.membership.layout.probationers:
         if (
@@ -188,8 +188,7 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
         state.membership.layout = narrowed(state, _draw(state, _seated(state), state.membership.redraws))
         state.membership.layout_since = state.height
         state.membership.redraws += 1
-    # One more place redraws the trainers and their checkers, so a leader may add it only if no draw can harm.
-    if block.work and (view.lineup is None or view.lineup.is_certain):
+    if block.work:
         _add_contributors(rules, state)
     if state.membership.next_layout is None:
         _prepare_layout(view, state, block)

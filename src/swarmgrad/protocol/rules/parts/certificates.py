@@ -7,7 +7,7 @@ from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.parts.grid import Grid, majority, quorum
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Certificate, Confirmed, Phase, require
+from swarmgrad.protocol.types.blocks import Certificate, Phase, require
 from swarmgrad.protocol.types.run import Member, PeerId
 from swarmgrad.protocol.types.signing import NO_SUBJECT, Domain
 from swarmgrad.protocol.types.statements import Certified
@@ -25,7 +25,6 @@ class Certificates:
     grid: Grid
     height: int
     proven: set[tuple[Phase, bytes, Certificate]] = field(default_factory=set)
-    proven_rounds: set[Confirmed] = field(default_factory=set)
 
     def verify_bls(self, signers: Collection[PeerId], message: bytes, signature: bytes) -> bool:
         return self.verifier.bls_verify([self.members[peer].bls_key for peer in signers], message, signature)

@@ -9,7 +9,7 @@ only if they lead four steps in a row.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import cached_property, reduce
 from operator import attrgetter, or_
 
@@ -54,6 +54,8 @@ class Source(Struct, frozen=True, array_like=True):
     draw: bytes
     drawn: int
     """The step for which its batch was drawn."""
+    root: bytes
+    """As its line has confirmed it."""
 
 
 class Batch(Struct, frozen=True, array_like=True):
@@ -71,7 +73,7 @@ class Lane(Struct, frozen=True):
     debts: dict[PeerId, dict[int, Source]] = {}
     """For each member and column, the unused slice of a gradient that was used in part."""
     missed: dict[PeerId, Source] = {}
-    """For each kept batch, the gradient that its member may have computed from it."""
+    """For each kept batch, the gradient that its member has computed from it, if that is confirmed."""
 
     def deferring(self, peer: PeerId) -> "Lane":
         """The member owes the slices of that gradient, and no longer its batch."""
@@ -219,12 +221,12 @@ class Dues:
         state_hash: bytes,
         effort: Callable[[PeerId], int],
         waivers: Mapping[PeerId, int],
-        unconfirmed: Collection[PeerId] = (),
+        roots: Mapping[PeerId, bytes],
     ) -> tuple[Lane, set[PeerId]]:
         """The lane after this step, and the members for which it has waived something.
 
-        What a member without a seat owes waits for its return. The rounds of the `unconfirmed` make no
-        debts, since nobody checks a round after its step.
+        What a member without a seat owes waits for its return. Only the gradients with confirmed
+        `roots` make debts, since nobody checks one after its step.
         """
         columns, later, missed = self._grid.columns, self._step + LANES, self._missed(work)
         kept, debts, waived = self._lane.kept.copy(), self._lane.debts.copy(), set()
@@ -233,16 +235,19 @@ class Dues:
         for peer in sorted(((missed.keys() | kept.keys()) - self.idle | debts.keys()) & self.members):
             unused, batch, factor = missed.get(peer, set()), self.batch(peer), 1 << doublings.get(peer, 0)
             owed = {column: debt for column, debt in debts.pop(peer, {}).items() if column in unused}
-            void = peer in unconfirmed and peer in self.repeats  # Its old debts stay as they are.
+            void = peer not in roots and peer in self.repeats  # Its old debts stay as they are.
             fresh = set() if void else unused.difference(batch.displaced)
             if peer not in self.idle:
                 kept.pop(peer, None)
-            source = Source(self._step, state_hash, effort(peer), batch.draw, batch.step)
+            source = Source(
+                self._step, state_hash, effort(peer), batch.draw, batch.step, roots.get(peer, b"")
+            )
             # A repeated batch always makes debts, since only those move on to other owners.
             if fresh and (len(fresh) < columns - len(batch.displaced) or peer in self.repeats):
                 owed |= dict.fromkeys(sorted(fresh), source)
             elif fresh and later - batch.step < KEEP_STEPS * factor:
-                kept[peer], sources[peer] = batch, source
+                kept[peer] = batch
+                sources |= {peer: source} if source.root else {}
             elif fresh:
                 waived.add(peer)
             young = {c: debt for c, debt in owed.items() if later - debt.drawn < FORGIVE_STEPS * factor}

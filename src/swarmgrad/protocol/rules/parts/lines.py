@@ -46,6 +46,11 @@ class Standard(NamedTuple):
     certain: int
     """So many signers also do, wherever they stand, since they cannot all be hostile."""
 
+    @property
+    def is_certain(self) -> bool:
+        """Whether no lie can count, however the draws fall."""
+        return self.lead == self.certain
+
     def is_met(self, line: Iterable[PeerId], signers: Collection[PeerId]) -> bool:
         """`signers` are of the line."""
         lead, left = 0, len(signers)
@@ -78,6 +83,7 @@ def standard(seats: int, allies: int, odds: Fraction, fewest: int = 1) -> Standa
     return Standard(next((lead for lead in leads if capture(seats, allies, lead) <= odds), certain), certain)
 
 
+@cache
 def standards(checkers: int, hostile: int, authors: int, odds: Fraction) -> tuple[Standard, Standard]:
     """What confirms a checker's own result, and what decides without its word. `odds` are a whole step's."""
     return (
@@ -100,6 +106,8 @@ class Lines:
         """The ring holds the authors too. Checkers who are `reserves` stand at the end of every line."""
         self.ring, self.checkers, self.confirming, self.overruling = ring, checkers, confirming, overruling
         self.place = {peer: place for place, peer in enumerate(ring)}
+        self.reach = 3 * overruling.lead + 4
+        """So much of a line nearly always settles a gradient, although the hostile are silent."""
         self._regulars = checkers.difference(reserves)
         self._reserves = [peer for peer in ring if peer in checkers and peer not in self._regulars]
 

@@ -16,7 +16,7 @@ from swarmgrad.protocol.types.canonical import ORDERED
 from swarmgrad.protocol.types.run import FULL_EFFORT, Member, PeerId
 from swarmgrad.protocol.types.statements import Charge
 
-Role = Literal["contributor", "owner", "accuser", "challenger", "probationer"]
+Role = Literal["contributor", "author", "accuser", "probationer"]
 FIRST_SUSPENSION_BLOCKS = 16
 HEARING_REDRAWS = 8
 """Examiners' word lapses once the jury has sat through so many redraws, as a step may need the accused."""
@@ -50,18 +50,8 @@ class Case(Struct, frozen=True):
     """They look at a case that waits, until they have made their finding."""
     hearing: Finding | None = None
     """That finding. It decides how soon the jury sits, and punishes nobody."""
-    credible: bool = False
-    """A gross charge of poison, by an accuser with a clean record."""
-    vetoes: bool = False
-    """It is credible, and no earlier case has dealt with the accused already."""
-    acted_on: bool = False
-    """It acts in full before its trial: it vetoes, and was made while accusers were trusted."""
-    adjourned: int = 0
-    """The block at which a challenge was first put off until its owner is back."""
-    recalled: tuple[tuple[PeerId, ...], ...] = ()
-    """Its panels from before that. They sit again, or an owner could stay away until it drew its allies."""
     refuted: bool = False
-    """The accused input contradicts a confirmed round."""
+    """A line has overruled the accused result."""
     redraws: int = 0
     """Since its first jury was drawn. `age` leaves them out."""
 
@@ -80,22 +70,9 @@ class Case(Struct, frozen=True):
         return self.accused[0], self.charge
 
     @property
-    def benches(self) -> bool:
-        """On the accuser's word alone, it keeps the accused's gradients out for a while."""
-        return self.charge is Charge.GRADIENT and self.credible and self.hearing is None
-
-    @property
     def upheld(self) -> bool:
         standing = self.refuted or self.redraws < HEARING_REDRAWS
         return standing and self.hearing in (Finding.UNCOMPUTABLE, Finding.GUILTY)
-
-
-class TrueRound(Struct, frozen=True):
-    """What the checkers of a round have confirmed."""
-
-    trainer: PeerId
-    step: int
-    root: bytes
 
 
 class Suspension(Struct, frozen=True):
@@ -161,9 +138,9 @@ class Membership(_Part, kw_only=True):
     returned_at: dict[PeerId, int] = {}
     """The step at which each member last came back."""
     probation: dict[PeerId, int] = {}
-    """How many more audits each probationer must pass."""
+    """How many more confirmed gradients each probationer needs."""
     unproven_steps: dict[PeerId, int] = {}
-    """The steps in which each of them has had a place since it last passed one."""
+    """The steps in which each of them has had a place since its last one."""
 
     invitations: set[bytes] = set()
     """The keys of those that have been used."""
@@ -220,8 +197,6 @@ class Training(_Part, kw_only=True):
     waivers: dict[PeerId, int] = {}
     """How often a batch or a debt of each member has been waived."""
     carries: Carries = Carries()
-    rounds: dict[bytes, TrueRound] = {}
-    """By name, the confirmed rounds that no step has used in full."""
     speeds: Speeds = Speeds()
     turnout: float = 0.0
     """How many inputs a slice has lately had."""
@@ -263,14 +238,6 @@ class Trials(_Part, kw_only=True):
     """The block with each member's last report on that."""
     juror_debt: int = 0
     """Jurors called beyond the allowance. Those who find against the accused are taken off again."""
-    alert_until: int = 0
-    """The height until which every voter audits."""
-    watch_until: int = 0
-    """The height until which more voters than usual are drawn to audit."""
-    distrust_until: int = 0
-    """The height until which an accusation alone brings no early trial and no alert."""
-    vetoes: int = 0
-    """How often the next step has been dropped and redone."""
     idle_blocks: int = 0
     """How many blocks in a row have been made while the swarm did not train."""
 
@@ -311,8 +278,8 @@ class State(_Part, kw_only=True):
             peer for peer, term in self.trials.suspensions.get(role, {}).items() if term.until > self.height
         }
 
-    def suspend(self, peer: PeerId, role: Role, *, doubling: bool = True) -> None:
+    def suspend(self, peer: PeerId, role: Role) -> None:
         terms = self.trials.suspensions.get(role, {})
-        count = terms[peer].count + 1 if doubling and peer in terms else 1
+        count = terms[peer].count + 1 if peer in terms else 1
         until = self.height + (FIRST_SUSPENSION_BLOCKS << min(count - 1, 30))
         self.trials.suspensions[role] = terms | {peer: Suspension(until, count)}

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from fractions import Fraction
 from functools import cached_property, lru_cache
 from itertools import compress, count
 from operator import attrgetter
@@ -16,9 +17,15 @@ from swarmgrad.protocol.rules.parts.certificates import Certificates
 from swarmgrad.protocol.rules.parts.debts import Dues
 from swarmgrad.protocol.rules.parts.exchange import Pick, Terms
 from swarmgrad.protocol.rules.parts.grid import Grid, Layout, grid_of, quorum, tolerated
-from swarmgrad.protocol.rules.parts.rounds import Lineup
+from swarmgrad.protocol.rules.parts.lines import (
+    Lines,
+    choose_trainers,
+    draw_ring,
+    standards,
+    step_odds,
+    trainer_count,
+)
 from swarmgrad.protocol.rules.state import batches, roll
-from swarmgrad.protocol.rules.state.audits import AuditRules
 from swarmgrad.protocol.rules.state.leaders import LIVELY_BLOCKS, LeaderOrder, leader_order
 from swarmgrad.protocol.rules.state.state import LedgerEvent, State
 from swarmgrad.protocol.types.blocks import Certificate, Phase, Signed, require
@@ -28,8 +35,6 @@ from swarmgrad.protocol.types.statements import Charge
 
 MAX_STEP_GAIN = 1.25
 """When a swarm grows at once, its steps are at most this many times the mean of their inputs."""
-BRIEF_BENCH_BLOCKS = 4
-"""How long the accused sit out while accusers are distrusted: as long as a sound case takes."""
 
 _codec_of = lru_cache(maxsize=8)(Codec)
 
@@ -105,7 +110,7 @@ class View:
     def _owning(self, layout: Layout) -> tuple[frozenset[PeerId], tuple[int, ...]]:
         """A committee's tiles go to its fittest voters, even if all have some fault."""
         state, lapsed = self.state, self.state.lapsed()
-        doubted = state.suspended("owner") | state.training.resting.keys() | self._upheld(Charge.TILE)
+        doubted = state.training.resting.keys() | self._upheld(Charge.TILE)
 
         def faults(peer: PeerId) -> tuple[bool, bool, int, bool]:
             return (
@@ -193,36 +198,20 @@ class View:
     @cached_property
     def sampled(self) -> list[PeerId]:
         """The members whose inputs the radii follow."""
-        return radius.sample(self.gauges, self.lineup.trainers if self.lineup else self.grid.place)
+        return radius.sample(self.gauges, self.authors if self.run.task.has_rounds else self.grid.place)
 
     @property
     def settled(self) -> bool:
         """Nothing is left for an empty block to do."""
         return self.state.training.hashed_step == self.state.training.step and not self.state.trials.cases
 
-    @property
-    def trusting(self) -> bool:
-        """Accusations act before their trial, unless one has lately proved empty."""
-        return self.state.height >= self.state.trials.distrust_until
-
-    @property
-    def redoing(self) -> bool:
-        """A veto has dropped this step, so most of its gradients are ready and it will be quick."""
-        return self.state.trials.vetoes > 0 and not self.state.membership.redraws
-
     @cached_property
     def benched(self) -> frozenset[PeerId]:
         """Seated peers whose gradients are not wanted."""
         if terms := self.state.training.terms:
             return terms.benched
-        presumed = {
-            case.accused[0]
-            for case in self.state.trials.cases.values()
-            if case.benches
-            and ((case.acted_on and self.trusting) or self.height <= case.opened + BRIEF_BENCH_BLOCKS)
-        }
-        suspended = self.state.suspended("contributor")
-        return frozenset(presumed | self._upheld(Charge.GRADIENT) | suspended | self.state.trials.unfit)
+        suspended = self.state.suspended("contributor") | self.state.suspended("author")
+        return frozenset(self._upheld(Charge.GRADIENT) | suspended | self.state.trials.unfit)
 
     def _upheld(self, charge: Charge) -> set[PeerId]:
         """Those whom examiners have found against. They lose the role until their trial."""
@@ -233,20 +222,36 @@ class View:
         }
 
     @cached_property
-    def lineup(self) -> Lineup | None:
-        """Who trains and who checks, in a run of rounds."""
-        run, state = self.run, self.state
-        if not run.task.has_rounds:
-            return None
-        return Lineup(
-            state.membership.layout,
-            state.training.draw,
-            limit=run.rules.trainers,
-            steps=max(run.steps, state.training.step + 1) - run.start,
-            unable=state.membership.banned | self.terms.unfit,
-            benched=self.benched,
-            away=self.terms.away,
-        )
+    def odds(self) -> Fraction:
+        """The chance that this step may take of a wrong gradient, and again of a wrong tile."""
+        return step_odds(self.run.steps - self.run.start, self.state.training.step + 1 - self.run.start)
+
+    @cached_property
+    def places(self) -> int:
+        """How many compute a gradient for this step, if as many can."""
+        layout = self.state.membership.layout
+        if not self.run.task.has_rounds:
+            return len(self.grid.place)
+        seats, rows = len(layout.seats + layout.probationers), len(layout.seats) // layout.columns
+        return trainer_count(seats, self.run.rules.trainers, rows)
+
+    @cached_property
+    def lines(self) -> Lines:
+        """Who checks whose gradient."""
+        away, checkers = self.terms.away, self.grid.voters - self.terms.unfit
+        present = len(checkers - away)
+        ring = draw_ring(self.grid.place, self.state.training.draw)
+        needed = standards(present, self.hostile, self.places, self.odds)
+        return Lines(ring, checkers, *needed, reserves=away)
+
+    @cached_property
+    def authors(self) -> frozenset[PeerId]:
+        """Those whose new gradients this step accepts."""
+        able = self.grid.place.keys() - self.benched
+        if not self.run.task.has_rounds:
+            return frozenset(able)
+        rows = {peer: row for peer, (row, _) in self.grid.place.items()}
+        return choose_trainers(self.lines, able, self.terms.away, self.places, rows)
 
     @cached_property
     def picks(self) -> dict[PeerId, Pick]:
@@ -257,7 +262,7 @@ class View:
         return self._dues({peer: pick.number for peer, pick in self.picks.items()})
 
     def _dues(self, numbers: dict[PeerId, bytes]) -> Dues:
-        idle = frozenset(self.grid.place.keys() - self.lineup.trainers if self.lineup else ())
+        idle = frozenset(self.grid.place.keys() - self.authors if self.run.task.has_rounds else ())
         return Dues(
             self.state.training.lanes[0],
             self.state.training.step + 1,
@@ -274,7 +279,7 @@ class View:
 
     def usual_inputs(self, inputs: int) -> float:
         """What a slice's inputs count as. A plain mean would favour what attackers put in thin steps."""
-        most = self.lineup.size if self.lineup else len(self.grid.place)
+        most = self.places
         return float(min(max(self.state.training.turnout or most, inputs / MAX_STEP_GAIN), most))
 
     def divisor(self, inputs: int) -> float:
@@ -284,7 +289,7 @@ class View:
     @property
     def share_of_effort(self) -> float:
         """How much of a whole round the trainers compute, on average."""
-        trainers = self.lineup.trainers if self.lineup else ()
+        trainers = self.authors if self.run.task.has_rounds else ()
         return sum(map(self.effort, trainers)) / (FULL_EFFORT * len(trainers)) if trainers else 1
 
     def effort(self, peer: PeerId) -> int:
@@ -295,11 +300,11 @@ class View:
     def min_contributors(self) -> int:
         """More than twice the hostile, so that fast attackers are never most of a slice.
 
-        Checked rounds have too few trainers for that, and no need of it, since each one that counts is true.
+        A run of rounds has too few trainers for that.
         """
         voters = len(self.grid.voters)
-        if self.lineup:
-            return min(voters, self.lineup.size) // 3 + 1
+        if self.run.task.has_rounds:
+            return min(voters, self.places) // 3 + 1
         # A quorum is the smaller only once bans have thinned the hostile of this layout.
         return max(voters // 3 + 1, min(2 * self.hostile + 1, self.quorum))
 
@@ -315,7 +320,7 @@ class View:
     @cached_property
     def inputs_are_scarce(self) -> bool:
         """A third of each row would not make a slice, as at the floor of seats."""
-        return not self.lineup and self.min_contributors > len(self.grid.voters) // 3 + 1
+        return not self.run.task.has_rounds and self.min_contributors > len(self.grid.voters) // 3 + 1
 
     @cached_property
     def quiet(self) -> frozenset[PeerId]:
@@ -331,10 +336,6 @@ class View:
 
     def leader(self, round: int) -> PeerId:
         return self._leaders.leader(round)
-
-    @cached_property
-    def audits(self) -> AuditRules:
-        return AuditRules(self)
 
     @cached_property
     def certificates(self) -> Certificates:

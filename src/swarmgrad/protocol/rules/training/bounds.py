@@ -6,12 +6,13 @@ A statement is held to them both when it is heard and when it is accused, so wha
 from swarmgrad.protocol.rules.parts.radius import LENGTH_BYTES
 from swarmgrad.protocol.rules.parts.speeds import Timing
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import SliceResult
+from swarmgrad.protocol.types.blocks import Signed, SliceResult, encode
 from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
     MAX_PATH_BYTES,
     Checked,
     Claim,
+    Input,
     Plan,
     Statement,
     Tile,
@@ -34,13 +35,15 @@ def is_lean(view: View, statement: Statement) -> bool:
             )
         case Claim():
             return _fits(statement.result, members)
-        case Checked(results=results):
-            trainers = {result.trainer for result in results if result.trainer < members}
-            return len(trainers) == len(results)
         case Plan(columns=columns):
             rows = max(map(len, columns), default=0)
             return rows <= view.grid.rows and len(statement.slow) <= view.grid.columns // 8 + 1
     return True
+
+
+def is_lean_word(signed: Signed, told: Checked | Input) -> bool:
+    """Whether it is encoded as briefly as an honest peer's. A leader must pass it on to others."""
+    return len(signed.body) <= (MAX_INPUT_BYTES if isinstance(told, Input) else len(encode(told)))
 
 
 def _fits(result: SliceResult, members: int) -> bool:

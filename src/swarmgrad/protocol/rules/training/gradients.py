@@ -1,4 +1,4 @@
-"""Which gradient is meant. Whoever computes, audits, judges or verifies one starts from the same record."""
+"""Which gradient is meant. Whoever computes, checks, judges or verifies one starts from the same record."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -83,7 +83,7 @@ def vouched_for(statement: Signed) -> Iterator[tuple[GradientSpec, Input]]:
         yield GradientSpec.of(statement.signer, content), content
     elif isinstance(content, Checked):
         for result in content.results:
-            spec = GradientSpec(result.trainer, content.step, content.state_hash, result.effort, result.draw)
+            spec = GradientSpec(result.author, content.step, content.state_hash, result.effort, result.draw)
             yield spec, spec.statement(content.height, 0, 1, NO_ROOT, result.root or NO_ROOT)
 
 
@@ -113,6 +113,9 @@ class OwedInputs:
             if key not in heads:
                 heads[key] = self._head(given.signer, column)
             if not ((head := heads[key]) and given.body.startswith(head) and _is_readable(given)):
+                return False
+            debt = None if key is None else self._view.dues.debt(key, column)
+            if debt and read_as(given, Input).root != debt.root:
                 return False
         return True
 

@@ -1,4 +1,4 @@
-"""The one check of signed work, which auditors, judges and `swarmgrad verify` all call."""
+"""The one check of signed work, which checkers, judges and `swarmgrad verify` all call."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass

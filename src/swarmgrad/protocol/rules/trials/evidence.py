@@ -68,10 +68,8 @@ def check_form(view: View, accusation: Accusation) -> tuple[PeerId, ...]:
     require(subject.column < subject.columns, "no such column")
     require(accusation.gross or accusation.charge is Charge.GRADIENT, "only a gradient can be uncomputable")
     require(accusation.recipe is None or accusation.charge is Charge.SLICE, "a needless recipe")
-    if isinstance(subject, Input) and not view.run.task.has_rounds:
-        read_as(signed, Input)  # Only a run of checked rounds has checkers.
     if isinstance(subject, Tile):
-        require(accusation.suspect < len(subject.inputs) <= 3 * subject.columns + 3, "an impossible tile")
+        require(len(subject.inputs) <= 3 * subject.columns + 3, "an impossible tile")
         # Otherwise the tile would be wrong today and right after a join, which would frame its accuser.
         require(
             all(given.signer < len(view.state.membership.members) for given in subject.inputs),

@@ -10,7 +10,6 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.rules.parts.grid import hostile_odds, most_hostile, tolerated
 from swarmgrad.protocol.rules.state.state import Case, State, Threshold
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Charge
 
 JURY_SIZE, JURY_VOTES = 60, 36
 """The jurors on a panel, and the votes that a verdict needs."""
@@ -20,7 +19,7 @@ FALSE_VERDICT_ODDS = Fraction(1, 10**12)
 """The odds of a hostile verdict that a panel must meet while many members sleep."""
 EXAMINERS, EXAMINER_VOTES = 3, 2
 """The peers that look at a waiting case, and the votes that move it up the queue."""
-URGENT_WIDENING_BLOCKS, WIDENING_BLOCKS = 2, 5
+WIDENING_BLOCKS = 5
 """How long the first jurors have before the whole panel is called."""
 VOTERS_PER_JUROR = 32
 """Cases that nothing supports call one juror a block for so many voters, which bounds a storm's cost."""
@@ -76,24 +75,13 @@ def _has_votes(signers: set[PeerId], panel: tuple[PeerId, ...], needs: Threshold
     return len(signers.intersection(panel)) >= needs.votes or len(first) >= needs.first_votes
 
 
-def is_urgent(state: State, case: Case) -> bool:
-    """The swarm acts on this accusation alone, so it must soon learn whether that is right."""
-    return case.acted_on and case.hearing is None and state.height >= state.trials.distrust_until
-
-
 def is_hung(state: State, case: Case) -> bool:
     """Those who were called first have had their time."""
-    patience = URGENT_WIDENING_BLOCKS if is_urgent(state, case) else WIDENING_BLOCKS
-    return len(case.panels) > 1 or (bool(case.panels) and case.waited >= patience)
+    return len(case.panels) > 1 or (bool(case.panels) and case.waited >= WIDENING_BLOCKS)
 
 
 def _is_new(state: State, case: Case) -> bool:
     return state.height < case.opened + WIDENING_BLOCKS
-
-
-def _needs_hearing(state: State, case: Case) -> bool:
-    """A jury would outlast the accused's brief benching. Examiners are quicker, and can prolong it."""
-    return case.benches and _is_new(state, case) and case.accused[0] not in state.suspended("contributor")
 
 
 def _draw(state: State, case: Case, voters: list[PeerId], count: int, purpose: str) -> tuple[PeerId, ...]:
@@ -106,28 +94,12 @@ def _examiners(state: State, case: Case, voters: list[PeerId]) -> tuple[PeerId, 
     return _draw(state, case, others or voters, EXAMINERS, "examiners")
 
 
-def _challenge_panel(state: State, case: Case, voters: list[PeerId]) -> tuple[PeerId, ...]:
-    """After an adjournment, only the places of those who no longer vote are drawn anew."""
-    term = len(case.panels)
-    staying = [peer for peer in case.recalled[term] if peer in voters] if term < len(case.recalled) else []
-    return tuple(dict.fromkeys([*staying, *_examiners(state, case, voters)]))[:EXAMINERS]
-
-
-def adjourn(state: State, case: Case) -> Case:
-    recalled, since = case.panels + case.recalled[len(case.panels) :], case.adjourned or state.height
-    return replace(case, panels=(), thresholds=(), sitting=0, age=0, adjourned=since, recalled=recalled)
-
-
 def with_new_panel(state: State, case: Case, voters: list[PeerId]) -> Case:
-    if case.charge is Charge.WITHHOLDING:
-        panel = _challenge_panel(state, case, voters)
-        needs = Threshold((len(panel) + 1) // 2, len(panel) + 1)
-    else:
-        faulty = tolerated(state.membership.layout.hostile)
-        # Too few honest jurors may be awake for a small panel's votes, so a hung one doubles.
-        doublings = len(case.panels) if _is_thinned(len(voters), faulty) else min(len(case.panels), 1)
-        panel = _draw(state, case, voters, JURY_SIZE << doublings, "jury")
-        needs = _threshold(len(voters), faulty, panel)
+    faulty = tolerated(state.membership.layout.hostile)
+    # Too few honest jurors may be awake for a small panel's votes, so a hung one doubles.
+    doublings = len(case.panels) if _is_thinned(len(voters), faulty) else min(len(case.panels), 1)
+    panel = _draw(state, case, voters, JURY_SIZE << doublings, "jury")
+    needs = _threshold(len(voters), faulty, panel)
     # A small swarm's first jurors have the same share to spare as a large one's.
     first = needs.votes * FIRST_JURORS // FIRST_VOTES + 1
     first = min(first, FIRST_JURORS) if needs.first_votes == FIRST_VOTES else first
@@ -136,37 +108,20 @@ def with_new_panel(state: State, case: Case, voters: list[PeerId]) -> Case:
     return replace(case, panels=panels, thresholds=thresholds, sitting=sitting, age=0, examiners=())
 
 
-def start_challenges(state: State, voters: list[PeerId]) -> None:
-    def is_due(case: Case) -> bool:
-        present = not case.adjourned or state.membership.seen[case.accused[0]] == state.height
-        return case.charge is Charge.WITHHOLDING and not case.panels and present
-
-    waiting = [key for key, case in state.trials.cases.items() if is_due(case)]
-    for key in waiting[: max(2, len(voters) // VOTERS_PER_TRIAL)]:
-        state.trials.cases[key] = with_new_panel(state, state.trials.cases[key], voters)
-
-
 def start_trials(state: State, voters: list[PeerId], *, idle: bool) -> None:
-    """Cases wait in one queue: an urgent one, then those that examiners have upheld, and then by age."""
-    trials = {key: case for key, case in state.trials.cases.items() if case.charge is not Charge.WITHHOLDING}
+    """Cases wait in one queue: those that a line or examiners have upheld, and then by age."""
+    trials = dict(state.trials.cases)
     sitting = [case for case in trials.values() if case.panels and not is_hung(state, case)]
     waiting = [key for key, case in trials.items() if not case.panels]
     allowance, seats = (max(1, len(voters) // each) for each in (VOTERS_PER_JUROR, VOTERS_PER_TRIAL))
     state.trials.juror_debt = max(0, state.trials.juror_debt - allowance)
 
-    def jumps(case: Case) -> bool:
-        """One urgent case at a time is tried at once, however many juries sit."""
-        tried = (other for other in state.trials.cases.values() if other.panels)
-        return is_urgent(state, case) and not any(is_urgent(state, other) for other in tried)
-
-    for key in sorted(waiting, key=lambda key: (not jumps(trials[key]), not trials[key].upheld)):
+    for key in sorted(waiting, key=lambda key: not trials[key].upheld):
         case = trials[key]
-        affordable = (
-            case.upheld or idle or (state.trials.juror_debt < allowance and not _needs_hearing(state, case))
-        )
+        affordable = case.upheld or idle or state.trials.juror_debt < allowance
         # A conviction closes the other cases against the same peer, so they wait for it.
         free = all(other.accused[0] != case.accused[0] for other in sitting)
-        if free and (jumps(case) or (affordable and len(sitting) < seats)):
+        if free and affordable and len(sitting) < seats:
             case = state.trials.cases[key] = with_new_panel(state, case, voters)
             sitting.append(case)
             state.trials.juror_debt += case.sitting
@@ -174,14 +129,14 @@ def start_trials(state: State, voters: list[PeerId], *, idle: bool) -> None:
 
 def call_examiners(state: State, voters: list[PeerId]) -> None:
     """For each case that must wait, unless they have upheld the same charge against the same peer."""
-    trials = {key: case for key, case in state.trials.cases.items() if case.charge is not Charge.WITHHOLDING}
+    trials = dict(state.trials.cases)
     upheld = {case.matter for case in trials.values() if case.upheld}
-    in_hand = {(c.matter, c.credible) for c in trials.values() if called(c) and _is_new(state, c)}
+    in_hand = {(c.matter, c.gross) for c in trials.values() if called(c) and _is_new(state, c)}
     for key, case in trials.items():
-        # A like case holds this one back, but may be an ally's sham. So it must be new, and as credible.
-        held = _is_new(state, case) and in_hand & {(case.matter, True), (case.matter, case.credible)}
+        # A like case holds this one back, but may be an ally's sham. So it must be new, and as grave.
+        held = _is_new(state, case) and in_hand & {(case.matter, True), (case.matter, case.gross)}
         if case.matter in upheld:
             state.trials.cases[key] = replace(case, examiners=())
         elif not held and not called(case) and case.hearing is None:
             state.trials.cases[key] = replace(case, examiners=_examiners(state, case, voters))
-            in_hand.add((case.matter, case.credible))
+            in_hand.add((case.matter, case.gross))

@@ -1,0 +1,101 @@
+"""Attacks on checks: lies in part of a gradient or behind a true word, and work that nobody can check."""
+
+from collections.abc import Iterable
+from dataclasses import replace
+from typing import Any, ClassVar
+
+import numpy as np
+
+from swarmgrad.crypto.hashing import Buffer
+from swarmgrad.lab.attacks.base import Attack
+from swarmgrad.lab.attacks.gradients import drift_direction
+from swarmgrad.lab.attacks.harness import statement_in
+from swarmgrad.lab.attacks.roles import BadTile, ask_allies_first
+from swarmgrad.protocol.effects import Received, Send
+from swarmgrad.protocol.jobs import ClipTile, Contribution, Job
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training.attesters import Attesters
+from swarmgrad.protocol.rules.training.gradients import GradientSpec
+from swarmgrad.protocol.step.column import VERSIONS
+from swarmgrad.protocol.types.messages import Inspect, WantInputs
+from swarmgrad.protocol.types.statements import (
+    Input,
+    Tile,
+    read_as,
+)
+
+
+class Echo(Attack):
+    """As a tile's first attester, attests nothing, and uses up the second one's patience with copies."""
+
+    punishable: ClassVar[bool] = False
+
+    def hears(self, received: Received) -> bool:
+        request = received.message
+        if not isinstance(request, Inspect) or request.tile.signer in self.allies:
+            return True
+        tile, view = read_as(request.tile, Tile), self.ctx.view
+        if tile.height == view.opened:
+            attesters = Attesters(view, tile.row, tile.column).line[:2]
+            self.send(
+                [peer for peer in attesters if peer not in self.allies] * VERSIONS, request, received.blob
+            )
+        return False
+
+
+class Shade(Attack):
+    """Lies only to one column."""
+
+    def inputs(self, packed: list[Buffer], view: View) -> list[Buffer]:
+        return [*packed[:-1], _invented(view)[-1]]
+
+
+def _invented(view: View) -> list[Buffer]:
+    lie = drift_direction(view.run) * np.float32(view.gauges.whole / 2)
+    return list(view.codec().encode(lie, b"invented"))
+
+
+class TwoFaced(Attack):
+    """Tells the leader and its checkers of its true gradient, and sends one column a slice of another."""
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        given, view = statement_in(send.message), self.ctx.view
+        if not isinstance(given, Input) or (given.column + 1, given.height) != (
+            view.grid.columns,
+            view.opened,
+        ):
+            return [send]
+        lie = Contribution.of(view.codec(), GradientSpec.of(self.ctx.me, given), _invented(view))
+        self.lied, signed = True, self.sign_as_twin(lie.statement(given.height, given.column))
+        return [replace(send, message=signed, blob=lie.inputs[-1])]
+
+
+class Coy(Attack):
+    """Shows its inputs to no checker, so that in a task that is not exact nobody can confirm them."""
+
+    punishable: ClassVar[bool] = False
+
+    def hears(self, received: Received) -> bool:
+        return not isinstance(received.message, WantInputs)
+
+
+class BlindSpot(BadTile):
+    """Forges its tile only if an ally is near the front of its line, and shows it to allies alone."""
+
+    def _is_covered(self, view: View, row: int, column: int) -> bool:
+        return not self.allies.isdisjoint(Attesters(view, row, column).line[:2])
+
+    def on_height(self) -> None:
+        ask_allies_first(self)
+
+    def result(self, job: Job[Any], result: Any) -> Any:
+        if isinstance(job, ClipTile) and self._is_covered(job.view, job.row, job.column):
+            return super().result(job, result)
+        return result
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        if isinstance(send.message, Inspect):
+            tile = read_as(send.message.tile, Tile)
+            if self._is_covered(self.ctx.view, tile.row, tile.column):
+                return [replace(send, to=[peer for peer in send.to if peer in self.allies])]
+        return [send]

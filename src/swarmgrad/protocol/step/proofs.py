@@ -1,0 +1,120 @@
+"""Showing voters the checks behind a proposal. Each committee answers for its own arc of the ring.
+
+A step's certificate needs a majority of every committee, so it proves that each of its roots was confirmed.
+Refutations are rare, and every voter reads them all.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.net.quota import Quota
+from swarmgrad.protocol.rules.training import confirmations, gradients
+from swarmgrad.protocol.step.reports import Reports
+from swarmgrad.protocol.types.blocks import Block, Refuted, Signed
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Accusation, Proof, read_as
+
+PART_BYTES = 96 << 10
+"""Reports travel in parts of about this size, which a relay's quota has room for."""
+BYTES_PER_AUTHOR = 16 << 10
+"""What I take from a leader for one committee, for each member of the swarm."""
+HERALDS = 4
+"""Beyond a star, so many members of a committee pass its proofs on. A leader that must remind draws more."""
+
+
+def _refuted(block: Block) -> Iterator[tuple[PeerId, bytes, PeerId]]:
+    """The author, the root and the signer of each result that a block calls wrong."""
+    for entry in block.entries:
+        for signed in entry.accusations if isinstance(entry, Refuted) else ():
+            spec, given = gradients.disputed(accusation := read_as(signed, Accusation))
+            yield (
+                spec.peer,
+                b"" if given.root == gradients.NO_ROOT else given.root,
+                accusation.statement.signer,
+            )
+
+
+def _in_parts(reports: Iterable[Signed]) -> Iterator[tuple[Signed, ...]]:
+    part, size = list[Signed](), 0
+    for signed in dict.fromkeys(reports):
+        if part and size + len(signed.body) > PART_BYTES:
+            yield tuple(part)
+            part, size = [], 0
+        part.append(signed)
+        size += len(signed.body)
+    yield tuple(part)
+
+
+class Proofs:
+    def __init__(self, stage: Stage, reports: Reports) -> None:
+        self._stage, self._reports = stage, reports
+        self._kept: dict[Signed, Proof] = {}
+        self._room = Quota(PART_BYTES + BYTES_PER_AUTHOR * len(stage.grid.place))
+
+    def _committee_of(self, peer: PeerId) -> int:
+        return self._stage.grid.columns_of(peer)[0]
+
+    def _claims(self, block: Block) -> Iterator[tuple[int, PeerId, bytes]]:
+        """Each author and root of a step, after the committee that answers for it."""
+        lines, count = self._stage.view.lines, len(self._stage.grid.committees)
+        for author, root in confirmations.unpack(block.work.roots).items() if block.work else ():
+            yield lines.committee(author, count), author, root
+
+    def uphold(self, block: Block) -> bool:
+        """Whether I have seen the checks behind all that I must vouch for in a valid block."""
+        reports, mine = self._reports, self._committee_of(self._stage.ctx.me)
+        own = ((author, root) for committee, author, root in self._claims(block) if committee == mine)
+        return all(reports.confirms(*claim) for claim in own) and all(
+            reports.refutes(*told) for told in _refuted(block)
+        )
+
+    def send(self, block: Block) -> None:
+        """Call before I propose it, and again if the votes are overdue."""
+        stage, ctx, reports = self._stage, self._stage.ctx, self._reports
+        needed = defaultdict[int | None, list[Signed]](list)
+        for committee, author, root in self._claims(block):
+            needed[committee] += reports.proof(author, root)
+        for author, root, _ in _refuted(block):
+            needed[None] += reports.disproof(author, root)
+        for audience, signed in needed.items():
+            heralds = self._heralds(audience)
+            for part in _in_parts(signed):
+                ctx.send([ctx.me], ctx.sign(Proof(stage.view.height, stage.round, audience, heralds, part)))
+
+    def _heralds(self, committee: int | None) -> tuple[PeerId, ...]:
+        stage, view = self._stage, self._stage.view
+        if committee is None or stage.router.routes.star:
+            return ()
+        able = view.dialable.intersection(stage.grid.committees[committee])
+        likely = sorted(able - view.quiet - stage.ctx.down or able)
+        return tuple(
+            stage.ctx.random.sample(likely, min(len(likely), max(HERALDS, 2 * stage.router.routes.width)))
+        )
+
+    def on_proof(self, signed: Signed, proof: Proof) -> None:
+        stage, leader, committee = self._stage, signed.signer, proof.committee
+        if signed in self._kept or not stage.is_leading(leader, proof.round):
+            return
+        stage.signatures.verify(signed, proof)
+        known = committee is None or committee < len(stage.grid.committees)
+        if not (known and self._room.spend((proof.height, proof.round, committee), len(signed.body))):
+            return
+        self._kept[signed] = proof
+        if committee is None:
+            stage.router.spread(leader, signed)
+        else:
+            stage.router.spread_among(leader, signed, stage.grid.committees[committee], proof.heralds)
+        for report in proof.reports if committee in (None, self._committee_of(stage.ctx.me)) else ():
+            self._reports.add(report)
+
+    def for_voter(self, peer: PeerId) -> list[Signed]:
+        """What it needs for the proposal of this round."""
+        if peer not in self._stage.grid.voters:
+            return []
+        now, mine = (self._stage.view.height, self._stage.round), (None, self._committee_of(peer))
+        return [
+            s
+            for s, proof in self._kept.items()
+            if (proof.height, proof.round) == now and proof.committee in mine
+        ]

@@ -1,0 +1,132 @@
+"""A leader's reading of the checks: whether its slices hold only confirmed gradients, and who is refuted."""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.rules.training import confirmations
+from swarmgrad.protocol.step.gather import JITTER_SECONDS
+from swarmgrad.protocol.step.reports import Reports, Word
+from swarmgrad.protocol.step.stand_ins import StandIns
+from swarmgrad.protocol.types.blocks import MAX_REFUTED, Refuted, Signed, SliceResult
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Query, Strays, read_as
+
+WITNESSES = 2
+"""How many of a committee I ask at once what its slice holds."""
+
+
+class Ruling(NamedTuple):
+    roots: dict[PeerId, bytes] | None
+    """Of all the confirmed gradients. None if the slices hold a refuted one, and must be made again."""
+    refuted: Refuted | None
+
+
+class Referee:
+    """A slice gives one digest of its inputs' roots. If the authors' words do not add up to that, I ask."""
+
+    def __init__(self, stage: Stage, reports: Reports, on_change: Callable[[], None]) -> None:
+        self._stage, self._reports = stage, reports
+        self._stand_ins = StandIns(stage, reports, on_change)
+        self._slices: Sequence[SliceResult] = ()
+        self._unknown: dict[int, set[PeerId]] = {}
+        """The columns whose inputs I do not know, with the members whose answers I await."""
+        self._used: set[tuple[PeerId, bytes]] = set()
+        """The authors and roots of the new gradients in all other columns."""
+        self._open: list[tuple[PeerId, bytes]] = []
+        """Those of them that may be neither confirmed nor refuted."""
+
+    def _words(self) -> dict[PeerId, bytes]:
+        """The last root that each author has signed."""
+        words = self._reports.words.items()
+        return {author: root for author, roots in words for root in roots if root and author in roots[root]}
+
+    def _is_settled(self, author: PeerId, root: bytes) -> bool:
+        return self._reports.confirms(author, root) or self._reports.refutes(author, root, author)
+
+    def _unsettled(self) -> dict[PeerId, bytes]:
+        known = self._open if self._slices and not self._unknown else [*self._words().items(), *self._open]
+        return {author: root for author, root in known if not self._is_settled(author, root)}
+
+    def rule(self, slices: Sequence[SliceResult]) -> Ruling | None:
+        """None until all their inputs are settled, so that a burst of lies costs one more exchange."""
+        if slices != self._slices:
+            self._read(slices)
+        while self._open and self._is_settled(*self._open[-1]):
+            self._open.pop()
+        if not slices or self._unknown or self._open:
+            self._stand_ins.review(self._unsettled, awaited=bool(slices))
+            return None
+        confirmed = ((author, self._reports.confirmed(author)) for author in sorted(self._stage.view.authors))
+        roots = {author: root for author, root in confirmed if root}
+        stage, wrong = self._stage, dict(self._wrong(roots))
+        accusations = tuple(
+            stage.ctx.sign(
+                Accusation(stage.height, Charge.GRADIENT, signed, False, suspect=place, overruled=True)
+            )
+            for signed, place in list(wrong.values())[:MAX_REFUTED]
+        )
+        return Ruling(roots if self._used <= roots.items() else None, Refuted(accusations) if wrong else None)
+
+    def _wrong(self, roots: dict[PeerId, bytes]) -> Iterator[tuple[PeerId, Word]]:
+        """Authors come first, since a step needs them out."""
+        words, benched = sorted(self._reports.words.items()), self._stage.view.benched
+        told = [
+            (signer != author, signer, word)
+            for author, versions in words
+            for root, signers in versions.items()
+            if root != roots.get(author)
+            for signer, word in signers.items()
+            if signer not in benched and self._reports.refutes(author, root, signer)
+        ]
+        return ((signer, word) for _, signer, word in sorted(told, key=lambda each: each[:2]))
+
+    def _read(self, slices: Sequence[SliceResult]) -> None:
+        self._slices, self._used, self._open = slices, set(), []
+        self._unknown = {column: set() for column in range(len(slices))}
+        self._guess()
+        self._ask(slices, 1)
+
+    def _guess(self) -> None:
+        words = self._words()
+        for column in list(self._unknown):
+            self._try(column, words)
+
+    def _try(self, column: int, roots: dict[PeerId, bytes]) -> None:
+        with suppress(Invalid):
+            fresh = confirmations.held_in(self._stage.view, column, self._slices[column], roots)
+            news = [told for author in fresh if (told := (author, roots[author])) not in self._used]
+            del self._unknown[column]
+            self._used.update(news)
+            self._open += news
+
+    def _ask(self, slices: Sequence[SliceResult], attempt: int) -> None:
+        stage, ctx = self._stage, self._stage.ctx
+        if slices != self._slices or not self._unknown:
+            return
+        words = confirmations.pack(self._words())
+        for column, asked in self._unknown.items() if stage.leader == ctx.me else ():
+            voters = [peer for peer in stage.grid.column_voters[column] if peer not in ctx.down]
+            query = ctx.sign(Query(stage.view.height, stage.round, column, slices[column].inputs, words))
+            for peer in ctx.random.sample(voters, min(len(voters), WITNESSES * attempt)):
+                asked.add(peer)
+                stage.router.to(peer, query)
+        patience = attempt * (JITTER_SECONDS + 2 * (ctx.round_trip_seconds or stage.exchanging / 8))
+        stage.scope.after(patience, lambda: self._ask(slices, attempt + 1))
+
+    def on_strays(self, signed: Signed, strays: Strays) -> None:
+        if signed.signer not in (asked := self._unknown.get(strays.column, set())):
+            return
+        self._stage.signatures.verify(signed, strays)
+        asked.remove(signed.signer)
+        roots = confirmations.unpack(strays.others)
+        roots |= {given.signer: read_as(given, Input).root for given in strays.inputs}
+        with suppress(Invalid):
+            fresh = confirmations.held_in(self._stage.view, strays.column, self._slices[strays.column], roots)
+            for given in strays.inputs:
+                self._reports.add(given)
+            if all(author in self._reports.backers(author, roots[author]) for author in fresh):
+                self._try(strays.column, roots)
+                self._guess()

@@ -1,0 +1,88 @@
+"""Computing other members' gradients. The work and its results outlive any block that keeps the draw."""
+
+from collections.abc import Callable, Collection, Sequence
+from functools import partial
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.disputes.court import Court
+from swarmgrad.protocol.jobs import Recompute, Repeat, Unfinished, Unsteady
+from swarmgrad.protocol.rules.training.gradients import GradientSpec
+from swarmgrad.protocol.rules.trials.claims import Expected
+from swarmgrad.protocol.types.blocks import Finding, Signed
+from swarmgrad.protocol.types.statements import Accusation, Charge, Input, read_as
+
+Shown = Sequence[tuple[Signed, Blob]]
+"""An author's input to each column, all under one root."""
+
+
+class Repeats:
+    def __init__(self, ctx: Context, court: Court, lacks_batch: Callable[[GradientSpec], bool]) -> None:
+        self._ctx, self._court, self.lacks_batch = ctx, court, lacks_batch
+        self.roots: dict[GradientSpec, bytes] = {}
+        """Empty for a batch that has no gradient, or for inputs that are too far from mine."""
+        self.jobs: dict[GradientSpec, Scope] = {}
+        self.on_change: Callable[[], None] = lambda: None
+        self._draw = b""
+        self._free_at = 0.0
+        """When my last job ended."""
+
+    def review(self) -> None:
+        """Call after each commit."""
+        if self._draw != (draw := self._ctx.view.state.training.draw):
+            self._draw = draw
+            self.roots.clear()
+            self.keep_only(())
+
+    def keep_only(self, specs: Collection[GradientSpec]) -> None:
+        for spec in [spec for spec in self.jobs if spec not in specs]:
+            self.jobs.pop(spec).close()
+
+    def repeat(self, spec: GradientSpec) -> None:
+        """For an exact task. I never see the author's root, so I cannot copy it."""
+        ctx, start = self._ctx, self._ctx.now
+        scope = self.jobs[spec] = ctx.forever.child()
+        timing = ctx.me not in ctx.view.authors
+
+        def repeated(result: bytes | Unfinished | Unsteady | None) -> None:
+            if isinstance(result, Unsteady):
+                self._court.health.on_unsteady(result.reason)
+                result = None
+            share = result.share if isinstance(result, Unfinished) else bool(result)
+            if share and timing:
+                ctx.pace.record("gradient", (ctx.now - max(start, self._free_at)) / share / spec.effort)
+            self._free_at = ctx.now
+            self._end(spec, scope, result if isinstance(result, bytes) else None)
+
+        scope.run(Repeat(spec, lambda: scope.open), repeated, even_if_closed=True)
+
+    def compare(self, spec: GradientSpec, shown: Shown) -> None:
+        """For any other task. The author's root is my result if each input is close to my own values."""
+        scope = self.jobs[spec] = self._ctx.forever.child()
+        first = read_as(shown[0][0], Input)
+
+        def go_on(values: dict[int, Expected] | None, finding: Finding | None = Finding.INNOCENT) -> None:
+            if values is None or finding is None:
+                self._end(spec, scope, None)
+            elif finding is not Finding.INNOCENT or not values:
+                self._end(spec, scope, first.root if finding is Finding.INNOCENT else b"")
+            elif scope.open:
+                column, expected = values.popitem()
+                accusation = Accusation(first.height, Charge.GRADIENT, shown[column][0])
+                self._court.examine(accusation, [shown[column][1]], partial(go_on, values), expected)
+
+        scope.run(Recompute(spec, range(len(shown)), len(shown)), go_on)
+
+    def _end(self, spec: GradientSpec, scope: Scope, root: bytes | None) -> None:
+        """Without a root my machine has failed, and I try again after a while."""
+
+        def end() -> None:
+            self.jobs.pop(spec).close()
+            self.on_change()
+
+        if root is None:
+            scope.after(self._ctx.step_seconds / 4, end)
+        elif scope.open:
+            self.roots[spec] = root
+            self._ctx.note("checked", step=spec.step, peer=spec.peer, root=root[:8].hex())
+            end()

@@ -1,0 +1,97 @@
+"""A leader's calls for more checkers, where those at the front of a line are overdue or disagree."""
+
+from collections import Counter
+from collections.abc import Callable, Mapping
+from functools import cached_property
+from math import inf, sqrt
+
+from swarmgrad.protocol.consensus.pacemaker import BACKOFF
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.step.gather import JITTER_SECONDS, TIMER_SLACK_SECONDS
+from swarmgrad.protocol.step.reports import Reports
+from swarmgrad.protocol.step.rota import Rota
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import MAX_CALLS, Call
+
+
+class StandIns:
+    """The clock starts once half of the checkers have reported, so the hostile cannot move it."""
+
+    def __init__(self, stage: Stage, reports: Reports, on_change: Callable[[], None]) -> None:
+        self._stage, self._reports, self._on_change = stage, reports, on_change
+        self._due, self._calls = inf, 0
+        self._turn = 0.0
+        """How long one check takes the middle member."""
+        self._late: set[PeerId] = set()
+
+    @cached_property
+    def _asked(self) -> dict[PeerId, set[PeerId]]:
+        """By author."""
+        return Rota(self._stage).fronts()
+
+    @cached_property
+    def _expected(self) -> set[PeerId]:
+        return set().union(*self._asked.values())
+
+    def _wait(self, seconds: float) -> None:
+        ctx = self._stage.ctx
+        if (due := ctx.now + JITTER_SECONDS + ctx.round_trip_seconds + seconds) < self._due:
+            self._due = due
+            self._stage.scope.after(due - ctx.now, self._on_change)
+
+    def review(self, unsettled: Callable[[], Mapping[PeerId, bytes]], *, awaited: bool) -> None:
+        """`unsettled` gives the authors with their roots. Those are `awaited` once the slices are ready."""
+        stage, turns = self._stage, 1 + self._stage.view.lines.confirming.lead
+        if not self._turn and 2 * len(self._reports.checking & self._expected) >= len(self._expected):
+            usual = stage.elapsed
+            if stage.round or stage.view.height > stage.height:
+                # The reports have only now been passed on to me, so I go by my own machine.
+                usual = min(usual, max(turns * stage.ctx.gradient_seconds, stage.marks.get("tiles", usual)))
+            self._turn = max(usual / turns, TIMER_SLACK_SECONDS)
+            self._wait(max(usual + usual / sqrt(4 * turns) - stage.elapsed, 0))
+        elif awaited and not (self._turn or self._calls):
+            self._wait(max(stage.ctx.step_seconds, turns * stage.ctx.gradient_seconds))
+        if stage.ctx.now + TIMER_SLACK_SECONDS >= self._due and self._calls < MAX_CALLS:
+            self._call(unsettled())
+
+    def _call(self, unsettled: Mapping[PeerId, bytes]) -> None:
+        stage, reports, rota, load = self._stage, self._reports, Rota(self._stage), Counter[PeerId]()
+        if not unsettled:
+            return
+        self._late = self._expected - reports.checking
+        for author in unsettled if self._calls else ():
+            self._late |= self._asked.get(author, set()).difference(*reports.words[author].values())
+        stand_ins = tuple(
+            (author, self._choose(rota, author, root, load)) for author, root in unsettled.items()
+        )
+        self._due, self._calls = inf, self._calls + 1
+        turn = max(self._turn, min(stage.ctx.gradient_seconds, stage.ctx.step_seconds))
+        self._wait((max(load.values(), default=1) + BACKOFF**self._calls / 3) * turn)
+        stage.ctx.send(
+            [stage.ctx.me], stage.ctx.sign(Call(stage.view.height, stage.round, self._calls, stand_ins))
+        )
+
+    def _choose(self, rota: Rota, author: PeerId, root: bytes, load: Counter[PeerId]) -> tuple[PeerId, ...]:
+        """As many as would settle it the way that most have gone so far."""
+        lines, reports = self._stage.view.lines, self._reports
+        backers, dissenters = reports.backers(author, root).keys(), reports.dissenters(author, root).keys()
+        side, standard = backers - {author}, lines.standard(author) if author in backers else lines.overruling
+        if len(dissenters) > len(side):
+            side, standard = set(dissenters), lines.overruling
+        # Where any will do, those with the least to do go first.
+        line = (
+            sorted(lines.line(author), key=load.__getitem__)
+            if standard.is_certain
+            else list(lines.line(author))
+        )
+
+        def is_quick(peer: PeerId) -> bool:
+            untried = not (peer in backers or peer in dissenters or peer in self._late)
+            return peer in side or (untried and rota.counts_on(peer, author))
+
+        if not standard.is_met(line, front := standard.front(line, is_quick)):
+            front = line[: lines.reach * (1 + self._calls)]
+        chosen = tuple(peer for peer in front if not (peer in backers or peer in dissenters))
+        self._asked.setdefault(author, set()).update(chosen)
+        load.update(chosen)
+        return chosen
