@@ -1,4 +1,4 @@
-"""Rounding can rarely take a gradient past what audits allow. That costs nothing unless it keeps coming."""
+"""Rounding can rarely take a gradient past what checkers allow. That costs nothing unless it keeps coming."""
 
 import numpy as np
 import pytest
@@ -40,7 +40,7 @@ def test_an_honest_peer_that_rarely_misses_is_not_even_accused(tip):
     skirmish = Skirmish(None, 7, 90).run()
     notes = [note.event for *_, note in skirmish.simulation.notes]
     assert not {"suspect", "suspended", "unfit"}.intersection(notes)
-    assert any(3 in host.peer._court.doubted for host in skirmish.simulation.hosts)
+    assert any(3 in host.peer._court._near_misses for host in skirmish.simulation.hosts)
 
 
 @pytest.mark.parametrize("gross", [True, False])

@@ -196,9 +196,9 @@ def test_members_that_leave_for_good_lower_the_floor():
 def test_with_slow_steps_the_absent_lose_their_seats_in_a_few_blocks_and_the_present_keep_theirs():
     swarm = WatchedSwarm(5)
     slow_down(swarm, 600)
-    swarm.advance(2, seconds=2000)
+    swarm.advance(2, seconds=2000 + 2 * 600)
     swarm.crash(swarm.hosts[4])
-    swarm.advance(8, seconds=10_000)
+    swarm.advance(8, seconds=10_000 + 8 * 600)
     assert swarm.checker.view.grid.voters == {0, 1, 2, 3}
     assert {news["peer"] for news in swarm.noted("evicted")} == {4}
 

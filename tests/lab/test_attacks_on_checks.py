@@ -9,6 +9,7 @@ from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules.trials import evidence
 from swarmgrad.protocol.step.proofs import Proofs
+from swarmgrad.protocol.step.referee import Referee
 from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Inspect
@@ -103,17 +104,23 @@ def test_checkers_have_no_say_in_whose_gradients_count(attack):
 def test_voters_do_not_take_a_leaders_word_for_the_checks(monkeypatch, method, trusting):
     """Hostile leaders pass their allies' lies, or refute honest authors. Only `trusting` voters let them."""
     skirmish = Skirmish("accomplice", 14, 16)
-    honest, hostile = getattr(Reports, method), skirmish.attackers
+    honest, hostile = Reports.confirms, skirmish.attackers
 
-    def partisan(reports, author, root, *signer):
+    def partisan(reports, author, root):
         if reports._stage.ctx.me not in hostile or reports._stage.leader not in hostile:
-            return honest(reports, author, root, *signer)
-        return signer == (0,) == (author,) if signer else author in reports.backers(author, root)
+            return honest(reports, author, root)
+        return author in reports.backers(author, root)
 
     def lie(attack, true, scene):
         return -true if method == "confirms" and scene.view.leader(0) in hostile else true
 
-    monkeypatch.setattr(Reports, method, partisan)
+    def framed(referee, roots):
+        words = referee._reports.backers(0, roots.get(0, b""))
+        return [(0, words[0])] if referee._stage.ctx.me in hostile and 0 in words else []
+
+    monkeypatch.setattr(
+        *((Reports, "confirms", partisan) if method == "confirms" else (Referee, "_wrong", framed))
+    )
     monkeypatch.setattr(Accomplice, "gradient", lie)
     if trusting:
         monkeypatch.setattr(Proofs, "uphold", lambda *_: True)

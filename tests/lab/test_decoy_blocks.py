@@ -138,7 +138,7 @@ def test_a_residue_of_another_size_crashes_nobody(attacked):
 def test_other_bytes_for_the_true_model_do_not_void_the_proofs_of_the_next_step(attacked):
     swarm = attacked(SameModel, 20)
     endure(swarm, 2)
-    caught = {note["peer"] for note in swarm.noted("suspect")}
+    caught = {note["peer"] for note in swarm.noted("accused")}
     assert caught and caught <= swarm.checker.view.state.membership.banned
 
 

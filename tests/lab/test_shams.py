@@ -4,17 +4,14 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.disputes import juror
 from swarmgrad.protocol.disputes.exhibits import Exhibits
-from swarmgrad.protocol.effects import Perform
-from swarmgrad.protocol.jobs import Recompute
 from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.protocol.rules.trials import evidence, juries
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 
 
-def test_a_hung_jury_recomputes_nothing_until_it_has_the_exhibit(monkeypatch):
+def test_a_jury_recomputes_nothing_until_it_has_the_exhibit(monkeypatch):
     monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
     skirmish = Skirmish("sham", peers=20, steps=30, gradient_seconds=1.0, task_options={"floats": 2000})
-    hung_at_each_attempt, attempts, recomputation = [], [], juror.recomputation
+    attempts, recomputation = [], juror.recomputation
 
     def noted(accusation):
         job = recomputation(accusation)
@@ -24,29 +21,20 @@ def test_a_hung_jury_recomputes_nothing_until_it_has_the_exhibit(monkeypatch):
 
     monkeypatch.setattr(juror, "recomputation", noted)
 
-    def observe(host, effect):
-        job = effect.job if isinstance(effect, Perform) else None
-        if isinstance(job, Recompute) and any(job is attempt for attempt in attempts):
-            state = host.peer.ctx.view.state
-            cases = [case for case in state.trials.cases.values() if job.spec.peer in case.accused]
-            hung_at_each_attempt.append(all(juries.is_hung(state, case) for case in cases))
-
-    skirmish.simulation.observers.append(observe)
     skirmish.run()
-    assert hung_at_each_attempt and not any(hung_at_each_attempt)
+    assert any(note.event == "accused" for *_, note in skirmish.simulation.notes) and not attempts
 
 
 def test_an_exhibit_that_comes_after_the_jury_has_hung_still_convicts(monkeypatch):
-    monkeypatch.setattr(evidence, "has_exhibits", lambda *_: True)  # As for a task that is not exact.
     collect, held_back = Exhibits.collect, []
     monkeypatch.setattr(Exhibits, "collect", lambda *arguments: held_back.append(arguments))
-    swarm = WatchedSwarm(20, hostile=[19], attack="sign-flip")
+    swarm = WatchedSwarm(20, hostile=[19], attack="bad-tile")
 
     def hung():
         return [case for case in swarm.checker.view.state.trials.cases.values() if len(case.panels) > 1]
 
     assert swarm.run_until(hung, 60)
-    # The jurors lose what they had recomputed ahead of the exhibit.
+    # The jurors lose all that they had in memory.
     held_back.clear()
     swarm.restart(swarm.hosts)
     swarm.advance(2, swarm.hosts[:19])

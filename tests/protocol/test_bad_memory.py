@@ -13,7 +13,7 @@ def spoil_recomputations(engine, spoilt):
     perform = engine.perform
 
     def faulty(job):
-        version = isinstance(job, jobs.Recompute) and engine._versions.recall(job.spec.step - 1)
+        version = isinstance(job, jobs.Recompute | jobs.Repeat) and engine._versions.recall(job.spec.step - 1)
         if not version:
             return perform(job)
         sound = version.parameters.copy()

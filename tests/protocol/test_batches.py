@@ -42,7 +42,9 @@ def numbers_in(*hands):
 
 def test_members_with_debts_draw_from_any_hand_and_no_batch_is_drawn_twice(view):
     debtors = MEMBERS[5:]
-    view = with_lane(view, debts={peer: {0: Source(0, bytes(32), 8, bytes(22), 0)} for peer in debtors})
+    view = with_lane(
+        view, debts={peer: {0: Source(0, bytes(32), 8, bytes(22), 0, bytes(32))} for peer in debtors}
+    )
     borrowers = {peer for peer, pick in view.picks.items() if pick.holder != peer}
     assert len(borrowers) > 10 and borrowers <= set(debtors)
 

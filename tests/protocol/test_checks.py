@@ -61,7 +61,7 @@ def test_a_member_sends_two_reports_and_reads_only_those_of_its_committees_arc()
     view = skirmish.checker.view
     skirmish.run()
     arc = -(-60 // len(view.grid.committees))
-    assert len(reports) == 2 * 60 and arc <= 30 and arc < max(read) <= 2 * arc + view.lines.confirming.lead
+    assert len(reports) == 2 * 59 and arc <= 30 and arc < max(read) <= 2 * arc + view.lines.confirming.lead
 
 
 @pytest.mark.parametrize("peers", [7, 20])

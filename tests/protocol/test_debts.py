@@ -93,7 +93,7 @@ def test_a_column_takes_a_debt_and_no_new_slice_in_its_place():
     owed = gradients.owed(stage.view, MEMBER, column, stage.model.state_hash)
     assert owed.step == debt.step == stage.step - debts.LANES
     for spec, admitted in (owed, True), (gradients.due(stage.view, MEMBER, stage.model.state_hash), False):
-        statement = spec.statement(stage.height, column, stage.grid.columns, bytes(32))
+        statement = spec.statement(stage.height, column, stage.grid.columns, bytes(32), debt.root)
         given = ctx.view.domain.sign(ctx.options.identity, MEMBER, ctx.nonce, statement)
         assert stage.owed.include([given], column) == admitted
 
@@ -139,7 +139,7 @@ def test_a_member_that_lost_a_slice_is_not_blamed_and_computes_it_again(wipe):
 
 def test_few_members_compute_old_batches_in_one_step():
     swarm = WatchedSwarm(12)
-    view, old = swarm.checker.view, debts.Source(1, bytes(32), 8, bytes(16), 1)
+    view, old = swarm.checker.view, debts.Source(1, bytes(32), 8, bytes(16), 1, bytes(32))
     lane = debts.Lane(view.grid.columns, {}, {peer: {0: old} for peer in view.grid.place})
     assert not debts.Dues(lane, 1 + debts.RESEND_STEPS, b"", view.grid).repeats
     assert len(debts.Dues(lane, 5 + debts.RESEND_STEPS, b"", view.grid).repeats) == 3

@@ -179,10 +179,9 @@ def test_an_archive_that_was_cut_off_from_the_jurors_tries_again():
 
 
 @pytest.fixture
-def finished_mesh_with_two_bans(monkeypatch):
+def finished_mesh_with_two_bans():
     """Returns the swarm, its honest archives and the digest of each ban's exhibit."""
-    monkeypatch.setattr(evidence, "has_exhibits", lambda *_: True)  # As for a task that is not exact.
-    swarm = WatchedSwarm(14, hostile=[12, 13], attack="sign-flip", archive=True)
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack="bad-tile", archive=True)
     assert swarm.run_until(lambda: len(swarm.checker.view.state.membership.banned) == 2, 60)
     swarm.stop_at, honest = swarm.step + 4, swarm.hosts[:12]
     swarm.stop_running_peers_at(swarm.stop_at)

@@ -199,7 +199,7 @@ def test_a_bad_application_is_refused():
     ledger.check_entry(chain.view, good)
 
 
-def test_probation_is_capped_and_gives_no_vote_until_audits_pass():
+def test_probation_is_capped_and_gives_no_vote_until_gradients_are_confirmed():
     chain = Chain(admission="open")
     chain.commit(chain.application(invited=False))
     with pytest.raises(Invalid, match="on probation"):
@@ -211,8 +211,8 @@ def test_probation_is_capped_and_gives_no_vote_until_audits_pass():
         Work((1,), (SliceResult(b"", bitmap.pack(peers), bytes(32), Outcome(bytes(32), b"", 0), b""),), ())
         for peers in (range(8), range(9))
     )
-    assert not any(membership.count_audit(draft, 8, absent) for _ in range(10))
-    news = [membership.count_audit(draft, 8, present) for _ in range(membership.PROBATION_GRADIENTS)]
+    assert not any(membership.count_confirmed(draft, 8, absent) for _ in range(10))
+    news = [membership.count_confirmed(draft, 8, present) for _ in range(membership.PROBATION_GRADIENTS)]
     assert [len(items) for items in news] == [0, 0, 1] and not draft.membership.probation
 
 

@@ -120,7 +120,7 @@ def gradient(court):
 
 def report(court):
     view, spec = court.view, gradients.due(court.view, 3, bytes(32), 8)
-    result = said.RoundResult(3, 8, spec.draw, bytes(32), bytes(48))
+    result = said.Result(3, 8, spec.draw, b"r" * 32)
     checked = said.Checked(view.height, spec.step, spec.state_hash, (result,))
     return said.Accusation(view.height, said.Charge.GRADIENT, court.sign(2, checked))
 

@@ -17,7 +17,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import admission
-from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.types import messages as wire
 from swarmgrad.protocol.types.blocks import Finding, Signed, encode
 from swarmgrad.protocol.types.statements import Attestation, Ballot, Claim, EntryBatch, Plan, Proposal
@@ -81,19 +81,15 @@ def test_an_attester_cannot_speak_through_the_owner_of_a_tile():
 def test_a_copy_of_its_signature_does_not_hide_a_wrong_input():
     swarm = running(options={"floats": 64, "local_steps": 8})
 
-    def checkers():
-        heights = filter(None, (host.peer._height for host in swarm.hosts))
-        return [height._cell.checker for height in heights if height._cell.checker.confirmed]
-
-    assert swarm.run_until(checkers, 10)
-    checker = checkers()[0]
-    stage, liar = checker._stage, min(checker.confirmed)
-    spec = gradients.due(stage.view, liar, stage.model.state_hash)
+    assert swarm.run_until(lambda: swarm.hosts[0].peer._cell, 10)
+    stage, liar = swarm.hosts[0].peer._cell.stage, max(swarm.hosts[0].peer.ctx.view.authors)
+    reports = Reports(stage)
+    spec = reports.spec(liar)
     given = spec.statement(stage.height, 0, stage.grid.columns, b"a" * 32)
     wrong = stage.view.domain.sign(swarm.hosts[liar].identity, liar, bytes(8), given)
-    checker.review([replace(wrong, body=encode(replace(given, digest=b"b" * 32))), wrong])
-    notes = [effect for effect in stage.ctx.effects if isinstance(effect, fx.Note)]
-    assert [note.fields["peer"] for note in notes if note.event == "suspect"] == [liar]
+    with pytest.raises(Invalid, match="bad signature"):
+        reports.add(replace(wrong, body=encode(replace(given, digest=b"b" * 32))))
+    assert reports.add(wrong) and reports.backers(liar, given.root)[liar].signed == wrong
 
 
 def test_an_error_that_names_a_file_in_another_encoding_is_logged(tmp_path):

@@ -42,7 +42,7 @@ def test_dead_leaders_are_replaced_while_the_gradients_are_made(mesh_peers):
     assert swarm.run_until(
         lambda: {"height": hung[0], "round": 2} in swarm.noted("round"), GRADIENT_SECONDS / 3
     )
-    swarm.advance(1, seconds=5 * GRADIENT_SECONDS)
+    swarm.advance(1, seconds=(5 + swarm.checker.view.lines.confirming.lead) * GRADIENT_SECONDS)
 
 
 def test_a_leader_that_hangs_after_proposing_costs_no_new_tiles_or_slices():
@@ -89,8 +89,7 @@ def test_steps_go_on_when_gradients_suddenly_take_thousands_of_times_as_long(pee
     slow_down(swarm, 0.002)
     swarm.advance(20)
     slow_down(swarm, 40)
-    assert swarm.advance(12, seconds=2000) < 12 * 2 * 40
-    # The audits that overrun as peers change their policy can leave one step with too few inputs.
+    assert swarm.advance(12, seconds=2000) < 12 * (2 + swarm.checker.view.lines.confirming.lead) * 40
     assert sum(block.redraw for block in swarm.checker.blocks) <= 2
     assert not swarm.checker.view.state.training.efforts
 

@@ -99,7 +99,7 @@ def test_a_state_decodes_to_an_equal_one_from_which_the_same_ledger_follows(swar
 
 
 def test_the_order_in_which_debts_arose_leaves_no_trace(swarm):
-    view, source = swarm.views[0], Source(0, bytes(32), 8, bytes(22), 0)
+    view, source = swarm.views[0], Source(0, bytes(32), 8, bytes(22), 0, bytes(32))
     for columns in (0, 1), (1, 0):
         lane = Lane(view.grid.columns, debts={3: dict.fromkeys(columns, source)})
         assert Dues(lane, 1, b"", view.grid).batch(3).displaced == (0, 1)

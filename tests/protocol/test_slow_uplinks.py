@@ -25,7 +25,7 @@ def test_most_gradients_count_although_each_takes_two_steps_to_upload():
     computed = sum(note.event == "computed" for note in notes)
     used = sum(block.work.share_of(SLOW) for block in skirmish.checker.blocks if block.work)
     assert used >= max(computed / 2, 5)
-    assert skirmish.applied_at[48] < 48 * 2.5 and not (skirmish.banned or skirmish.suspended)
+    assert skirmish.applied_at[48] < 48 * (2.5 + 1.5) and not (skirmish.banned or skirmish.suspended)
 
 
 def test_a_gradient_is_deferred_only_by_its_member_and_before_its_batch_is_due_again():

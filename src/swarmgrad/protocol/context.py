@@ -114,6 +114,8 @@ class Context:
         """The height at which each link came up."""
         self.down: set[PeerId] = set()
         """Peers whose link was seen to fail. Nobody waits for them."""
+        self.unheard: frozenset[PeerId] = frozenset()
+        """Those who have neither got a gradient confirmed nor been seen to vote, in the last step."""
         self.heard: dict[PeerId, int] = {}
         """The height at which each peer last sent me anything."""
         self.saved: dict[PeerId, int] = {}

@@ -582,7 +582,7 @@ class Peer:
                 ctx.pace.record("agreement", marks["commit"] - marks["proposal"])
             ctx.attempt(cell.close, block.work)
         self._cell = None
-        self._repeats.review()
+        self._repeats.review(block.work)
         if block.state_hash:
             self._committed_at, self._cut_short = ctx.now if cell else None, None
         elif cell and cell.stage.training:

@@ -76,6 +76,8 @@ class Attack(Struct, dict=True, forbid_unknown_fields=True):
 
     covers: ClassVar[bool] = True
     """It passes whatever an ally signed, votes its allies' way, and drops messages that would harm them."""
+    vouches: ClassVar[bool] = False
+    """It checks its allies first, even from further back in their lines."""
     punishable: ClassVar[bool] = True
     """It signs something false, and so should end up banned."""
 

@@ -24,6 +24,7 @@ Allies = Annotated[int, Meta(ge=0)]
 class Bide(Attack):
     """Lies about its gradient only when allies will check it. They sign the lie ahead of their other work."""
 
+    vouches: ClassVar[bool] = True
     allies_first: Allies | None = 1
     """How many at the front of its line must be allies. None waits until allies alone can confirm it."""
     scale: Size = 1.0

@@ -90,7 +90,7 @@ class HostilePeer(Peer):
             return effects
         if self._height and self._hooked_height != self.ctx.view.height:
             self._hooked_height = self.ctx.view.height
-            if attack.covers and self.ctx.me in self.ctx.view.lines.checkers:
+            if attack.vouches and self.ctx.me in self.ctx.view.lines.checkers:
                 self._check_allies(self._height._cell)
             attack.state_hash = self._height.stage.model.state_hash
             attack.on_height()

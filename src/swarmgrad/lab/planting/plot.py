@@ -2,7 +2,7 @@
 
 from math import sqrt
 from pathlib import Path
-from typing import Annotated, Any, Literal, NamedTuple
+from typing import Annotated, Any, ClassVar, Literal, NamedTuple
 from unittest.mock import patch
 
 import numpy as np
@@ -149,6 +149,7 @@ class Plot:
 
 
 class Plant(Attack):
+    vouches: ClassVar[bool] = True
     plot: Plot
 
     def start(self) -> None:

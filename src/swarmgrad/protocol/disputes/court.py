@@ -19,7 +19,7 @@ from swarmgrad.protocol.rules.trials import cases, evidence
 from swarmgrad.protocol.rules.trials.claims import Claim, Expected
 from swarmgrad.protocol.types.blocks import Finding, Signed
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Accusation, read_as
+from swarmgrad.protocol.types.statements import Accusation, Charge, Input, read_as
 
 MAX_PENDING = 8
 """The accusations that I keep offering to leaders."""
@@ -74,6 +74,15 @@ class Court:
         again = 0 < step - self._near_misses.get(peer, step) < DOUBT_STEPS
         self._near_misses[peer] = step
         return not again
+
+    def check_debt(self, signed: Signed, given: Input) -> None:
+        """In an exact task, a slice that is sent again under another root than its confirmed one is a lie."""
+        view, debt = self._ctx.view, self._ctx.view.dues.debt(signed.signer, given.column)
+        if not (debt and debt.root != given.root and view.run.calibration.exact):
+            return
+        if gradients.signed(view, signed) == gradients.owed(view, signed.signer, given.column, b""):
+            evidence.check_form(view, accusation := Accusation(given.height, Charge.GRADIENT, signed, False))
+            self.file(accusation)
 
     def file(self, accusation: Accusation) -> None:
         """Offer an accusation to every leader until one takes it."""

@@ -1,4 +1,4 @@
-"""Jury duty: at most one gradient in each block, behind my own and my checks."""
+"""Jury duty: at most one gradient in each block, between my own and my checks."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -92,7 +92,7 @@ class Juror:
         return min(due, key=lambda trial: bool(trial.case.panels), default=None)
 
     def begin(self) -> None:
-        """Call as a height begins, after my own gradient and my checks have been asked for."""
+        """Call as a height begins, after my own gradient has been asked for."""
         self._may_work = True
         self._work()
 

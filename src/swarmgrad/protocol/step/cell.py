@@ -73,8 +73,8 @@ class Cell:
         server: Server,
         on_change: Callable[[], None],
     ) -> None:
-        self.stage, self._contributor, self._juror, self._server = stage, contributor, court.juror, server
-        self._health, self._on_change = court.health, on_change
+        self.stage, self._contributor, self._juror = stage, contributor, court.juror
+        self._court, self._health, self._on_change = court, court.health, on_change
         self.planner, self.complaints = Planner(stage), Complaints(stage)
         self.plan: Plan | None = None
         self._planned_after = -1
@@ -141,8 +141,10 @@ class Cell:
             for column in self.columns.values():
                 column.begin()
             self._contributor.begin(self.stage, self._contributed, self._health)
-            self.checker.begin()
+        # Behind my checks, a trial would outlast the step and make me late for the next.
         self._juror.begin()
+        if self.stage.training:
+            self.checker.begin()
 
     def _contributed(self) -> None:
         ctx = self.stage.ctx
@@ -210,6 +212,7 @@ class Cell:
             case Input():
                 if owner := self._owned.get((stage.view.dues.row(signed.signer, column.index), column.index)):
                     owner.on_input(signed, statement, blob)
+                    self._court.check_debt(signed, statement)
             case Tile() if blob:
                 column.on_tile(signed, statement, blob)
             case Attestation():

@@ -8,7 +8,6 @@ from collections.abc import Callable
 from functools import partial
 from itertools import islice
 
-from swarmgrad.protocol.consensus.pacemaker import backoff
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.health import Health
 from swarmgrad.protocol.jobs import Contribution
@@ -71,7 +70,7 @@ class Checker:
     @property
     def busy(self) -> bool:
         """With a gradient for which I have all that it takes."""
-        return not all(map(self._repeats.lacks_batch, self._repeats.jobs))
+        return not all(map(self._repeats.is_stuck, self._repeats.jobs))
 
     def review(self) -> None:
         stage, repeats = self._stage, self._repeats
@@ -131,12 +130,10 @@ class Checker:
             # A leader could swamp an author with checkers from far back, so those never give up.
             if author not in self._pressed and me in islice(lines.line(author), lines.reach):
                 self._pressed.add(author)
-                stage.scope.after(stage.ctx.step_seconds * backoff(stage, 0), partial(self._give_up, author))
+                stage.scope.after(max(stage.ctx.step_seconds, stage.elapsed), partial(self._give_up, author))
 
     def _give_up(self, author: PeerId) -> None:
-        """No step may wait for a gradient whose batch or inputs are being withheld."""
-        spec, repeats = self._spec(author), self._repeats
-        starved = spec not in repeats.jobs or repeats.lacks_batch(spec)
-        if author in self._duties and starved and self._health.fit:
+        """No step may wait for a gradient that nobody can repeat."""
+        if author in self._duties and self._repeats.is_stuck(self._spec(author)) and self._health.fit:
             self._note(author, b"")
             self._report()

@@ -28,11 +28,7 @@ def _refuted(block: Block) -> Iterator[tuple[PeerId, bytes, PeerId]]:
     for entry in block.entries:
         for signed in entry.accusations if isinstance(entry, Refuted) else ():
             spec, given = gradients.disputed(accusation := read_as(signed, Accusation))
-            yield (
-                spec.peer,
-                b"" if given.root == gradients.NO_ROOT else given.root,
-                accusation.statement.signer,
-            )
+            yield spec.peer, given.root, accusation.statement.signer
 
 
 def _in_parts(reports: Iterable[Signed]) -> Iterator[tuple[Signed, ...]]:

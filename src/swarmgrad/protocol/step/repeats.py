@@ -9,7 +9,8 @@ from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.jobs import Recompute, Repeat, Unfinished, Unsteady
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.trials.claims import Expected
-from swarmgrad.protocol.types.blocks import Finding, Signed
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Finding, Signed, Work
 from swarmgrad.protocol.types.statements import Accusation, Charge, Input, read_as
 
 Shown = Sequence[tuple[Signed, Blob]]
@@ -18,21 +19,33 @@ Shown = Sequence[tuple[Signed, Blob]]
 
 class Repeats:
     def __init__(self, ctx: Context, court: Court, lacks_batch: Callable[[GradientSpec], bool]) -> None:
-        self._ctx, self._court, self.lacks_batch = ctx, court, lacks_batch
+        self._ctx, self._court, self._lacks_batch = ctx, court, lacks_batch
         self.roots: dict[GradientSpec, bytes] = {}
         """Empty for a batch that has no gradient, or for inputs that are too far from mine."""
         self.jobs: dict[GradientSpec, Scope] = {}
         self.on_change: Callable[[], None] = lambda: None
+        self._failed: set[GradientSpec] = set()
         self._draw = b""
         self._free_at = 0.0
         """When my last job ended."""
 
-    def review(self) -> None:
-        """Call after each commit."""
+    def review(self, work: Work | None) -> None:
+        """Call as each exchange ends, with its step."""
+        if work and not (view := self._ctx.view).run.task.has_rounds:
+            seen, others = (
+                view.state.membership.seen,
+                view.grid.voters.difference(bitmap.unpack(work.roots.authors)),
+            )
+            self._ctx.unheard = frozenset(peer for peer in others if seen[peer] < view.state.height - 1)
         if self._draw != (draw := self._ctx.view.state.training.draw):
             self._draw = draw
             self.roots.clear()
+            self._failed.clear()
             self.keep_only(())
+
+    def is_stuck(self, spec: GradientSpec) -> bool:
+        """I lack its batch or its inputs, or my machine has failed at it."""
+        return spec not in self.jobs or spec in self._failed or self._lacks_batch(spec)
 
     def keep_only(self, specs: Collection[GradientSpec]) -> None:
         for spec in [spec for spec in self.jobs if spec not in specs]:
@@ -64,8 +77,10 @@ class Repeats:
         def go_on(values: dict[int, Expected] | None, finding: Finding | None = Finding.INNOCENT) -> None:
             if values is None or finding is None:
                 self._end(spec, scope, None)
-            elif finding is not Finding.INNOCENT or not values:
-                self._end(spec, scope, first.root if finding is Finding.INNOCENT else b"")
+            elif finding in (Finding.GUILTY, Finding.UNCOMPUTABLE):
+                self._end(spec, scope, b"")
+            elif not values:
+                self._end(spec, scope, first.root)
             elif scope.open:
                 column, expected = values.popitem()
                 accusation = Accusation(first.height, Charge.GRADIENT, shown[column][0])
@@ -81,6 +96,7 @@ class Repeats:
             self.on_change()
 
         if root is None:
+            self._failed |= {spec} if scope.open else set()
             scope.after(self._ctx.step_seconds / 4, end)
         elif scope.open:
             self.roots[spec] = root

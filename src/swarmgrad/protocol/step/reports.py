@@ -8,7 +8,7 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.rules.parts.lines import Standard
 from swarmgrad.protocol.rules.training import bounds, gradients
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
-from swarmgrad.protocol.types.blocks import Signed, require
+from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Signed, require
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Checked, Input, Result, read
 
@@ -49,6 +49,8 @@ class Reports:
             return ()
         if isinstance(told, Input):
             return (Result(signed.signer, told.effort, told.draw, told.root),)
+        named = (result.root for result in told.results if result.root)
+        require(all(len(root) == DIGEST_BYTES and any(root) for root in named), "a malformed root")
         return told.results
 
     def _is_due(self, signer: PeerId, result: Result) -> bool:

@@ -13,7 +13,9 @@ SLOW_ONE_IN = 4
 class Rota:
     def __init__(self, stage: Stage) -> None:
         self._ctx, self._view, self._lines = (ctx := stage.ctx), (view := stage.view), stage.view.lines
-        self._absent = ctx.down.union(peer for peer in view.quiet - {ctx.me} if not ctx.is_lively(peer))
+        self._absent = ctx.down.union(
+            peer for peer in (view.quiet | ctx.unheard) - {ctx.me} if not ctx.is_lively(peer)
+        )
         shrunk = {
             peer: view.effort(peer) for peer in view.state.training.efforts if view.effort(peer) < FULL_EFFORT
         }
@@ -36,7 +38,8 @@ class Rota:
         """Beyond a mesh, a member that I never hear may only be too far away to get into certificates."""
         view = self._view
         gone = self._absent if view.meshed else self._ctx.down | view.state.membership.away
-        return (peer for peer in peers if peer in view.authors and peer not in gone)
+        indebted = {p for p in view.dues.unusual if len(view.dues.batch(p).displaced) == view.grid.columns}
+        return filter((view.authors - gone - indebted).__contains__, peers)
 
     def fronts(self) -> dict[PeerId, set[PeerId]]:
         return {author: set(self.front(author)) for author in self._likely(iter(self._lines.ring))}

@@ -48,7 +48,8 @@ class StandIns:
                 # The reports have only now been passed on to me, so I go by my own machine.
                 usual = min(usual, max(turns * stage.ctx.gradient_seconds, stage.marks.get("tiles", usual)))
             self._turn = max(usual / turns, TIMER_SLACK_SECONDS)
-            self._wait(max(usual + usual / sqrt(4 * turns) - stage.elapsed, 0))
+            trying = any(case.panels for case in stage.view.state.trials.cases.values())
+            self._wait(max(usual + usual / sqrt(4 * turns) + trying * self._turn - stage.elapsed, 0))
         elif awaited and not (self._turn or self._calls):
             self._wait(max(stage.ctx.step_seconds, turns * stage.ctx.gradient_seconds))
         if stage.ctx.now + TIMER_SLACK_SECONDS >= self._due and self._calls < MAX_CALLS:
@@ -59,7 +60,7 @@ class StandIns:
         if not unsettled:
             return
         self._late = self._expected - reports.checking
-        for author in unsettled if self._calls else ():
+        for author in unsettled:
             self._late |= self._asked.get(author, set()).difference(*reports.words[author].values())
         stand_ins = tuple(
             (author, self._choose(rota, author, root, load)) for author, root in unsettled.items()

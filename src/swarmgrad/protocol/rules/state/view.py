@@ -239,7 +239,7 @@ class View:
     def lines(self) -> Lines:
         """Who checks whose gradient."""
         away, checkers = self.terms.away, self.grid.voters - self.terms.unfit
-        present = len(checkers - away)
+        present = max(len(checkers - away), min(len(checkers), 2))
         ring = draw_ring(self.grid.place, self.state.training.draw)
         needed = standards(present, self.hostile, self.places, self.odds)
         return Lines(ring, checkers, *needed, reserves=away)

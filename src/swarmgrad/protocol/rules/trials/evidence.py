@@ -19,6 +19,7 @@ from swarmgrad.protocol.types.statements import (
     Accusation,
     Attestation,
     Charge,
+    Checked,
     Claim,
     Input,
     Recipe,
@@ -68,6 +69,9 @@ def check_form(view: View, accusation: Accusation) -> tuple[PeerId, ...]:
     require(subject.column < subject.columns, "no such column")
     require(accusation.gross or accusation.charge is Charge.GRADIENT, "only a gradient can be uncomputable")
     require(accusation.recipe is None or accusation.charge is Charge.SLICE, "a needless recipe")
+    if isinstance(subject, Input) and isinstance(read(signed), Checked):
+        require(subject.root != gradients.NO_ROOT, "a checker that has confirmed nothing")
+        require(gradients.disputed(accusation)[0].peer < len(view.state.membership.members), "no such author")
     if isinstance(subject, Tile):
         require(len(subject.inputs) <= 3 * subject.columns + 3, "an impossible tile")
         # Otherwise the tile would be wrong today and right after a join, which would frame its accuser.
