@@ -80,7 +80,7 @@ def test_a_lone_voter_goes_on_without_a_liar_that_it_cannot_convict():
     swarm = lone_voter_of_six()
     newcomers = [swarm.join(Profile()) for _ in range(2)]
     join_hostile(swarm, 1, "sign-flip")
-    assert swarm.run_until(lambda: swarm.noted("suspect", swarm.hosts[0]), 30)
+    assert swarm.run_until(lambda: swarm.noted("accused", swarm.hosts[0]), 30)
     swarm.advance(3)
     for _ in range(20):
         swarm.advance(3)

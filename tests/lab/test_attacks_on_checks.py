@@ -103,7 +103,7 @@ def test_checkers_have_no_say_in_whose_gradients_count(attack):
 @pytest.mark.parametrize("method", ["confirms", "refutes"])
 def test_voters_do_not_take_a_leaders_word_for_the_checks(monkeypatch, method, trusting):
     """Hostile leaders pass their allies' lies, or refute honest authors. Only `trusting` voters let them."""
-    skirmish = Skirmish("accomplice", 14, 16)
+    skirmish = Skirmish("accomplice", 14, 32)
     honest, hostile = Reports.confirms, skirmish.attackers
 
     def partisan(reports, author, root):

@@ -53,6 +53,14 @@ class Checker:
         simulation.observers.append(self._observe)
 
     def _observe(self, host: Host, effect: fx.Effect) -> None:
+        honest_code = type(host.peer) is Peer
+        if (
+            isinstance(effect, fx.Note)
+            and effect.event == "checked"
+            and host.number in self.hostile
+            and honest_code
+        ):
+            self._on_note(host, effect)
         if host.number in self.hostile or host.peer is None:
             return
         if self._lives.get(host.number, (None,))[0] != host.life:

@@ -306,7 +306,6 @@ class Shell:
             fx.Occupied(peers, self.settings.evaluate and self.evaluator.step < ctx.view.state.training.step)
         )
 
-
     def _perform(self, job: Job[Any]) -> Any:
         try:
             return self._attempt(job)

@@ -28,7 +28,7 @@ from swarmgrad.protocol.effects import (
     Stop,
     Urgency,
 )
-from swarmgrad.protocol.jobs import Job, Queue
+from swarmgrad.protocol.jobs import Job
 from swarmgrad.protocol.lifecycle import Course, Lifecycle, Turn, Wait
 from swarmgrad.protocol.own_membership import OwnMembership
 from swarmgrad.protocol.pace import Pace

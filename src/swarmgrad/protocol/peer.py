@@ -41,6 +41,7 @@ from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.step.cell import Cell, StepMessage
 from swarmgrad.protocol.step.contributor import Contributor
+from swarmgrad.protocol.step.gather import HALF_OF_THE_TILES
 from swarmgrad.protocol.step.repeats import Repeats
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.chain import Chain
@@ -574,7 +575,8 @@ class Peer:
                 seconds = ctx.now - (self._committed_at or cell.stage.started)
                 if min(seconds, ctx.gradient_seconds) > OUTLIER**2 * ctx.step_seconds:
                     # My own gradient shows that the work has changed. A median would follow in a dozen steps.
-                    ctx.pace.forget("step")
+                    for name in "step", "tiles", HALF_OF_THE_TILES:
+                        ctx.pace.forget(name)
                 else:
                     seconds = min(seconds, OUTLIER * ctx.step_seconds)
                 ctx.pace.record("step", seconds)

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
 from math import inf
+from statistics import median_low
 
 from msgspec import structs
 
@@ -22,7 +23,7 @@ from swarmgrad.protocol.step.deposits import Deposits
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Work
 from swarmgrad.protocol.types.messages import Abstain, Submit
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.types.statements import Deferral, Effort, Input
 
 MAX_MISSES = 6
@@ -217,7 +218,8 @@ class Contributor:
         self._deposit()
         # The checks take the rest of a step, and no tile waits for those.
         step = min(ctx.step_seconds, ctx.pace.typical("tiles", inf) + ctx.pace.typical("agreement", inf))
-        patience = 2 if self._seconds > step else MAX_MISSES
+        step = max(step, ctx.step_seconds / (1 + ctx.view.lines.confirming.lead))
+        patience = 2 if self._seconds > TIMELY_FACTOR * step else MAX_MISSES
         late, effort = self._misses >= patience, ctx.view.effort(ctx.me)
         room = (TIMELY_SHARE if late else HOPEFUL_SHARE) * step
         fitting = self._fitting(room)
@@ -240,12 +242,16 @@ class Contributor:
         # My first timings of the tiles may be cut short by a guess or a restart. A step's time is not.
         step = ctx.pace.typical("step", 0, fewest_samples=3) or max(ctx.step_seconds, ctx.now - self._began)
         size = len(ctx.view.grid.place), ctx.view.places, run.steps
-        tiles = max(ctx.pace.typical("tiles", 0), step / max(2, turns(*size)))
+        guess = max(ctx.pace.typical("tiles", 0), step / max(2, turns(*size)))
+        tiles = ctx.pace.typical("tiles", guess, fewest_samples=2)
         limit = tiles / (HOPEFUL_SHARE if self._misses else TIMELY_SHARE)
         if self._seconds:
             missing = self._misses >= MAX_MISSES
             late = missing or self._seconds > limit
             fitting = self._fitting(tiles * (TIMELY_SHARE if missing else 1 if late else HOPEFUL_SHARE))
+            if not (late or self._misses) and median_low(map(ctx.view.effort, ctx.view.grid.place)) <= effort:
+                # Most have shrunk as far as I have, so the tiles say nothing of what would fit.
+                fitting = max(fitting, min(2 * effort, FULL_EFFORT))
             if fitting < effort if late else fitting > effort:
                 self._announce(fitting)
 

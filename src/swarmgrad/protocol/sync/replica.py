@@ -22,8 +22,7 @@ STALLED_SECONDS = 5
 
 def oldest_needed(state: State, step: int) -> int:
     """The first step that a model at this one may have to go back to, for a trial or a restart."""
-    # A challenge needs no parameters, and may wait for its owner until the run ends.
-    disputed = [c.step - 1 for c in state.trials.cases.values() if c.charge is not Charge.WITHHOLDING]
+    disputed = [c.step - 1 for c in state.trials.cases.values()]
     return min([step - LIMITATION_BLOCKS, state.training.checkpoint[0], *disputed])
 
 
