@@ -60,7 +60,7 @@ def test_a_download_that_outlasts_many_checkpoints_wastes_no_piece_and_no_disk()
         return feed(host, event)
 
     swarm.feed = slow_pieces
-    assert swarm.run_until(lambda: swarm.step_of(newcomer) > 0, 2500 * step_seconds)
+    assert swarm.run_until(lambda: swarm.step_of(newcomer) > 0, 300)
     pieces = max(fields["pieces"] for fields in swarm.noted("downloading"))
     # Each move to a newer checkpoint costs its manifest, and at most two pieces of a half-fetched stripe.
     assert len(set(saved)) >= 4 and len(saved) <= pieces + 3 * len(set(saved))

@@ -121,7 +121,8 @@ def test_a_liar_in_an_inexact_task_is_banned_at_its_third_offence(monkeypatch):
     monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
     swarm = WatchedSwarm(14, hostile=[12, 13], attack="drift")
     assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned == {12, 13}, 60)
-    assert [note["peer"] for note in swarm.noted("suspended", swarm.hosts[0])].count(12) == 2
+    told = swarm.noted("suspended", swarm.hosts[0])
+    assert [note["peer"] for note in told if note["reason"].startswith("contributor")].count(12) == 2
     swarm.advance(3)
 
 

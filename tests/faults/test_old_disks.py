@@ -128,6 +128,10 @@ def test_the_only_voter_gets_over_a_lost_disk_by_its_owners_word_once_it_has_cau
         swarm.feed(host, fx.Leave())
     assert swarm.run_until(lambda: swarm.checker.view.grid.voters == {0}, 30)
     swarm.advance(1, swarm.hosts)
+    owner.profile.gradient_seconds = 60  # The others get its last steps, which would go with its disk.
+    swarm.wait(2)
+    assert {swarm.step_of(host) for host in swarm.hosts} == {swarm.step}
+    owner.profile.gradient_seconds = others[0].profile.gradient_seconds
     swarm.restart([owner], wipe=True)
     swarm.restart(others)
     swarm.wait(10)

@@ -183,7 +183,6 @@ def test_an_archive_that_was_cut_off_from_the_jurors_tries_again():
 def finished_mesh_with_two_bans(monkeypatch):
     """Returns the swarm, its honest archives and the digest of each ban's exhibit."""
     monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
-    monkeypatch.setattr(cases, "BANNING_OFFENCE", 1)
     swarm = WatchedSwarm(14, hostile=[12, 13], attack="sign-flip", archive=True)
     assert swarm.run_until(lambda: len(swarm.checker.view.state.membership.banned) == 2, 60)
     swarm.stop_at, honest = swarm.step + 4, swarm.hosts[:12]

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from swarmgrad.node.compute.history import sound_blocks
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules.trials import cases
-from swarmgrad.protocol.types.blocks import Block, Finding, Signed, Verdict
+from swarmgrad.protocol.types.blocks import Block, Finding, Refuted, Signed, Verdict
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, read_as
 
@@ -55,6 +55,7 @@ def _sentence(store: Store, verdict: Verdict, last: int) -> Sentence | None:
     kept = (height for height in reversed(store.kept()) if height <= last)
     for height in chain(range(last, store.first() - 1, -1), kept):
         for entry in (entry for block in sound_blocks(store, height, height) for entry in block.entries):
-            if isinstance(entry, Signed) and entry.digest == verdict.case:
-                return Sentence(verdict, entry, height)
+            for made in entry.accusations if isinstance(entry, Refuted) else [entry]:
+                if isinstance(made, Signed) and made.digest == verdict.case:
+                    return Sentence(verdict, made, height)
     return None
