@@ -325,3 +325,19 @@ This awaits a second reader.
 | Old test | New test | Why |
 |---|---|---|
 | `test_the_ledger_levels_off_while_the_voters_stay_the_same`, an expected failure, summed the blocks from height 1 | The same steps and limit, on all stored blocks and states. A peer keeps 50 recent blocks in it, not 1,024 | From height 1 a pruned ledger sums to nothing. Its 400 steps are fewer than the blocks that a peer keeps on purpose, so unchanged it would still fail |
+
+## With a line for every gradient
+
+All of these await a second reader.
+
+| Old test | New test | Why |
+|---|---|---|
+| `test_audit_policy.py`, `test_audits.py`, `test_late_headers.py`, `test_second_audits.py`, `test_redone_steps.py`, `test_attacks_on_audits.py`, and one test of auditors in each of `test_forgers.py`, `test_streaming.py` and `lab/test_stand_ins.py`, and two in `test_waiting.py` | `test_checks.py`, `test_attacks_on_checks.py` | They asked that a lie is found some day. Every simulated run now fails if one counts at all |
+| The tests of challenges in `test_fair_trials.py`, `test_attacks.py`, `test_cases.py` and `test_slow_uplinks.py` | None, but the last keeps its workload | No rule asks an owner for its inputs or suspends it any more |
+| The tests of vetoes, alerts and trust in `test_cases.py`, `test_stalled_trials.py` and `test_attacks_on_trials.py` | Those of refutations in `test_cases.py` | An accusation alone does nothing now |
+| Time limits in `test_round_changes.py` (dead leaders, slow gradients), `test_slow_uplinks.py` (two steps to upload) and `test_roll.py` (slow steps) | Each has one more gradient for each checker and step | Calm steps could not meet them |
+| `test_catching_up.py`: a long download | Its gradients take half as long | That keeps its steps, and so its pieces, as long as they were. If one write takes over 5 s, the download starts again for ever |
+| `test_old_disks.py`: the only voter's lost disk | It waits until the others hold the last step | It had relied on their keeping up, and a lone voter is quicker now. Otherwise the steps go with the only disk |
+| `test_shams.py`, and the bans in `test_exhibits.py` | A wrong tile, or a task that is not exact | They feigned exhibits in an exact task, whose refutations have none |
+| `test_roll.py` (a lone voter), `test_decoy_blocks.py` | They look for the ledger's accusation in place of an auditor's note | |
+| The broken builds `gradients_passed_unseen`, `one_attester` and `no_second_audits` | The first has no checkers, the second bans nobody, and the third is gone | Nothing looks at a tile twice. `gradient-audit` now covers every gradient, and `signs-its-gradient` the attackers' |

@@ -49,6 +49,8 @@ def test_a_newcomer_whose_download_spans_many_steps_catches_up(seconds_per_piece
 @pytest.mark.usefixtures("small_chunks")
 def test_a_download_that_outlasts_many_checkpoints_wastes_no_piece_and_no_disk():
     swarm = WatchedSwarm(4, rules={"checkpoint_steps": 8})
+    for host in swarm.hosts:
+        host.profile.gradient_seconds /= 2  # A step takes two.
     swarm.advance(2)
     step_seconds = swarm.advance(40) / 40
     newcomer, feed, saved = swarm.join(Profile()), swarm.feed, []

@@ -125,7 +125,7 @@ def test_the_only_voter_gets_over_a_lost_disk_by_its_owners_word_once_it_has_cau
     owner, *others = swarm.hosts
     swarm.advance(3, swarm.hosts)
     for host in others:
-        swarm.feed(host, fx.Leave())
+        swarm.give_notice(host)
     assert swarm.run_until(lambda: swarm.checker.view.grid.voters == {0}, 30)
     swarm.advance(1, swarm.hosts)
     owner.profile.gradient_seconds = 60  # The others get its last steps, which would go with its disk.

@@ -30,6 +30,8 @@ class Referee:
     def __init__(self, stage: Stage, reports: Reports, on_change: Callable[[], None]) -> None:
         self._stage, self._reports = stage, reports
         self._stand_ins = StandIns(stage, reports, on_change)
+        self._on_change = on_change
+        self._lingering: bool | None = None
         self._slices: Sequence[SliceResult] = ()
         self._unknown: dict[int, set[PeerId]] = {}
         """The columns whose inputs I do not know, with the members whose answers I await."""
@@ -59,6 +61,8 @@ class Referee:
         if not slices or self._unknown or self._open:
             self._stand_ins.review(self._unsettled, awaited=bool(slices))
             return None
+        if self._lingers():
+            return None
         confirmed = ((author, self._reports.confirmed(author)) for author in sorted(self._stage.view.authors))
         roots = {author: root for author, root in confirmed if root}
         stage, wrong = self._stage, dict(self._wrong(roots))
@@ -69,6 +73,18 @@ class Referee:
             for signed, place in list(wrong.values())[:MAX_REFUTED]
         )
         return Ruling(roots if self._used <= roots.items() else None, Refuted(accusations) if wrong else None)
+
+    def _lingers(self) -> bool:
+        """A gradient that came too late can be owed only if it is confirmed, so its checks get a moment."""
+
+        def end() -> None:
+            self._lingering = False
+            self._on_change()
+
+        if self._lingering is None:
+            self._lingering = True
+            self._stage.scope.after(min(self._stage.ctx.gradient_seconds / 3, self._stage.elapsed / 6), end)
+        return self._lingering and not all(self._is_settled(*told) for told in self._words().items())
 
     def _wrong(self, roots: dict[PeerId, bytes]) -> Iterator[tuple[PeerId, Word]]:
         """Authors come first, since a step needs them out."""
