@@ -336,7 +336,8 @@ All of these await a second reader.
 | The tests of challenges in `test_fair_trials.py`, `test_attacks.py`, `test_cases.py` and `test_slow_uplinks.py` | None, but the last keeps its workload | No rule asks an owner for its inputs or suspends it any more |
 | The tests of vetoes, alerts and trust in `test_cases.py`, `test_stalled_trials.py` and `test_attacks_on_trials.py` | Those of refutations in `test_cases.py` | An accusation alone does nothing now |
 | Time limits in `test_round_changes.py` (dead leaders, slow gradients), `test_slow_uplinks.py` (two steps to upload) and `test_roll.py` (slow steps) | Each has one more gradient for each checker and step | Calm steps could not meet them |
-| `test_catching_up.py`: a long download | Its gradients take half as long | That keeps its steps, and so its pieces, as long as they were. If one write takes over 5 s, the download starts again for ever |
+| `test_catching_up.py`: a long download | The sources of its first three checkpoints fall silent | Its moves had come from [a bug](bugs/slow-disk-restarts-download.md), with writes of 5.02 s against a patience of 5 s |
+| `test_comings_and_goings.py`: a successor that is catching up | The lone voter's gradient takes twice as long | It no longer audits itself. This keeps its pace, and so the successor's workload |
 | `test_old_disks.py`: the only voter's lost disk | It waits until the others hold the last step | It had relied on their keeping up, and a lone voter is quicker now. Otherwise the steps go with the only disk |
 | `test_shams.py`, and the bans in `test_exhibits.py` | A wrong tile, or a task that is not exact | They feigned exhibits in an exact task, whose refutations have none |
 | `test_roll.py` (a lone voter), `test_decoy_blocks.py` | They look for the ledger's accusation in place of an auditor's note | |

@@ -49,8 +49,6 @@ def test_a_newcomer_whose_download_spans_many_steps_catches_up(seconds_per_piece
 @pytest.mark.usefixtures("small_chunks")
 def test_a_download_that_outlasts_many_checkpoints_wastes_no_piece_and_no_disk():
     swarm = WatchedSwarm(4, rules={"checkpoint_steps": 8})
-    for host in swarm.hosts:
-        host.profile.gradient_seconds /= 2  # A step takes two.
     swarm.advance(2)
     step_seconds = swarm.advance(40) / 40
     newcomer, feed, saved = swarm.join(Profile()), swarm.feed, []
@@ -59,6 +57,15 @@ def test_a_download_that_outlasts_many_checkpoints_wastes_no_piece_and_no_disk()
         if isinstance(event, fx.Done) and getattr(event.request.job, "kind", "") == "checkpoint":
             saved.append(event.request.job.number)
             return swarm.at(35 * step_seconds, lambda: feed(host, event))
+        download = host is newcomer and host.peer.replica._download
+        if (
+            download
+            and isinstance(event, fx.Received)
+            and event.blob
+            and event.blob.digest in download._awaited
+        ):
+            # The sources of its first three checkpoints fall silent after a few pieces.
+            return None if len(set(saved)) < 4 and saved.count(download.step) > 1 else feed(host, event)
         return feed(host, event)
 
     swarm.feed = slow_pieces

@@ -92,6 +92,7 @@ def test_the_last_voter_waits_for_a_successor_that_is_catching_up():
     swarm = training(2)
     voter, successor = swarm.hosts
     swarm.leave([successor], 30)
+    voter.profile.gradient_seconds *= 2  # Each step past the checkpoint takes one of the successor's 45 s.
     swarm.advance(100)
     successor.profile.disk_seconds = 1
     swarm.start(successor)

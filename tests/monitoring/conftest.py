@@ -72,7 +72,7 @@ def _equivocate(simulation):
 
 @pytest.fixture(scope="session")
 def recording():
-    profiles = [Profile(dialable=number != 3) for number in range(20)]
+    profiles = [Profile(0.01, dialable=number != 3) for number in range(20)]
     for number, attack in ATTACKS.items():
         profiles[number].parts = parts_for(attack, first_step=2, settings={}, allies=[number])
     charter, address = simulator.Charter, simulator.Host.address.fget

@@ -33,6 +33,13 @@ def keep_residue(stage: Stage, outcome: Outcome, residue: Buffer | None) -> None
         stage.ctx.blobs.hold(Blob(outcome.residue[:FINGERPRINT_BYTES], residue), stage.height)
 
 
+def _slack(stage: Stage, usual: float) -> float:
+    """Where the checks outlast the exchange, a tile can wait for part of the difference at no cost."""
+    pace, gradient = stage.ctx.pace, min(stage.ctx.gradient_seconds, usual)
+    checks = 0 if stage.view.run.task.has_rounds else stage.view.lines.confirming.lead * gradient
+    return min(max(checks - 2 * (pace.typical("attest", 0) + pace.typical("upload", 0)), 0), gradient) / 2
+
+
 class TileOwner:
     def __init__(self, stage: Stage, row: int, column: int, deposits: Deposits) -> None:
         self._stage, self._row, self._column = stage, row, column
@@ -45,6 +52,7 @@ class TileOwner:
         self._timings: dict[PeerId, speeds.Timing] = {}
         """Of each input, unless it had no way to go or set out early."""
         earliest = ctx.pace.typical(f"inputs to {column}", 0)
+        earliest += _slack(stage, earliest)
         # A slice needs over a third of the inputs. A redraw may have been for lack of them.
         fewest = len(awaited) // (2 if stage.view.state.membership.redraws else 3) + 1
         if stage.view.inputs_are_scarce:

@@ -44,7 +44,7 @@ class Download:
     def pump(self) -> None:
         window = self._window + (0 if self._fetcher.knows_link else self._probes)
         while self._queue and self._pending < window:
-            if not self._pending:
+            if not self._awaited:
                 self._progress_at = self._ctx.now
             self._pending += 1
             digest = self._queue.popleft()
@@ -69,7 +69,8 @@ class Download:
                 self._probe_later()
 
     def stuck_for(self, seconds: float) -> bool:
-        return self._pending > 0 and self._ctx.now - self._progress_at > seconds
+        """Another checkpoint is no cure for a slow disk."""
+        return bool(self._awaited) and self._ctx.now - self._progress_at > seconds
 
     def _store(self, blob: Blob) -> None:
         self._progress_at = self._ctx.now
