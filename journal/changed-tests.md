@@ -342,3 +342,4 @@ All of these await a second reader.
 | `test_shams.py`, and the bans in `test_exhibits.py` | A wrong tile, or a task that is not exact | They feigned exhibits in an exact task, whose refutations have none |
 | `test_roll.py` (a lone voter), `test_decoy_blocks.py` | They look for the ledger's accusation in place of an auditor's note | |
 | The broken builds `gradients_passed_unseen`, `one_attester` and `no_second_audits` | The first has no checkers, the second bans nobody, and the third is gone | Nothing looks at a tile twice. `gradient-audit` now covers every gradient, and `signs-its-gradient` the attackers' |
+| `test_debts.py`: nothing but debts | The debtor computes quicker | Its first new input had won a race by luck |

@@ -10,6 +10,7 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.jobs import Tidy
+from swarmgrad.protocol.sync.download import Download
 from swarmgrad.protocol.types.messages import MAX_COMMITS, Commits, Give, Want
 
 
@@ -47,7 +48,7 @@ def test_a_newcomer_whose_download_spans_many_steps_catches_up(seconds_per_piece
 
 
 @pytest.mark.usefixtures("small_chunks")
-def test_a_download_that_outlasts_many_checkpoints_wastes_no_piece_and_no_disk():
+def test_a_download_that_outlasts_many_checkpoints_wastes_no_piece_and_no_disk(monkeypatch):
     swarm = WatchedSwarm(4, rules={"checkpoint_steps": 8})
     swarm.advance(2)
     step_seconds = swarm.advance(40) / 40
@@ -57,17 +58,16 @@ def test_a_download_that_outlasts_many_checkpoints_wastes_no_piece_and_no_disk()
         if isinstance(event, fx.Done) and getattr(event.request.job, "kind", "") == "checkpoint":
             saved.append(event.request.job.number)
             return swarm.at(35 * step_seconds, lambda: feed(host, event))
-        download = host is newcomer and host.peer.replica._download
-        if (
-            download
-            and isinstance(event, fx.Received)
-            and event.blob
-            and event.blob.digest in download._awaited
-        ):
-            # The sources of its first three checkpoints fall silent after a few pieces.
-            return None if len(set(saved)) < 4 and saved.count(download.step) > 1 else feed(host, event)
         return feed(host, event)
 
+    def lossy(download, blob, store=Download._store):
+        """The sources of its first three checkpoints fall silent after a few pieces."""
+        given.append(download.step)
+        if len(set(given)) > 3 or given.count(download.step) <= 6:
+            store(download, blob)
+
+    given = []
+    monkeypatch.setattr(Download, "_store", lossy)
     swarm.feed = slow_pieces
     assert swarm.run_until(lambda: swarm.step_of(newcomer) > 0, 300)
     pieces = max(fields["pieces"] for fields in swarm.noted("downloading"))

@@ -226,6 +226,7 @@ def deep_in_debt(monkeypatch, peers):
 def test_a_member_with_nothing_but_debts_pays_them_and_never_abstains(monkeypatch, peers):
     """An abstention would close the tile before the debt is in it."""
     swarm = deep_in_debt(monkeypatch, peers)
+    swarm.hosts[1].profile.gradient_seconds /= 2  # Nobody waits for its first new input.
     abstentions = swarm.sent(Abstain)
     swarm.advance(2 * debts.LANES)
     assert not [host for host, *_ in abstentions if host.number == 1]

@@ -15,7 +15,7 @@ from swarmgrad.protocol.types.statements import MAX_CALLS, Call
 
 
 class StandIns:
-    """The clock starts once half of the checkers have reported, so the hostile cannot move it."""
+    """The clock starts once a third have reported, so neither the hostile nor the slow set it."""
 
     def __init__(self, stage: Stage, reports: Reports, on_change: Callable[[], None]) -> None:
         self._stage, self._reports, self._on_change = stage, reports, on_change
@@ -42,7 +42,7 @@ class StandIns:
     def review(self, unsettled: Callable[[], Mapping[PeerId, bytes]], *, awaited: bool) -> None:
         """`unsettled` gives the authors with their roots. Those are `awaited` once the slices are ready."""
         stage, turns = self._stage, 1 + self._stage.view.lines.confirming.lead
-        if not self._turn and 2 * len(self._reports.checking & self._expected) >= len(self._expected):
+        if not self._turn and 3 * len(self._reports.checking & self._expected) >= len(self._expected):
             usual = stage.elapsed
             if stage.round or stage.view.height > stage.height:
                 # The reports have only now been passed on to me, so I go by my own machine.
