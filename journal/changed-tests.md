@@ -320,11 +320,13 @@ Simulated peers now exit by the code that real ones run. All of these await a se
 
 ## With pruning
 
-This awaits a second reader.
+These await a second reader.
 
 | Old test | New test | Why |
 |---|---|---|
 | `test_the_ledger_levels_off_while_the_voters_stay_the_same`, an expected failure, summed the blocks from height 1 | The same steps and limit, on all stored blocks and states. A peer keeps 50 recent blocks in it, not 1,024 | From height 1 a pruned ledger sums to nothing. Its 400 steps are fewer than the blocks that a peer keeps on purpose, so unchanged it would still fail |
+| `test_a_lone_relay_keeps_to_the_least_disk_that_it_may_join_with` and the test before it counted bundles | The same limits, on all packs but aggregates, and on the most blobs ever held | No bundle is saved any more, and the peak is now within a step |
+| `test_a_peer_that_prunes_verifies_while_it_runs` gave history 100 kB | It gives the least that `join` takes | Slices have grown, so `join` refused that limit |
 
 ## With a line for every gradient
 

@@ -20,7 +20,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
 - [A volunteer that first lacked a task's file could then train with any version of it](lacked-file-is-never-compared.md)
 - [The room for fitted models covers lies](lies-in-a-fitted-model.md)
-- [A lone relay outgrew its forecast, and can still pass its disk limit](lone-relay-outgrows-the-forecast.md)
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)
 - [A lost disk follows the ledger of a liar that once was the only voter](lost-disk-follows-a-past-only-voter.md)
 - [Members never found each other, and an expired one is still not called](members-never-dialled.md)

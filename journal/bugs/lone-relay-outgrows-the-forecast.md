@@ -1,4 +1,4 @@
-# A lone relay outgrew its forecast, and can still pass its disk limit
+# A lone relay outgrew its forecast and its disk limit
 
 **Found by** measuring real peers against the forecast, after [every tile got a line](allies-attest-wrong-tiles.md).
 
@@ -20,6 +20,7 @@ The forecast here leaves out the 32 MB that are [kept for downloaders](newcomer-
 **Fix.** `join` tells a dialable peer what comes on top if it is the only one among the expected members: six bundles for each of the others. For the last four rows that is 12, 38, 22 and 94 bytes.
 It does not demand that much, since most runs have other relays.
 
-**Open.** Those bundles must stay, so a lone relay with the least disk goes over its limit. No fix has been tried. `test_a_lone_relay_keeps_to_the_least_disk_that_it_may_join_with` is expected to fail: among 16 simulated peers, its bundles take 14 times their share.
+Those bundles had to stay on the disk, so among 16 simulated peers a lone relay took 14 times their share of its limit. That ended when challenges went: an owner now saves no bundle, and the forecast is three for each other member, of memory alone.
+The table was not measured again.
 
-**Tests.** `test_a_lone_relay_is_told_what_it_will_hold` and `test_the_forecast_counts_the_history_that_waits_for_downloaders` in `tests/cli/test_forecast.py`.
+**Tests.** `test_a_lone_relay_keeps_to_the_least_disk_that_it_may_join_with`, `test_a_lone_relay_is_told_what_it_will_hold` and `test_the_forecast_counts_the_history_that_waits_for_downloaders` in `tests/cli/test_forecast.py`.

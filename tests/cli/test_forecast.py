@@ -17,7 +17,6 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision, TensorSpec
 from swarmgrad.protocol.types.messages import Inspect, Part
 from swarmgrad.protocol.types.run import FULL_EFFORT, Rules, TaskSpec
-from swarmgrad.protocol.types.statements import Tile
 from swarmgrad.tasks import Machine
 from swarmgrad.tasks.registry import load_task
 
@@ -88,23 +87,27 @@ def test_a_volunteer_is_told_of_the_lines_of_the_expected_swarm(cli, tmp_path, m
 @pytest.mark.parametrize("peers", [8, 16])
 def test_a_lone_relay_is_told_what_it_will_hold(peers):
     swarm, most = WatchedSwarm(peers, hidden=range(1, peers), options={"floats": 100_000}), 0
-    blobs, tiles = swarm.hosts[0].peer.ctx.blobs, swarm.sent(Tile)
-    for _ in range(8):
-        swarm.advance(1)
-        held = filter(None, map(blobs.held, {tile.bundle for _, _, tile in tiles}))
-        most = max(most, sum(blob.size for blob in held))
+    blobs = swarm.hosts[0].peer.ctx.blobs
+
+    def look(*_):
+        nonlocal most
+        most = max(most, sum(blobs.held(name).size for name in blobs._blobs))
+
+    swarm.observers.append(look)
+    swarm.advance(8)
     more = capacity.lone_relay_bytes(swarm.run)
     assert most <= more < 2 * most
     assert capacity.amount(more) in dict(costs(swarm.run, Settings(address="127.0.0.1:7433")))["Relaying"]
     assert "Relaying" not in dict(costs(swarm.run, Settings()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it must keep the inputs of everybody's tiles")
 def test_a_lone_relay_keeps_to_the_least_disk_that_it_may_join_with():
     swarm = WatchedSwarm(16, hidden=range(1, 16), options={"floats": 100_000})
     swarm.advance(6)
-    saved = sum(size for _, size in swarm.hosts[0].store.packs("bundle"))
-    assert saved <= capacity._bundle_bytes(swarm.run)
+    store = swarm.hosts[0].store
+    assert store.size() - sum(size for _, size in store.packs("aggregate")) <= capacity._bundle_bytes(
+        swarm.run
+    )
 
 
 def test_the_forecast_counts_the_history_that_waits_for_downloaders():

@@ -55,7 +55,7 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
     yield "Memory", f"up to {memory}, beside libraries, frozen weights and activations"
     if settings.address or settings.open_port:
         more = amount(lone_relay_bytes(run))
-        yield "Relaying", f"up to {more} more of memory and of disk, if no other member can be dialled"
+        yield "Relaying", f"up to {more} more of memory, if no other member can be dialled"
     if settings.device != "cpu":
         held = (4 if task.has_rounds else 8) * run.calibration.floats
         yield "GPU", f"at least {amount(held)}, beside frozen weights and activations"

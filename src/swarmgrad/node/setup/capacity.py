@@ -97,14 +97,14 @@ def peak_memory(run: Run, settings: Settings) -> float:
 
 
 def lone_relay_bytes(run: Run) -> int:
-    """What comes on top, of memory and of disk, for a peer that owns the tiles of all expected members."""
+    """The memory that comes on top for a peer that owns the tiles of all expected members."""
     peers = lines.expected_peers(run)
     bundle = lines.bundle_bytes(run.calibration.floats, run.precision, peers, owners=1)
     return OWNED_COPIES * (peers - 1) * bundle
 
 
 def history_needed(run: Run, settings: Settings, *, whole: bool = False) -> int:
-    """The initial state, mapped files, bundles, and the checkpoints and aggregates that must stay.
+    """The initial state, mapped files, exhibits, and the checkpoints and aggregates that must stay.
 
     In a run of rounds a peer may keep less than the `whole` of the time for which work can be accused.
     """
@@ -156,7 +156,7 @@ def ledger_needed(run: Run) -> int:
 
 
 def written_bytes(run: Run, settings: Settings) -> int:
-    """In a step: its aggregate, a bundle, data, the ledger, a part of a checkpoint, and mapped files."""
+    """In a step: its aggregate, data, the ledger, a part of a checkpoint, and mapped files."""
     floats, peers = run.calibration.floats, lines.expected_peers(run)
     bundle = lines.bundle_bytes(floats, run.precision, peers)
     history = Codec(floats, 1, run.precision).size("slice") + _state_bytes(run) // run.rules.checkpoint_steps
@@ -164,7 +164,7 @@ def written_bytes(run: Run, settings: Settings) -> int:
     mapped = _state_bytes(run) + 2 * bundle if settings.mapped else 0
     # The kernel lets a changed page wait, so that quick steps share one write.
     mapped = ceil(mapped * min(1, (run.step_seconds or inf) / WRITEBACK_SECONDS))
-    return history + bundle + data + mapped + ledger_size.written_bytes(run, peers)
+    return history + data + mapped + ledger_size.written_bytes(run, peers)
 
 
 def least_disk(run: Run, settings: Settings) -> int:
