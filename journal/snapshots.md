@@ -4,6 +4,15 @@
 
 A newcomer replayed every block, so no peer could prune one. The plan was in [The signed state](signed-state.md). This page has what was built, and where that differs.
 
+Real newcomers joined a lone founder that kept an archive and went on training, with 500 floats on a busy machine. Each row has three joins, and those of the first two rows alternated.
+The time is from the start of `join` until the peer took part. For a replay, `FAR_BLOCKS` was out of reach.
+
+| Way | Blocks in the ledger | Seconds | Memory, MB |
+|---|---|---|---|
+| Replay | 3,283 to 5,190 | 24, 29, 40 | 147 to 179 |
+| Snapshot | 3,106 to 5,017 | 2.2, 2.6, 2.1 | 85 to 87 |
+| Snapshot | 20,231 to 20,854 | 2.2, 2.8, 2.4 | 84 to 85 |
+
 ## The rule
 
 A base is proved once the blocks after it have more signers from a known roll than can be faulty. `rules/state/trust` holds that rule, and `sync/snapshots` does the asking.
@@ -42,3 +51,4 @@ A peer sends its roll to three others. Each offers the latest base that this rol
 
 `tests/protocol/test_trust.py` has the rule with real keys, and shows that a made-up key does pass once its proof of possession goes unchecked. `tests/faults/test_snapshots.py` has simulated liars, crashes and old disks,
 and `tests/cli/test_joining_late.py` real peers. The simulator's checker compares every snapshot that an honest peer takes with the true block.
+Seeded fault schedules with pruning after six blocks found [one bug](bugs/damage-before-a-snapshot.md).
