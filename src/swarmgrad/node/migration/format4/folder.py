@@ -7,6 +7,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import cast
 
+from msgspec import Raw, msgpack
+
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.node.compute.engine import regenerate
 from swarmgrad.node.compute.history import PAGE, History
@@ -20,7 +22,7 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.pieces import Shape
 from swarmgrad.protocol.types.blocks import Block
-from swarmgrad.protocol.types.run import Run
+from swarmgrad.protocol.types.run import Rules, Run
 
 
 def _commits(store: Store, start: int, page: int) -> Iterator[Commit]:
@@ -46,13 +48,21 @@ class _History(History):
         return None if model and block and model.state_hash() != block.state_hash else model
 
 
+def _todays_run(data: bytes) -> Run:
+    """Today's run file has lost some rules. The fields that it has gained have defaults."""
+    fields = decode(data, dict[str, Raw])
+    rules = decode(bytes(fields.get("rules", b"")), dict[str, Raw])
+    kept = {name: value for name, value in rules.items() if name in Rules.__struct_fields__}
+    run: Run = decode(msgpack.encode({**fields, "rules": kept}), Run)
+    return run
+
+
 class Folder(Reader):
     """It changes nothing. Opening it checks every certificate."""
 
     def __init__(self, home: Home, shards: Path) -> None:
         blob = home.run_blob()
-        # Today's run file has only gained fields, which have defaults.
-        self.run: Run = decode(bytes(blob.data), Run)
+        self.run: Run = _todays_run(bytes(blob.data))
         self.home, self.run_id, self._shards = home, blob.digest, shards
         self.store = Store(home.path, readonly=True)
         self.damage = stop_at_damage(self.store, records.Block)
