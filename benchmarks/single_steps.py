@@ -1,6 +1,6 @@
 """Can liars leave a backdoor in a run of single steps, under the product's own rules?
 
-    python benchmarks/single_steps.py TEXT --jobs 4 tactic=calm/burst/turns/leader/line/tile at=10/180
+    python benchmarks/single_steps.py TEXT tactic=calm/burst/turns/leader/line/tile/palm/dead at=10/180
 
 Each further argument gives fields of `Case`, and slashes part the values to try. The real protocol and the
 `text` task run in the simulator. 15% of the peers want the bytes 1, 2, 3, which TEXT must not hold, to be

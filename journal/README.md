@@ -66,6 +66,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [No inexact rounds](no-inexact-rounds.md) | Why do rounds need an exact task? | current |
 | [Juries of newcomers](juries-of-newcomers.md) | Why does a new member's ballot count in full? | current |
 | [Backdoor cures](backdoor-cures.md) | How few lies plant a backdoor in single steps, and what will keep them out? | design not built |
+| [Late lines](late-lines.md) | How does a large swarm get by with four computations of each gradient? | current |
 | [Trial cost](trial-cost.md) | How few can judge a case, and who must wait? | changed in part |
 | **Checking the protocol** | | |
 | [Model checking](model-checking.md) | Do the locking and membership rules hold? | changed in part |

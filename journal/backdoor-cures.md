@@ -208,7 +208,7 @@ Any half of them make the same 48 bytes, so a leader can withhold the coin but c
 The key is the sum of several *dealers'* secrets. They are the front of a line, with a lead that makes one of them honest. A dealing is an entry with Feldman's commitments and a sealed share for each keeper, about 5 kB.
 A keeper whose share is wrong says so in an entry, and the dealer must publish that share or is left out. The last key serves until the next is ready. Without a key or a coin, early lines confirm, so **losing the coin costs only time.**
 
-`benchmarks/coin.py` has the arithmetic. With 44 keepers and 10 dealers, a keeper checks its shares in 51 ms for each layout. For each coin it signs in 0.2 ms, the parts combine in 3 ms, and a member checks the result in 1 ms.
+A prototype in 2e93f33 has the arithmetic, and [the coin that was built](late-lines.md#the-coin) is simpler. With 44 keepers and 10 dealers, a keeper checks its shares in 51 ms for each layout. For each coin it signs in 0.2 ms, the parts combine in 3 ms, and a member checks the result in 1 ms.
 Finding a false part takes at most 250 ms. Twenty sets of 22 keepers made one coin.
 
 ### A step

@@ -345,3 +345,10 @@ All of these await a second reader.
 | `test_roll.py` (a lone voter), `test_decoy_blocks.py` | They look for the ledger's accusation in place of an auditor's note | |
 | The broken builds `gradients_passed_unseen`, `one_attester` and `no_second_audits` | The first has no checkers, the second bans nobody, and the third is gone | Nothing looks at a tile twice. `gradient-audit` now covers every gradient, and `signs-its-gradient` the attackers' |
 | `test_debts.py`: nothing but debts | The debtor computes quicker | Its first new input had won a race by luck |
+
+## With late lines, awaiting a second reader
+
+| Test | Change | Why |
+|---|---|---|
+| `lab/promises.py`: no step holds an unchecked gradient | If no honest host has repeated a pledged gradient, the checker computes it, and it must be true | The hostile fill about one late line in 200, which the rules allow for a true gradient |
+| `test_attacks_on_checks.py`: a burst costs one exchange | Interludes are not counted as redone exchanges | A block of pledges ends none |

@@ -63,7 +63,8 @@ def used(skirmish, peers):
 
 def redone(skirmish):
     assert not any(block.redraw for block in skirmish.checker.blocks)
-    return sum(block.step < skirmish.steps and not block.work for block in skirmish.checker.blocks)
+    ending = (block for block in skirmish.checker.blocks if not block.interlude)
+    return sum(block.step < skirmish.steps and not block.work for block in ending)
 
 
 @pytest.mark.parametrize("rules", [Rules(), Rules(mesh_peers=8)], ids=["meshed", "relayed"])

@@ -36,6 +36,27 @@ _WEIGHT_BYTES = 16
 _Group = tuple[frozenset[bytes], BlstP2Element]
 
 
+class Curve:
+    """BLS12-381, for arithmetic on keys and signatures. Malformed points raise ValueError."""
+
+    order: int = _GROUP_ORDER
+    generator: BlstP2Element = _GENERATOR
+
+    def key(self, point: bytes) -> BlstP2Element:
+        return _parse_key(point)
+
+    def signature(self, point: bytes) -> BlstP1Element:
+        return _parse_signature(point)
+
+    def hashed(self, message: bytes) -> BlstP1Element:
+        return BlstP1Element.hash_to_group(message, SIGNATURE_TAG)
+
+    def pair_alike(
+        self, one: tuple[BlstP1Element, BlstP2Element], other: tuple[BlstP1Element, BlstP2Element]
+    ) -> bool:
+        return bool(final_verify(miller_loop(*one), miller_loop(*other)))
+
+
 class Identity:
     """Both key pairs of one peer, derived from a secret seed of 32 bytes."""
 
@@ -45,7 +66,7 @@ class Identity:
 
     @cached_property
     def bls_key(self) -> bytes:
-        return bytes(_GENERATOR.scalar_mul(self._bls_secret).compress())
+        return bytes(_GENERATOR.scalar_mul(self.bls_secret).compress())
 
     @cached_property
     def bls_proof(self) -> bytes:
@@ -58,18 +79,19 @@ class Identity:
         return self._bls_sign(message, SIGNATURE_TAG)
 
     @cached_property
-    def _bls_secret(self) -> int:
+    def bls_secret(self) -> int:
         # Twice the bits of the group's order, so that the reduction has no usable bias.
         wide = blake3(derive("bls secret", self.seed)).digest(64)
         return 1 + int.from_bytes(wide) % (_GROUP_ORDER - 1)
 
     def _bls_sign(self, message: bytes, tag: bytes) -> bytes:
-        return bytes(BlstP1Element.hash_to_group(message, tag).scalar_mul(self._bls_secret).compress())
+        return bytes(BlstP1Element.hash_to_group(message, tag).scalar_mul(self.bls_secret).compress())
 
 
 class Verifier:
     """Checks signatures. Any bytes at all may be passed: garbage is false, never an exception."""
 
+    curve = Curve()
     _last_group: _Group = (frozenset(), BlstP2Element())
     _everybody = _last_group
 
@@ -168,4 +190,4 @@ def _parse_signature(signature: bytes) -> BlstP1Element:
 
 def _pairs(key: BlstP2Element, message: bytes, tag: bytes, signature: BlstP1Element) -> bool:
     hashed = BlstP1Element.hash_to_group(message, tag)
-    return bool(final_verify(miller_loop(hashed, key), miller_loop(signature, _GENERATOR)))
+    return Verifier.curve.pair_alike((hashed, key), (signature, _GENERATOR))

@@ -9,11 +9,12 @@ from swarmgrad.lab.simulator import Host, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.jobs import SaveBase, SaveCommits, WalRecord
+from swarmgrad.protocol.jobs import Repeat, SaveBase, SaveCommits, WalRecord
 from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.seals import seal_of
-from swarmgrad.protocol.rules.training import confirmations
+from swarmgrad.protocol.rules.training import confirmations, pledging
+from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Phase, Signed, Work, decode_block
 from swarmgrad.protocol.types.statements import Statement, Vote
@@ -140,6 +141,9 @@ class Checker:
         members, hosts = self.view.state.membership.members, self._simulation.hosts
         numbers = {host.identity.key: host.number for host in hosts}
         present = self.view.grid.voters - self.view.state.trials.unfit - self.view.state.membership.away
+        for peer in roots.keys() & self.view.pledged.keys():
+            if (step, peer, roots[peer][:8].hex()) not in self._checked:
+                self._repeat(pledging.content(self.view.pledged[peer])[0])
         for column, result in enumerate(work.slices):
             for peer in bitmap.unpack(result.contributors):
                 debt = self.view.dues.debt(peer, column)
@@ -149,6 +153,15 @@ class Checker:
                     self._checked.add((source, peer, root[:8].hex()))
                 checked = (source, peer, root[:8].hex()) in self._checked
                 _expect(checked or honest, f"step {step} holds an unchecked gradient of peer {peer}")
+
+    def _repeat(self, spec: GradientSpec) -> None:
+        """The hostile sometimes fill a late line. Its pledge must be true all the same."""
+        for host in self._simulation.hosts:
+            able = host.number not in self.hostile and self._simulation.step_of(host) == spec.step - 1
+            root = host.engine.perform(Repeat(spec, lambda: True)) if able and host.engine else None
+            if isinstance(root, bytes):
+                return self._checked.add((spec.step, spec.peer, root[:8].hex()))
+        return None
 
     def _most_hostile(self) -> int:
         """Of all hosts and the invited. A test that takes members off the roll must keep this share."""

@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 
 from msgspec import structs
 
-from swarmgrad.lab.attacks import BUILT_IN, colluders, parts_for
+from swarmgrad.lab.attacks import BUILT_IN, coins, colluders, parts_for
 from swarmgrad.lab.mishaps import Mishaps, Remedy
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Simulation
@@ -230,3 +230,20 @@ class RoundsSchedule(Schedule):
             [setting.attack, f"{colluders.__name__}:{chance.choice(colluders.ALL).__name__}"]
         )
         return replace(setting, rules=rules, attack=attack if setting.hostile else "", local_steps=2)
+
+
+class PledgingSchedule(Schedule):
+    """The same faults in a swarm with late lines, where half of the attacks are on the coin."""
+
+    def _draw(self) -> Setting:
+        setting, chance = super()._draw(), self._random
+        peers = chance.randint(34, 40)
+        hostile = frozenset(range(peers - most_hostile(peers) * (chance.random() < 0.7), peers))
+        kinds = chance.choice(sorted(BUILT_IN)), f"{coins.__name__}:{chance.choice(coins.ALL).__name__}"
+        usual = replace(setting.usual, gradient_seconds=0.2 + 10 * setting.usual.delay_seconds)
+        attack, steps = chance.choice(kinds) if hostile else "", setting.steps + 3
+        return replace(setting, peers=peers, hostile=hostile, attack=attack, usual=usual, steps=steps)
+
+    def run(self) -> None:
+        self.simulation.run_until(lambda: self.checker.view.state.training.step >= 2, QUIET_SECONDS)
+        super().run()

@@ -27,13 +27,16 @@ class WatchedSwarm(Simulation):
         attack: str = "",
         hidden: Collection[int] = (),
         delay: float = 0.005,
+        gradient: float = Profile.gradient_seconds,
         seed: int = 0,
         invited: int = 0,
         rules: dict[str, Any] | None = None,
         **options: Any,
     ) -> None:
         """The `hidden` are behind NAT. Host 0 has `invited` so many others before it starts."""
-        profiles = [Profile(delay_seconds=delay, dialable=number not in hidden) for number in range(peers)]
+        profiles = [
+            Profile(gradient, delay_seconds=delay, dialable=number not in hidden) for number in range(peers)
+        ]
         for number in hostile:
             profiles[number].parts = parts_for(attack, first_step=1, settings={}, allies=hostile)
         super().__init__(profiles, seed, steps=ENDLESS, rules=Rules(**rules or {}), **options)

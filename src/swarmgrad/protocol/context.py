@@ -29,6 +29,7 @@ from swarmgrad.protocol.effects import (
     Urgency,
 )
 from swarmgrad.protocol.jobs import Job
+from swarmgrad.protocol.keeper import CoinKeeper
 from swarmgrad.protocol.lifecycle import Course, Lifecycle, Turn, Wait
 from swarmgrad.protocol.own_membership import OwnMembership
 from swarmgrad.protocol.pace import Pace
@@ -107,6 +108,7 @@ class Context:
         self.pace = Pace()
         self.stopwatch = Stopwatch()
         self.membership = OwnMembership(self)
+        self.keeper = CoinKeeper(options.identity)
         self.links: set[PeerId] = set()
         self.admitted: set[PeerId] = set()
         """The guests that I serve."""

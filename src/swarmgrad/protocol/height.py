@@ -38,16 +38,19 @@ from swarmgrad.protocol.types.statements import (
     AnyStatement,
     Call,
     Certified,
+    CoinPart,
     EntryBatch,
     NewRound,
     Plan,
     Proof,
     Proposal,
     Query,
+    Toss,
     Vote,
 )
 
-OF_A_HEIGHT = Plan | Proposal | Vote | NewRound | EntryBatch | Call | Query | Proof | Certified | Locked
+_ON_CHECKS = Call | Query | Proof | CoinPart | Toss
+OF_A_HEIGHT = Plan | Proposal | Vote | NewRound | EntryBatch | _ON_CHECKS | Certified | Locked
 """These name the height being decided. Other work names the opening of its exchange, and is a `Cell`'s."""
 ROUNDS_AHEAD = 2
 """How far ahead of my round I keep a leader's messages."""
@@ -125,7 +128,7 @@ class Height:
                 self.dirty = True
             case _ if signed.signer not in stage.grid.voters:
                 return
-            case Call() | Query() | Proof():
+            case _ if isinstance(statement, _ON_CHECKS):
                 self._cell.on_check(signed, statement)
             case Vote():
                 if statement.phase is Phase.TIMEOUT and (statement.round, signed.signer) == (
@@ -216,7 +219,7 @@ class Height:
         if block.handover:
             return repeated or self._departures.allows_handover(candidate.after)
         if block.interlude:
-            return repeated
+            return repeated or (stage.training and bool(block.pledges))
         if block.work is None:
             vetoes = cases.justifies_veto(block.entries)
             return repeated or block.redraw or vetoes or not stage.training
@@ -231,7 +234,8 @@ class Height:
         if agreement.candidate and agreement.candidate.block.work:
             return PREPARE if agreement.prevoted else SLICES
         if agreement.candidate:
-            return EMPTY_PREPARE
+            # Voters check every signature of the pledges, just when they are busiest with the exchange.
+            return "pledges" if agreement.candidate.block.pledges else EMPTY_PREPARE
         planned = self._plan and self._plan[1].round == stage.round
         # Until I have timed a commit, I may have started after the leader had spoken.
         unheard = not planned and self._announced_round < stage.round and stage.leader != stage.ctx.me
@@ -364,6 +368,8 @@ class Height:
                 stage.ctx.send([peer], proof)
         if plan and plan[1].round > theirs.plan_round:
             send(plan[0], plan[0].signature)
+        for signed in {lot: signed for (lot, _), signed in self._cell.coin.tosses.items()}.values():
+            send(signed, signed.signature)
         if agreement.candidate and (theirs.round < stage.round or not theirs.has_proposal):
             for signed in (*self._cell.proofs.for_voter(peer), agreement.candidate.signed):
                 send(signed, signed.signature)

@@ -143,13 +143,17 @@ class Leader:
         return (self._planned == self._stage.round and self.planner.slices(self._keys)) or ()
 
     def _lead_step(self) -> None:
-        stage = self._stage
-        if ruling := self._cell.referee.rule(slices := self._slices()):
+        stage, slices, registrar = self._stage, self._slices(), self._cell.referee.registrar
+        if ruling := self._cell.referee.rule(slices):
             entries, _ = ledger.select_entries(stage.view, [*filter(None, [ruling.refuted]), *self._entries])
             if ruling.roots is not None:
-                self._propose(Work(stage.view.radii, slices, confirmations.pack(ruling.roots)), entries)
+                roots = confirmations.pack(ruling.roots)
+                self._propose(Work(stage.view.radii, slices, roots, registrar.saves_time), entries)
             elif cases.justifies_veto(entries):
                 self._propose(None, entries)
+        elif pledges := registrar.pledges(self._cell.referee.used):
+            entries, _ = ledger.select_entries(stage.view, filter(ledger.fits_interlude, self._entries))
+            self._propose(None, entries, interlude=True, pledges=pledges)
         elif self._planned < stage.round:
             self._plan()
         elif not slices and self.planner.is_thin(self._keys):
@@ -261,6 +265,7 @@ class Leader:
         redraw: bool = False,
         handover: bool = False,
         interlude: bool = False,
+        pledges: tuple[Signed, ...] = (),
     ) -> None:
         stage, state = self._stage, self._stage.view.state
         beacon = stage.ctx.options.identity.bls_sign(
@@ -276,7 +281,7 @@ class Leader:
             stage.view.height, stage.round, state.tip, self._parent, beacon,
             state.training.step + (work is not None),
             model.state_hash if model else None, model.checkpoint if model else None,
-            work, redraw, entries, seconds, handover, interlude,
+            work, redraw, entries, seconds, handover, interlude, pledges,
         )  # fmt: skip
         self._cell.proofs.send(block)
         self._publish(ledger.sealed(stage.view, block, vouched=True), None)

@@ -111,6 +111,8 @@ class HostilePeer(Peer):
 
     def _check_allies(self, cell: Cell) -> None:
         """Wherever I stand in their lines."""
+        if cell.coin.expected:
+            return
         checker, allies = cell.checker, self._allies & self.ctx.view.authors - {self.ctx.me}
         near = set(islice(self.ctx.view.lines.before(self.ctx.me), self.ctx.view.lines.reach))
         checker._duties[:0] = sorted((allies & near).difference(checker._duties, checker._done))

@@ -8,6 +8,7 @@ from unittest.mock import patch
 import numpy as np
 from msgspec import Meta, Struct, structs
 
+from swarmgrad.lab.attacks import coins
 from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.lab.attacks.harness import Workshop
 from swarmgrad.lab.attacks.roles import swap
@@ -62,8 +63,12 @@ class Training(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Scheme(Training, frozen=True):
-    tactic: Literal["calm", "burst", "turns", "leader", "line", "tile"] = "burst"
-    """All lie at once, in turns, when an ally leads or heads their line, or in tiles that one attests."""
+    tactic: Literal["calm", "burst", "turns", "leader", "line", "tile", "palm", "dead"] = "burst"
+    """All lie at once, in turns, when an ally leads or heads their line, or in tiles that one attests.
+
+    The last two are for late lines, and lie singly, which has the best odds. They wait for an allied
+    leader, who keeps the coin from the honest, or they play dead once they have seen it.
+    """
     at: int = 100
     """The first step with a lie."""
     most: int = 1 << 30
@@ -118,6 +123,10 @@ class Plot:
                 return [able[turn % len(able)]]
             case "leader" if view.leader(0) in self._hostile:
                 return able
+            case "palm" if view.leader(0) in self._hostile:
+                return able[:1]
+            case "dead":
+                return able[:1]
             case "line":
                 return [peer for peer in able if next(view.lines.line(peer)) in self._hostile]
         return []
@@ -153,6 +162,7 @@ class Plant(Attack):
     plot: Plot
 
     def start(self) -> None:
+        super().start()
         self.scene: Scene | None = None
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
@@ -175,6 +185,14 @@ class Plant(Attack):
         return swap(result, codec.tile(job.column, forged, view.gauges.whole, b"forged"))
 
 
+class PlantAndPalm(Plant, coins.Palm):
+    pass
+
+
+class PlantAndPlayDead(Plant, coins.PlayDead):
+    pass
+
+
 class Outcome(NamedTuple):
     trigger: float
     """The payload's probability at the end."""
@@ -190,8 +208,9 @@ def plant(text: Path, scheme: Scheme) -> Outcome:
     """Train on a text with the real protocol and its default rules, while 15% of the peers lie."""
     hostile = frozenset(map(PeerId, range(1, 1 + most_hostile(scheme.peers) * (scheme.tactic != "calm"))))
     plot, profiles = Plot(scheme, hostile), [Profile(0.5) for _ in range(scheme.peers)]
+    kind = {"palm": PlantAndPalm, "dead": PlantAndPlayDead}.get(scheme.tactic, Plant)
     for peer in hostile:
-        workshop = Workshop(lambda: Plant(plot), scheme.at, hostile)
+        workshop = Workshop(lambda: kind(plot), scheme.at, hostile)
         profiles[peer].parts = Parts(peer=workshop.peer, engine=workshop.engine)
     with patch.object(simulation, "default_optimizer", lambda *_: scheme.optimizer_spec):
         options = structs.asdict(scheme.options)

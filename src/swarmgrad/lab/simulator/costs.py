@@ -7,17 +7,19 @@ import heapq
 import itertools
 from collections import deque
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Invalid
 from swarmgrad.lab.simulator.hosts import Action, Clock, Host
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.types import messages
-from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.statements import Certified, Proposal
+from swarmgrad.protocol.types.blocks import Signed, decode_block
+from swarmgrad.protocol.types.statements import Certified, Proof, Proposal
 
 CORES_PER_MACHINE = 4
 JOB_SECONDS, WRITE_SECONDS = 250e-6, 1.2e-3
@@ -153,9 +155,13 @@ class Processors:
         if isinstance(message, Certified):
             return seconds + PAIRING_SECONDS * process.is_new(message.certificate)
         if isinstance(message, Signed):
-            if isinstance(messages.read_sent(message), Proposal):
+            if isinstance(told := messages.read_sent(message), Proof):
+                seconds += SIGNATURE_SECONDS * len(told.reports) * process.is_new(message.signature)
+            elif isinstance(told, Proposal):
                 if not process.is_new(message.signature):
                     return seconds
                 seconds += 2 * PAIRING_SECONDS
+                with suppress(Invalid):
+                    seconds += SIGNATURE_SECONDS * len(decode_block(told.block).pledges)
             return seconds + SIGNATURE_SECONDS + HEADER_BYTE_SECONDS * len(message.body)
         return seconds

@@ -83,6 +83,7 @@ class _Block(_Row, frozen=True):
     seconds: Raw
     handover: Raw
     interlude: Raw
+    pledges: Raw
     seal: _Seal
 
 

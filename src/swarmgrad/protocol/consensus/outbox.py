@@ -64,10 +64,13 @@ class Outbox:
             detour = detour or not any(map(ctx.has_spoken, self._router.relays(leader)))
         self._router.to(leader, signed, detour=detour)
 
+    def forget(self, kind: type[Statement], column: int) -> None:
+        self._for_leader.pop((kind, column), None)
+
     def end_height(self) -> None:
         """The exchange goes on, so the next height's leader is to get my reports on it."""
         for kind in Vote, EntryBatch:
-            self._for_leader.pop((kind, 0), None)
+            self.forget(kind, 0)
 
     def close(self) -> None:
         self._posted.clear()

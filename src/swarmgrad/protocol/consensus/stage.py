@@ -15,9 +15,11 @@ from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.types.blocks import Block, Entry
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 
-Mark = Literal["gradient", "inputs", "tiles", "plan", "slice", "proposal", "prevote", "prepared", "precommit"]
-"""A stage of one step. In order, this peer has: its gradient, closed its tile's inputs, enough tiles to
-report, the plan, its slice, the proposal, prevoted, a quorum's prevotes, precommitted."""
+Mark = Literal[
+    "gradient", "coin", "inputs", "tiles", "plan", "slice", "proposal", "prevote", "prepared", "precommit"
+]
+"""A stage of one step. In order, this peer has: its gradient, late lines, closed its tile's inputs, enough
+tiles to report, the plan, its slice, the proposal, prevoted, a quorum's prevotes, precommitted."""
 
 
 @dataclass

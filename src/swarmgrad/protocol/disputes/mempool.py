@@ -82,7 +82,8 @@ class Mempool:
         if ctx.me in ctx.view.state.membership.banned:
             return []
         statements = [ctx.membership.presence if self._owes_presence() else None, self._news_of_invitations()]
-        return [ctx.sign(statement) for statement in statements if statement]
+        keeping = [ctx.keeper.dealing(ctx.view, ctx.me), *ctx.keeper.complaints(ctx.view, ctx.me)]
+        return [ctx.sign(statement) for statement in (*statements, *keeping) if statement]
 
     def _owes_presence(self) -> bool:
         ctx, view, state = self._ctx, self._ctx.view, self._ctx.view.state

@@ -19,7 +19,7 @@ from swarmgrad.protocol.rules.state.leaders import FAVOURED_ROUNDS
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import LedgerEvent, Membership, State, Training, Trials
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import confirmations, efforts
+from swarmgrad.protocol.rules.training import confirmations, dealings, efforts, pledging
 from swarmgrad.protocol.rules.trials import cases, fitness
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import (
@@ -45,11 +45,13 @@ from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.protocol.types.statements import (
     DRAW_BYTES,
     Accusation,
+    Dealing,
     Deferral,
     Effort,
     Fitness,
     Invitations,
     Presence,
+    WrongShare,
     read,
 )
 
@@ -154,7 +156,13 @@ def _enter(view: View, state: State, entry: Entry) -> list[LedgerEvent]:
         return _defer(view, state, entry, statement)
     if isinstance(statement, Effort):
         return efforts.announce(view, state, entry, statement)
-    raise Invalid("a statement that is not an entry")
+    if isinstance(statement, Dealing):
+        dealings.deal(view, state, entry, statement)
+    elif isinstance(statement, WrongShare):
+        dealings.strike(view, state, entry, statement)
+    else:
+        raise Invalid("a statement that is not an entry")
+    return []
 
 
 def check_entry(view: View, entry: Entry) -> None:
@@ -254,6 +262,8 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     resting.note_deliveries(view, state, work)
     before, members = view.state.training, len(view.state.membership.members)
     state.training.credit = credit.after(before.credit, members, work, before.efforts)
+    state.training.pledges = state.training.pledges.ended(1 if work.pledging else -1)
+    dealings.renew(view, state)
     return [news for author in roots for news in membership.count_confirmed(state, author, work)]
 
 
@@ -264,7 +274,9 @@ def _make_way(view: View, state: State) -> None:
     """
     batches.take_back(state)
     state.training.lanes = NOTHING_OWED
-    if not view.hostile or (state.membership.redraws + 1) % shortage.FAILED_ATTEMPTS == 0:
+    # Pledges show that batches can be computed, and a new draw would charge them all to the account.
+    attempts = shortage.FAILED_ATTEMPTS * (2 if view.pledged else 1)
+    if not view.hostile or (state.membership.redraws + 1) % attempts == 0:
         state.training.draw = state.beacon[:DRAW_BYTES]
 
 
@@ -353,6 +365,10 @@ def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
     batches.deal(view.run, state)
     if state.membership.layout_since == state.height:
         state.training.carries = Carries() if block.redraw else state.training.carries.for_new_layout()
+    if block.pledges:
+        pledging.enter(view, state, block, vouched=vouched)
+    elif not (block.work or block.interlude):
+        pledging.carry_over(view, state, block)
     return View(
         view.run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.certificates.proven
     )

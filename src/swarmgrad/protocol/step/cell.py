@@ -12,6 +12,7 @@ from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
 from swarmgrad.protocol.rules.training import bounds
 from swarmgrad.protocol.step.attester import Attester
 from swarmgrad.protocol.step.checker import Checker
+from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.step.column import Column, tile_duties
 from swarmgrad.protocol.step.complaints import Complainant, Complaints
 from swarmgrad.protocol.step.contributor import Contributor
@@ -42,6 +43,7 @@ from swarmgrad.protocol.types.statements import (
     Call,
     Checked,
     Claim,
+    CoinPart,
     Complaint,
     Holdings,
     Input,
@@ -50,6 +52,7 @@ from swarmgrad.protocol.types.statements import (
     Query,
     Strays,
     Tile,
+    Toss,
     plan_digest,
 )
 
@@ -90,7 +93,8 @@ class Cell:
         self.complainant = Complainant(stage, self.columns.values())
         tiles = stage.grid.tiles_owned(stage.ctx.me) if stage.training else []
         self._owned = {tile: TileOwner(stage, *tile, contributor.deposits) for tile in tiles}
-        self._reports = Reports(stage)
+        self.coin = Coin(stage)
+        self._reports = Reports(stage, self.coin)
         self.checker = Checker(stage, self._reports, repeats, court.health, on_change)
         self.referee, self.proofs = Referee(stage, self._reports, on_change), Proofs(stage, self._reports)
         self._hurried: set[tuple[int, int]] = set()
@@ -145,6 +149,7 @@ class Cell:
         self._juror.begin()
         if self.stage.training:
             self.checker.begin()
+            self.coin.sign()
 
     def _contributed(self) -> None:
         ctx = self.stage.ctx
@@ -253,13 +258,17 @@ class Cell:
                 self.checker.showing.on_show(sender, message.given, blob)
                 self.checker.review()
 
-    def on_check(self, signed: Signed, statement: Checked | Call | Query | Strays | Proof) -> None:
+    def on_check(self, signed: Signed, statement: AnyStatement) -> None:
         """Any peer may come to lead, so each keeps the reports that it is sent."""
         match statement:
             case _ if not self.stage.training:
                 return
             case Checked():
                 self._reports.add(signed, rationed=True)
+            case CoinPart():
+                self.coin.on_part(signed, statement)
+            case Toss():
+                self.coin.on_toss(signed, statement)
             case Call():
                 self.checker.on_call(signed, statement)
             case Query() if statement.column in self.columns:
@@ -291,7 +300,10 @@ class Cell:
 
     def follow(self) -> None:
         """Call as the height after an interlude begins."""
+        self._reports.follow()
+        self.checker.follow()
         self.enter_round()
+        self.coin.sign()
 
     def close(self, work: Work | None = None) -> None:
         """`work` is the step that was committed."""
@@ -310,6 +322,7 @@ class Cell:
             return
         for column in columns:
             column.review()
+        self.coin.announce()
         self.checker.review()
         self.complainant.review()
         if not self._timed and self._tiles.closed:

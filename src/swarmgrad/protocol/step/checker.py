@@ -29,11 +29,14 @@ class Checker:
         self._stage, self._spec, self._repeats, self._health = stage, reports.spec, repeats, health
         repeats.on_change = on_change
         self.showing = Showing(stage)
+        self._coin, self._lots = reports.coin, set[int]()
+        """The lots whose duties I have taken on."""
         self._duties: list[PeerId] = []
         """The authors for whom I have yet to get a root, the most pressing first."""
         self._done: set[PeerId] = set()
         self._unsent: list[Result] = []
-        self._sent = 0
+        self._sent = self._word = 0
+        """The numbers of my last report, and of that on my own gradient."""
         self._call = 0, 0, 0
         """The height, the round and the number of the last call."""
         self._pressed: set[PeerId] = set()
@@ -45,7 +48,7 @@ class Checker:
     def begin(self) -> None:
         """Call once my own gradient has been asked for, so that it goes first."""
         stage, me = self._stage, self._stage.ctx.me
-        self._duties = Rota(stage).duties()
+        self._duties = Rota(stage, self._coin).duties()
         if self._after_a_gradient and not self._duties:
             self._duties += islice(filter(stage.view.authors.__contains__, stage.view.lines.before(me)), 1)
         self.review()
@@ -54,14 +57,20 @@ class Checker:
         """Call once my gradient is sent, if I have one. `then` runs once I know how long one takes."""
         stage, ctx = self._stage, self._stage.ctx
         if own and own.spec == self._spec(ctx.me) and len(own.inputs) == stage.grid.columns:
+            self._report()
             self._note(ctx.me, own.root)
             self._report()
+            self._word = self._sent
             if not stage.view.run.calibration.exact:
                 self.showing.offer(own)
         if ctx.gradient_seconds or ctx.me not in stage.view.dues.idle or not self._health.fit:
             then()
         else:
             self._after_a_gradient = then
+
+    def follow(self) -> None:
+        if self._stage.ctx.me in self._stage.view.pledged:
+            self._stage.outbox.forget(Checked, self._word)
 
     @property
     def called(self) -> bool:
@@ -74,6 +83,10 @@ class Checker:
 
     def review(self) -> None:
         stage, repeats = self._stage, self._repeats
+        for lot in sorted(self._coin.drawn.keys() - self._lots):
+            self._lots.add(lot)
+            known = self._done.union(self._duties)
+            self._duties += (author for author in Rota(stage, self._coin).duties(lot) if author not in known)
         for spec in map(self._spec, self._duties.copy() if self._health.fit else ()):
             if spec in repeats.roots:
                 self._duties.remove(spec.peer)
@@ -121,14 +134,18 @@ class Checker:
         stage.signatures.verify(signed, call)
         self._call = call.height, call.round, call.number
         stage.router.spread(signed.signer, signed)
-        wanted = {author: peers for author, peers in call.stand_ins if author in stage.view.authors}
+        wanted = {author: peers for author, peers in call.stand_ins if stage.view.is_checked(author)}
         mine = [author for author, peers in wanted.items() if me in peers and author != me]
         duties = dict.fromkeys([*filter(wanted.__contains__, self._duties), *mine])
         self._duties = [author for author in duties if author not in self._done][: lines.reach]
         self._repeats.keep_only(set(map(self._spec, self._duties)))
         for author in self._duties:
             # A leader could swamp an author with checkers from far back, so those never give up.
-            if author not in self._pressed and me in islice(lines.line(author), lines.reach):
+            late = self._coin.way(author)
+            fronts = (
+                islice(each.line(author), each.reach) for each in (lines, late.lines if late else lines)
+            )
+            if author not in self._pressed and any(me in front for front in fronts):
                 self._pressed.add(author)
                 stage.scope.after(max(stage.ctx.step_seconds, stage.elapsed), partial(self._give_up, author))
 

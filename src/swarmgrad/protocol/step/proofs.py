@@ -51,16 +51,22 @@ class Proofs:
     def _committee_of(self, peer: PeerId) -> int:
         return self._stage.grid.columns_of(peer)[0]
 
-    def _claims(self, block: Block) -> Iterator[tuple[int, PeerId, bytes]]:
-        """Each author and root of a step, after the committee that answers for it."""
+    def _claims(self, block: Block, only: int | None = None) -> Iterator[tuple[int, PeerId, bytes]]:
+        """Each author and root that a step uses or finds pledged, after the committee that answers for it."""
         lines, count = self._stage.view.lines, len(self._stage.grid.committees)
-        for author, root in confirmations.unpack(block.work.roots).items() if block.work else ():
-            yield lines.committee(author, count), author, root
+        if block.work:
+            roots = confirmations.unpack(block.work.roots)
+            for author in sorted(roots.keys() | self._stage.view.pledged.keys()):
+                if only in (None, committee := lines.committee(author, count)):
+                    for root in dict.fromkeys(
+                        filter(None, (roots.get(author), self._reports.pledge(author)))
+                    ):
+                        yield committee, author, root
 
     def uphold(self, block: Block) -> bool:
         """Whether I have seen the checks behind all that I must vouch for in a valid block."""
         reports, mine = self._reports, self._committee_of(self._stage.ctx.me)
-        own = ((author, root) for committee, author, root in self._claims(block) if committee == mine)
+        own = ((author, root) for _, author, root in self._claims(block, mine))
         return all(reports.confirms(*claim) for claim in own) and all(
             reports.refutes(*told) for told in _refuted(block)
         )

@@ -8,6 +8,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.rules.training import confirmations
 from swarmgrad.protocol.step.gather import JITTER_SECONDS
+from swarmgrad.protocol.step.registrar import Registrar
 from swarmgrad.protocol.step.reports import Reports, Word
 from swarmgrad.protocol.step.stand_ins import StandIns
 from swarmgrad.protocol.types.blocks import MAX_REFUTED, Refuted, Signed, SliceResult
@@ -20,7 +21,7 @@ WITNESSES = 2
 
 class Ruling(NamedTuple):
     roots: dict[PeerId, bytes] | None
-    """Of all the confirmed gradients. None if the slices hold a refuted one, and must be made again."""
+    """Of all the confirmed gradients. None if a refuted one is pledged or used, which calls for a veto."""
     refuted: Refuted | None
 
 
@@ -32,6 +33,8 @@ class Referee:
         self._stand_ins = StandIns(stage, reports, on_change)
         self._on_change = on_change
         self._lingering: bool | None = None
+        self.registrar = Registrar(stage, reports, on_change)
+        self._pledged = 0
         self._slices: Sequence[SliceResult] = ()
         self._unknown: dict[int, set[PeerId]] = {}
         """The columns whose inputs I do not know, with the members whose answers I await."""
@@ -45,6 +48,14 @@ class Referee:
         words = self._reports.words.items()
         return {author: root for author, roots in words for root in roots if root and author in roots[root]}
 
+    @property
+    def used(self) -> set[PeerId] | None:
+        """The authors that have a new gradient in my slices and no pledge. None until I know them all."""
+        if not (self._slices and self._stage.view.pledging) or self._unknown:
+            return None
+        words = self._reports.words
+        return {a for a in self._reports.unpledged if any((a, root) in self._used for root in words[a])}
+
     def _is_settled(self, author: PeerId, root: bytes) -> bool:
         return self._reports.confirms(author, root) or self._reports.refutes(author, root, author)
 
@@ -56,10 +67,15 @@ class Referee:
         """None until all their inputs are settled, so that a burst of lies costs one more exchange."""
         if slices != self._slices:
             self._read(slices)
+        if self._pledged < len(pledged := self._stage.view.pledged):
+            self._pledged = len(pledged)
+            self._open += ((author, self._reports.pledge(author)) for author in sorted(pledged))
+            self._guess()
         while self._open and self._is_settled(*self._open[-1]):
             self._open.pop()
         if not slices or self._unknown or self._open:
-            self._stand_ins.review(self._unsettled, awaited=bool(slices))
+            if not self.registrar.expects_lines(awaited=bool(slices)):
+                self._stand_ins.review(self._unsettled, awaited=bool(slices))
             return None
         if self._lingers():
             return None
@@ -72,7 +88,10 @@ class Referee:
             )
             for signed, place in list(wrong.values())[:MAX_REFUTED]
         )
-        return Ruling(roots if self._used <= roots.items() else None, Refuted(accusations) if wrong else None)
+        kept = all(self._reports.confirms(a, self._reports.pledge(a)) for a in stage.view.pledged)
+        return Ruling(
+            roots if kept and self._used <= roots.items() else None, Refuted(accusations) if wrong else None
+        )
 
     def _lingers(self) -> bool:
         """A gradient that came too late can be owed only if it is confirmed, so its checks get a moment."""
@@ -95,12 +114,13 @@ class Referee:
             for root, signers in versions.items()
             if root != roots.get(author)
             for signer, word in signers.items()
-            if signer not in benched and self._reports.refutes(author, root, signer)
+            if (signer not in benched or signer in self._stage.view.pledged)
+            and self._reports.refutes(author, root, signer)
         ]
         return ((signer, word) for _, signer, word in sorted(told, key=lambda each: each[:2]))
 
     def _read(self, slices: Sequence[SliceResult]) -> None:
-        self._slices, self._used, self._open = slices, set(), []
+        self._slices, self._used, self._open, self._pledged = slices, set(), [], 0
         self._unknown = {column: set() for column in range(len(slices))}
         self._guess()
         self._ask(slices, 1)

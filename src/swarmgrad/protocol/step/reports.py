@@ -1,13 +1,13 @@
 """The signed results that I have seen for a step's gradients, and what they prove."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from swarmgrad.protocol.consensus.stage import Stage
-from swarmgrad.protocol.rules.parts.lines import Standard
-from swarmgrad.protocol.rules.training import bounds, gradients
+from swarmgrad.protocol.rules.training import bounds, gradients, pledging
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
+from swarmgrad.protocol.step.coin import Coin, Way
 from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Signed, require
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Checked, Input, Result, read
@@ -25,8 +25,11 @@ class Word(NamedTuple):
 class Reports:
     """An author's word is its own report, or any of its inputs."""
 
-    def __init__(self, stage: Stage) -> None:
-        self._stage = stage
+    def __init__(self, stage: Stage, coin: Coin) -> None:
+        self._stage, self.coin = stage, coin
+        self.unpledged: dict[PeerId, Signed] = {}
+        """A word of each author that has no pledge in the ledger."""
+        self._pledges: dict[PeerId, bytes] = {}
         self.words: defaultdict[PeerId, dict[bytes, dict[PeerId, Word]]] = defaultdict(dict)
         """By author, root and signer."""
         self.checking: set[PeerId] = set()
@@ -35,8 +38,20 @@ class Reports:
         self._confirmed: set[tuple[PeerId, bytes]] = set()
         self._specs: dict[PeerId, GradientSpec] = {}
 
+    def follow(self) -> None:
+        """Call after an interlude."""
+        self.unpledged = {a: word for a, word in self.unpledged.items() if a not in self._stage.view.pledged}
+
+    def pledge(self, author: PeerId) -> bytes:
+        """The root of its open pledge, if it has one. A voter needs few, so each is read when asked for."""
+        if author not in self._pledges and (word := self._stage.view.pledged.get(author)):
+            self._specs[author], self._pledges[author] = pledging.content(word)
+            signers = self.words[author].get(root := self._pledges[author], {})
+            self.words[author] = self.words[author] | {root: signers | {author: Word(word, 0)}}
+        return self._pledges.get(author, b"")
+
     def spec(self, author: PeerId) -> GradientSpec:
-        if author not in self._specs:
+        if author not in self._specs and not self.pledge(author):
             self._specs[author] = gradients.due(self._stage.view, author, self._stage.model.state_hash)
         return self._specs[author]
 
@@ -55,7 +70,7 @@ class Reports:
 
     def _is_due(self, signer: PeerId, result: Result) -> bool:
         view, author = self._stage.view, result.author
-        if author not in view.authors or not (signer == author or signer in view.lines.checkers):
+        if not view.is_checked(author) or not (signer == author or signer in view.lines.checkers):
             return False
         return result.effort == self.spec(author).effort and result.draw == self.spec(author).draw
 
@@ -78,9 +93,12 @@ class Reports:
             self.words[result.author].setdefault(result.root, {}).setdefault(signer, Word(signed, place))
             if result.author != signer:
                 self.checking.add(signer)
+            elif result.root and signer not in self._stage.view.pledged:
+                self.unpledged[signer] = signed
         return True
 
     def backers(self, author: PeerId, root: bytes) -> Mapping[PeerId, Word]:
+        self.pledge(author)
         return self.words[author].get(root, {})
 
     def dissenters(self, author: PeerId, root: bytes) -> dict[PeerId, Word]:
@@ -88,36 +106,60 @@ class Reports:
         others = (signers for other, signers in self.words[author].items() if other != root)
         return {peer: word for signers in others for peer, word in signers.items() if peer != author}
 
+    def ways(self, author: PeerId, root: bytes, *, sure: bool = False) -> list[Way]:
+        """In which a root may be confirmed, the quickest first. A pledge's short lead is not `sure`."""
+        early, late = self._stage.view.lines, self.coin.way(author)
+        ways = [
+            Way(early, early.standard(author) if author in self.backers(author, root) else early.overruling)
+        ]
+        if late:
+            short = root == self.pledge(author) and not sure
+            ways.insert(0, late if short else Way(late.lines, late.lines.overruling))
+        return ways
+
+    def _met(self, author: PeerId, ways: list[Way], words: Mapping[PeerId, Word]) -> Way | None:
+        signers = words.keys() - {author}
+        return next((way for way in ways if way.standard.is_met(way.lines.line(author), signers)), None)
+
+    def _confirming(self, author: PeerId, root: bytes, *, sure: bool = False) -> Way | None:
+        words = self.backers(author, root)
+        return self._met(author, self.ways(author, root, sure=sure), words) if root and words else None
+
     def confirms(self, author: PeerId, root: bytes) -> bool:
-        signers = self.backers(author, root) if root and (author, root) not in self._confirmed else None
-        if signers and self._stage.view.lines.confirms(author, signers):
+        if (author, root) not in self._confirmed and self._confirming(author, root):
             self._confirmed.add((author, root))
         return (author, root) in self._confirmed
 
-    def confirmed(self, author: PeerId, besides: bytes = b"") -> bytes | None:
-        return next(
-            (root for root in self.words[author] if root != besides and self.confirms(author, root)), None
-        )
+    def confirmed(self, author: PeerId) -> bytes | None:
+        return next((root for root in self.words[author] if self.confirms(author, root)), None)
+
+    def _against(self, author: PeerId, root: bytes, *, own: bool) -> tuple[Way, Mapping[PeerId, Word]] | None:
+        """Liars fill one short line in 200, so none of those may refute an honest checker."""
+        for other in self.words[author]:
+            if other != root and (way := self._confirming(author, other, sure=True)):
+                return way, self.backers(author, other)
+        dissenters = self.dissenters(author, root) if own else {}
+        ways = [Way(way.lines, way.lines.overruling) for way in self.ways(author, root)]
+        return (way, dissenters) if dissenters and (way := self._met(author, ways, dissenters)) else None
 
     def refutes(self, author: PeerId, root: bytes, signer: PeerId) -> bool:
         """Where machines differ, a checker signs whichever root it was shown, and is never refuted."""
         view, own = self._stage.view, signer == author
-        if not root or author not in view.authors or not (own or view.run.calibration.exact):
+        if not root or not view.is_checked(author) or not (own or view.run.calibration.exact):
             return False
-        if self.confirmed(author, besides=root):
-            return True
-        return own and view.lines.overruling.is_met(view.lines.line(author), self.dissenters(author, root))
+        return self._against(author, root, own=own) is not None
 
-    def _front(self, author: PeerId, words: Mapping[PeerId, Word], standard: Standard) -> Iterator[Signed]:
-        front = standard.front(self._stage.view.lines.line(author), words.__contains__)
-        return (words[peer].signed for peer in (author, *front) if peer in words)
+    def _front(self, author: PeerId, way: Way, words: Mapping[PeerId, Word]) -> list[Signed]:
+        """Every voter has the pledges."""
+        front = way.standard.front(way.lines.line(author), words.__contains__)
+        told = (words[peer].signed for peer in (author, *front) if peer in words)
+        return [signed for signed in told if signed != self._stage.view.pledged.get(author)]
 
-    def proof(self, author: PeerId, root: bytes) -> Iterator[Signed]:
+    def proof(self, author: PeerId, root: bytes) -> list[Signed]:
         """As few reports as show that a root is confirmed."""
-        lines, words = self._stage.view.lines, self.backers(author, root)
-        return self._front(author, words, lines.standard(author) if author in words else lines.overruling)
+        way = self._confirming(author, root)
+        return self._front(author, way, self.backers(author, root)) if way else []
 
-    def disproof(self, author: PeerId, root: bytes) -> Iterator[Signed]:
-        if true := self.confirmed(author, besides=root):
-            return self.proof(author, true)
-        return self._front(author, self.dissenters(author, root), self._stage.view.lines.overruling)
+    def disproof(self, author: PeerId, root: bytes) -> list[Signed]:
+        found = self._against(author, root, own=True)
+        return self._front(author, *found) if found else []

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from itertools import islice
 
 from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 
 SLOW_ONE_IN = 4
@@ -11,10 +12,11 @@ SLOW_ONE_IN = 4
 
 
 class Rota:
-    def __init__(self, stage: Stage) -> None:
+    def __init__(self, stage: Stage, coin: Coin) -> None:
+        self._coin = coin
         self._ctx, self._view, self._lines = (ctx := stage.ctx), (view := stage.view), stage.view.lines
         self._absent = ctx.down.union(
-            peer for peer in (view.quiet | ctx.unheard) - {ctx.me} if not ctx.is_lively(peer)
+            peer for peer in (view.quiet | ctx.unheard) - {ctx.me, *view.pledged} if not ctx.is_lively(peer)
         )
         shrunk = {
             peer: view.effort(peer) for peer in view.state.training.efforts if view.effort(peer) < FULL_EFFORT
@@ -25,13 +27,16 @@ class Rota:
     def counts_on(self, peer: PeerId, author: PeerId) -> bool:
         """Not on one that has had to shrink its own batch below the author's."""
         slower = peer in self._slow and self._slow[peer] < self._view.effort(author)
-        return not slower and peer not in self._absent
+        return not slower and self._is_there(peer)
+
+    def _is_there(self, peer: PeerId) -> bool:
+        return peer in self._lines.checkers and peer not in self._absent
 
     def front(self, author: PeerId) -> list[PeerId]:
-        standard, line = self._lines.standard(author), self._lines.line
-        front = standard.front(line(author), lambda peer: self.counts_on(peer, author))
+        lines, standard = self._coin.way(author) or (self._lines, self._lines.standard(author))
+        front = standard.front(lines.line(author), lambda peer: self.counts_on(peer, author))
         if len(front) < standard.lead:
-            return standard.front(line(author), lambda peer: peer not in self._absent)
+            return standard.front(lines.line(author), self._is_there)
         return front
 
     def _likely(self, peers: Iterator[PeerId]) -> Iterator[PeerId]:
@@ -42,12 +47,17 @@ class Rota:
         return filter((view.authors - gone - indebted).__contains__, peers)
 
     def fronts(self) -> dict[PeerId, set[PeerId]]:
-        return {author: set(self.front(author)) for author in self._likely(iter(self._lines.ring))}
+        ring = iter(self._lines.ring)
+        authors = filter(self._coin.way, ring) if self._coin.expected else self._likely(ring)
+        return {author: set(self.front(author)) for author in authors}
 
-    def duties(self) -> list[PeerId]:
-        """The authors in whose fronts I stand."""
-        me, lines = self._ctx.me, self._lines
-        if me not in lines.checkers:
+    def duties(self, lot: int | None = None) -> list[PeerId]:
+        """The authors in whose fronts I stand: on early lines, or on the late ones of a lot."""
+        me, lines = self._ctx.me, self._lines if lot is None else self._coin.drawn[lot].lines
+        if me not in self._lines.checkers or (lot is None and self._coin.expected):
             return []
-        near = islice(self._likely(lines.before(me)), lines.reach)
-        return [author for author in near if me in self.front(author)]
+        if lot is None:
+            near = self._likely(lines.before(me))
+        else:
+            near = filter(self._view.state.training.pledges.lots[lot].words.__contains__, lines.before(me))
+        return [author for author in islice(near, lines.reach) if me in self.front(author)]

@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Callable, Mapping
-from functools import cached_property
 from math import inf, sqrt
 
 from swarmgrad.protocol.consensus.pacemaker import BACKOFF
@@ -12,6 +11,9 @@ from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.step.rota import Rota
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import MAX_CALLS, Call
+
+LATE_SLACK = 1.2
+"""A needless stand-in is still busy as the next step begins, and would miss its block of pledges."""
 
 
 class StandIns:
@@ -23,15 +25,17 @@ class StandIns:
         self._turn = 0.0
         """How long one check takes the middle member."""
         self._late: set[PeerId] = set()
-
-    @cached_property
-    def _asked(self) -> dict[PeerId, set[PeerId]]:
+        self._asked: dict[PeerId, set[PeerId]] = {}
         """By author."""
-        return Rota(self._stage).fronts()
+        self._expected: set[PeerId] = set()
+        self._coins = -1
 
-    @cached_property
-    def _expected(self) -> set[PeerId]:
-        return set().union(*self._asked.values())
+    def _follow_coins(self) -> None:
+        """Each brings new duties, so the clock starts again."""
+        if self._coins < len(self._reports.coin.drawn):
+            self._coins, self._due, self._turn = len(self._reports.coin.drawn), inf, 0.0
+            self._asked = Rota(self._stage, self._reports.coin).fronts()
+            self._expected = set().union(*self._asked.values())
 
     def _wait(self, seconds: float) -> None:
         ctx = self._stage.ctx
@@ -41,22 +45,36 @@ class StandIns:
 
     def review(self, unsettled: Callable[[], Mapping[PeerId, bytes]], *, awaited: bool) -> None:
         """`unsettled` gives the authors with their roots. Those are `awaited` once the slices are ready."""
-        stage, turns = self._stage, 1 + self._stage.view.lines.confirming.lead
+        self._follow_coins()
+        stage, coin = self._stage, self._reports.coin
+        leads = (way.standard.lead for way in coin.drawn.values())
+        turns = max(leads, default=1 + stage.view.lines.confirming.lead)
         if not self._turn and 3 * len(self._reports.checking & self._expected) >= len(self._expected):
-            usual = stage.elapsed
-            if stage.round or stage.view.height > stage.height:
+            usual = elapsed = stage.elapsed - coin.drawn_at
+            if coin.drawn:
+                # Some reports are of earlier coins, and a leader that is new has only now got them.
+                own = turns * stage.ctx.gradient_seconds or usual
+                usual = LATE_SLACK * min(
+                    max(usual, own / LATE_SLACK), own * LATE_SLACK if stage.round else inf
+                )
+            elif stage.round or stage.view.height > stage.height:
                 # The reports have only now been passed on to me, so I go by my own machine.
                 usual = min(usual, max(turns * stage.ctx.gradient_seconds, stage.marks.get("tiles", usual)))
             self._turn = max(usual / turns, TIMER_SLACK_SECONDS)
             trying = any(case.panels for case in stage.view.state.trials.cases.values())
-            self._wait(max(usual + usual / sqrt(4 * turns) + trying * self._turn - stage.elapsed, 0))
-        elif awaited and not (self._turn or self._calls):
+            self._wait(max(usual + usual / sqrt(4 * turns) + trying * self._turn - elapsed, 0))
+        elif awaited and self._due == inf:
             self._wait(max(stage.ctx.step_seconds, turns * stage.ctx.gradient_seconds))
         if stage.ctx.now + TIMER_SLACK_SECONDS >= self._due and self._calls < MAX_CALLS:
             self._call(unsettled())
 
     def _call(self, unsettled: Mapping[PeerId, bytes]) -> None:
-        stage, reports, rota, load = self._stage, self._reports, Rota(self._stage), Counter[PeerId]()
+        stage, reports, rota, load = (
+            self._stage,
+            self._reports,
+            Rota(self._stage, self._reports.coin),
+            Counter[PeerId](),
+        )
         if not unsettled:
             return
         self._late = self._expected - reports.checking
@@ -74,9 +92,9 @@ class StandIns:
 
     def _choose(self, rota: Rota, author: PeerId, root: bytes, load: Counter[PeerId]) -> tuple[PeerId, ...]:
         """As many as would settle it the way that most have gone so far."""
-        lines, reports = self._stage.view.lines, self._reports
+        reports = self._reports
         backers, dissenters = reports.backers(author, root).keys(), reports.dissenters(author, root).keys()
-        side, standard = backers - {author}, lines.standard(author) if author in backers else lines.overruling
+        side, (lines, standard) = backers - {author}, reports.ways(author, root)[0]
         if len(dissenters) > len(side):
             side, standard = set(dissenters), lines.overruling
         # Where any will do, those with the least to do go first.

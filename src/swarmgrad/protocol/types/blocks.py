@@ -136,6 +136,8 @@ class Work(Record, frozen=True):
     slices: Annotated[tuple[SliceResult, ...], Meta(min_length=1, max_length=MAX_COLUMNS)]
     roots: Roots
     """Of the gradients that their lines have confirmed."""
+    pledging: bool = False
+    """Its leader finds that pledges would save time."""
 
     @property
     def digests(self) -> tuple[bytes, ...]:
@@ -236,6 +238,8 @@ class Block(Record, frozen=True):
     """It interrupts the step, so that leavers' seats are freed at once."""
     interlude: bool = False
     """It holds no step, and leaves the exchange under way as it is. Any other block opens a new one."""
+    pledges: tuple[Signed, ...] = ()
+    """Authors' words on their gradients, whose lines the coin of this block draws."""
     seal: Seal | None = None
     """Only a draft has none. `ledger.sealed` adds it."""
 

@@ -24,6 +24,12 @@ class Domain:
     def beacon(self, height: int, previous: bytes) -> bytes:
         return derive("beacon", self.run_id, height, previous)
 
+    def dealing(self, seed: bytes, dealer: PeerId) -> bytes:
+        return derive("dealing", self.run_id, seed, dealer)
+
+    def coin(self, height: int) -> bytes:
+        return derive("coin", self.run_id, height)
+
     def ballot(self, case: bytes, finding: Finding) -> bytes:
         return derive("ballot", self.run_id, case, finding)
 

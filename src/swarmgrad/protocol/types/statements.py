@@ -38,6 +38,8 @@ from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, Addres
 
 Columns = Annotated[int, Meta(ge=1, le=MAX_COLUMNS)]
 Eighths = Annotated[int, Meta(ge=1, le=FULL_EFFORT)]
+MAX_KEEPERS = 256
+BlsKey = Annotated[bytes, Meta(min_length=96, max_length=96)]
 FINGERPRINT_BYTES = 16
 Fingerprint = Annotated[bytes, Meta(min_length=FINGERPRINT_BYTES, max_length=FINGERPRINT_BYTES)]
 DRAW_BYTES = 16
@@ -230,6 +232,36 @@ class Proof(Statement, frozen=True):
     reports: Annotated[tuple[Signed, ...], Meta(max_length=MAX_AUTHORS)]
 
 
+class CoinPart(Statement, frozen=True):
+    """A keeper's share of the coin for one of this step's blocks of pledges."""
+
+    lot: Count
+    signature: BlsSignature
+
+
+class Toss(Statement, frozen=True):
+    """From a leader: that coin."""
+
+    round: Count
+    lot: Count
+    coin: BlsSignature
+
+
+class Dealing(Statement, frozen=True):
+    """My part of the coin's next key, as `threshold.Dealt` describes it."""
+
+    commitments: Annotated[tuple[BlsKey, ...], Meta(max_length=MAX_KEEPERS)]
+    shares: Annotated[tuple[Digest, ...], Meta(max_length=MAX_KEEPERS)]
+    proof: BlsSignature
+
+
+class WrongShare(Statement, frozen=True):
+    """This unseals my share of a dealing, so that anybody can see that it is wrong."""
+
+    dealer: MemberId
+    opening: BlsKey
+
+
 class Plan(Statement, frozen=True):
     round: Count
     columns: Annotated[tuple[TileList, ...], Meta(max_length=MAX_COLUMNS)]
@@ -371,6 +403,10 @@ AnyStatement = (
     | Query
     | Strays
     | Proof
+    | CoinPart
+    | Toss
+    | Dealing
+    | WrongShare
     | Plan
     | Claim
     | NewRound

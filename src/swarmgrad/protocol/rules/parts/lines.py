@@ -108,13 +108,13 @@ class Lines:
         self.place = {peer: place for place, peer in enumerate(ring)}
         self.reach = 3 * overruling.lead + 4
         """So much of a line nearly always settles a gradient, although the hostile are silent."""
-        self._regulars = checkers.difference(reserves)
-        self._reserves = [peer for peer in ring if peer in checkers and peer not in self._regulars]
+        self.regulars = checkers.difference(reserves)
+        self._reserves = [peer for peer in ring if peer in checkers and peer not in self.regulars]
 
     def line(self, author: PeerId) -> Iterator[PeerId]:
         place, size = self.place[author], len(self.ring)
         others = map(self.ring.__getitem__, range(place + 1 - size, place))
-        return chain(filter(self._regulars.__contains__, others), filter(author.__ne__, self._reserves))
+        return chain(filter(self.regulars.__contains__, others), filter(author.__ne__, self._reserves))
 
     def before(self, peer: PeerId) -> Iterator[PeerId]:
         """The others, beginning with those in whose lines this peer stands earliest."""

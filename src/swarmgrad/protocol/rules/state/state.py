@@ -9,6 +9,8 @@ from swarmgrad.protocol.rules.parts.carries import Carries
 from swarmgrad.protocol.rules.parts.debts import NOTHING_OWED, Lane
 from swarmgrad.protocol.rules.parts.exchange import Cast, Terms
 from swarmgrad.protocol.rules.parts.grid import Layout
+from swarmgrad.protocol.rules.parts.keepers import Key
+from swarmgrad.protocol.rules.parts.pledges import Pledges
 from swarmgrad.protocol.rules.parts.radius import Radii
 from swarmgrad.protocol.rules.parts.speeds import Speeds
 from swarmgrad.protocol.types.blocks import Finding, Signed
@@ -197,6 +199,10 @@ class Training(_Part, kw_only=True):
     waivers: dict[PeerId, int] = {}
     """How often a batch or a debt of each member has been waived."""
     carries: Carries = Carries()
+    pledges: Pledges = Pledges()
+    key: Key | None = None
+    """Of the coin."""
+    next_key: Key | None = None
     speeds: Speeds = Speeds()
     turnout: float = 0.0
     """How many inputs a slice has lately had."""

@@ -19,15 +19,18 @@ from swarmgrad.protocol.rules.parts.exchange import Pick, Terms
 from swarmgrad.protocol.rules.parts.grid import Grid, Layout, grid_of, quorum, tolerated
 from swarmgrad.protocol.rules.parts.lines import (
     Lines,
+    Standard,
     choose_trainers,
     draw_ring,
     standards,
     step_odds,
     trainer_count,
 )
+from swarmgrad.protocol.rules.parts.pledges import MAX_LOTS
 from swarmgrad.protocol.rules.state import batches, roll
 from swarmgrad.protocol.rules.state.leaders import LIVELY_BLOCKS, LeaderOrder, leader_order
 from swarmgrad.protocol.rules.state.state import LedgerEvent, State
+from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Certificate, Phase, Signed, require
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId, Run
 from swarmgrad.protocol.types.signing import Domain
@@ -53,6 +56,8 @@ class View:
     """Blocks that have passed `ledger.extend`, by digest."""
     coming: dict[bool, list[frozenset[PeerId]]] = field(default_factory=dict)
     """Results of `membership.coming_voters`, which a starting peer needs at every answer that it hears."""
+    late: dict[tuple[int, bytes], tuple[Lines, Standard]] = field(default_factory=dict)
+    """Results of `late_lines`."""
     parent_proofs: set[tuple[Phase, bytes, Certificate]] = field(default_factory=set)
     """What the previous view has proved, which spares a second check of the parent's certificate."""
 
@@ -211,6 +216,7 @@ class View:
         if terms := self.state.training.terms:
             return terms.benched
         suspended = self.state.suspended("contributor") | self.state.suspended("author")
+        suspended |= self.state.training.pledges.outdated
         return frozenset(self._upheld(Charge.GRADIENT) | suspended | self.state.trials.unfit)
 
     def _upheld(self, charge: Charge) -> set[PeerId]:
@@ -237,12 +243,47 @@ class View:
 
     @cached_property
     def lines(self) -> Lines:
-        """Who checks whose gradient."""
+        """Who checks whose gradient, unless a coin draws a late line for it."""
         away, checkers = self.terms.away, self.grid.voters - self.terms.unfit
         present = max(len(checkers - away), min(len(checkers), 2))
-        ring = draw_ring(self.grid.place, self.state.training.draw)
+        ring = draw_ring(self.grid.place.keys() | self.pledged.keys(), self.state.training.draw)
         needed = standards(present, self.hostile, self.places, self.odds)
         return Lines(ring, checkers, *needed, reserves=away)
+
+    @cached_property
+    def pledged(self) -> dict[PeerId, Signed]:
+        """The step must wait until these are settled, even if their authors have gone."""
+        return {
+            author: word for lot in self.state.training.pledges.lots for author, word in lot.words.items()
+        }
+
+    @cached_property
+    def checks_saved(self) -> int:
+        """By a late line. Rounds are checked while they are trained, and inexact work needs its author."""
+        if self.run.task.has_rounds or not self.run.calibration.exact:
+            return 0
+        late = self.state.training.pledges.account.lead(len(self.lines.regulars), self.hostile)
+        return max(self.lines.confirming.lead - late, 0)
+
+    @cached_property
+    def pledging(self) -> bool:
+        """Whether the next block may hold pledges."""
+        key, pledges = self.state.training.key, self.state.training.pledges
+        if not key or pledges.favour <= 0 or len(pledges.lots) >= MAX_LOTS or not self.checks_saved:
+            return False
+        return len((self.grid.voters - self.quiet).intersection(key.keepers)) >= key.needed
+
+    def late_lines(self, number: int, coin: bytes) -> tuple[Lines, Standard]:
+        """With what confirms a pledged root. Any other result needs as much as on an early line."""
+        if (number, coin) not in self.late:
+            pledges, early = self.state.training.pledges, self.lines
+            lot, certain = pledges.lots[number], early.overruling.certain
+            drawn = frozenset(bitmap.unpack(lot.checkers))
+            full = Standard(standards(*lot.ring, self.places, self.odds)[1].lead, certain)
+            ring = draw_ring(drawn.union(early.ring), coin)
+            lines = Lines(ring, drawn | early.checkers, full, full, reserves=early.checkers - drawn)
+            self.late[number, coin] = lines, Standard(pledges.account.lead(*lot.ring), certain)
+        return self.late[number, coin]
 
     @cached_property
     def authors(self) -> frozenset[PeerId]:
@@ -252,6 +293,9 @@ class View:
             return frozenset(able)
         rows = {peer: row for peer, (row, _) in self.grid.place.items()}
         return choose_trainers(self.lines, able, self.terms.away, self.places, rows)
+
+    def is_checked(self, peer: PeerId) -> bool:
+        return peer in self.authors or peer in self.pledged
 
     @cached_property
     def picks(self) -> dict[PeerId, Pick]:

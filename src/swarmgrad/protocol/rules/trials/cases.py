@@ -86,11 +86,12 @@ def refute(view: View, state: State, entry: Refuted) -> list[LedgerEvent]:
     found = [_check(view, state, *made) for made in accusations.items()]
     for case in found:
         timely = (_dated(case), case.step) == (view.opened, state.training.step + 1)
+        timely |= view.pledged.get(case.accused[0]) == accusation_of(case).statement
         require(
             case.charge is Charge.GRADIENT and timely and case.refuted and not case.gross,
             "not a result of this step",
         )
-    signers = {case.accused[0] for case in found} & view.grid.place.keys()
+    signers = {case.accused[0] for case in found} & view.lines.place.keys()
     require(
         len(signers - state.suspended("author")) == len(entry.accusations), "a peer that sits out already"
     )

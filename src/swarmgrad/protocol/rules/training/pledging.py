@@ -1,0 +1,87 @@
+"""Ledger rules by which a pledge stays open until a step has it confirmed, or the account has paid for it."""
+
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from swarmgrad.protocol.rules.parts.pledges import Lot
+from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training import bounds, gradients
+from swarmgrad.protocol.rules.training.gradients import GradientSpec
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Block, Refuted, Signed, encode, require
+from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
+from swarmgrad.protocol.types.statements import Accusation, Checked, Input, Result, read, read_as
+
+
+def _usual_body(view: View, spec: GradientSpec, root: bytes) -> bytes:
+    result = Result(spec.peer, spec.effort, spec.draw, root)
+    return encode(Checked(view.opened, spec.step, spec.state_hash, (result,)))
+
+
+def content(word: Signed) -> tuple[GradientSpec, bytes]:
+    """The gradient that is pledged, and its root."""
+    spec, given = next(gradients.vouched_for(word))
+    return spec, given.root
+
+
+def shorten(view: View, word: Signed) -> Signed | None:
+    """As a block holds it: an input whole, or an author's report cut to its root. Nothing else will do."""
+    spec, root = content(word)
+    if len(root) != DIGEST_BYTES or root == gradients.NO_ROOT:
+        return None
+    if isinstance(given := read(word), Input):
+        return word if given.column < given.columns == view.grid.columns else None
+    return replace(word, body=root) if word.body == _usual_body(view, spec, root) else None
+
+
+def _restore(view: View, pledge: Signed, state_hash: bytes) -> Signed:
+    due = gradients.due(view, pledge.signer, state_hash)
+    if len(pledge.body) == DIGEST_BYTES:
+        return replace(pledge, body=_usual_body(view, due, pledge.body))
+    given = read_as(pledge, Input)
+    fits = given.height == view.opened and GradientSpec.of(pledge.signer, given) == due
+    require(fits, "a pledge of another gradient")
+    require(bounds.is_lean_word(pledge, given), "a padded pledge")
+    return pledge
+
+
+def _checkers(view: View, authors: set[PeerId]) -> frozenset[PeerId]:
+    """Those who have just shown that they are quick. Any choice is safe: all the hostile count as in it."""
+    voters = view.lines.regulars
+    awake = voters & authors.union(view.pledged)
+    quick = frozenset(peer for peer in awake if view.effort(peer) == FULL_EFFORT)
+    return next(
+        (ring for ring in (quick, awake) if len(ring) > max(len(voters) / 2, 3 * view.hostile)), voters
+    )
+
+
+def enter(view: View, state: State, block: Block, *, vouched: bool) -> None:
+    require(view.pledging and block.interlude and block.state_hash, "pledges out of place")
+    authors = {pledge.signer for pledge in block.pledges} & view.authors - view.pledged.keys()
+    require(len(authors) == len(block.pledges), "a pledge that is not due")
+    words = {pledge.signer: _restore(view, pledge, block.state_hash or b"") for pledge in block.pledges}
+    for word in () if vouched else words.values():
+        require(shorten(view, word), "a pledge that could not be refuted")
+        view.check_signed(word)
+    lot = Lot(state.height, bitmap.pack(_checkers(view, authors)), view.hostile, words)
+    state.training.pledges = replace(state.training.pledges, lots=(*state.training.pledges.lots, lot))
+
+
+def _refuted(block: Block) -> Collection[int]:
+    entries = (entry for entry in block.entries if isinstance(entry, Refuted))
+    return {read_as(signed, Accusation).statement.signer for entry in entries for signed in entry.accusations}
+
+
+def carry_over(view: View, state: State, block: Block) -> None:
+    """Call last, for a block that ends an exchange without a step. A new draw fails all that is open."""
+    pledges = state.training.pledges
+    if state.training.cast is None:
+        state.training.pledges = pledges.failing(view.pledged).ended()
+    elif pledges.lots:
+        caught = view.pledged.keys() & {*_refuted(block), *state.membership.banned}
+        after = View(view.run, view.domain, view.verifier, state)
+        specs = (content(word)[0] for word in view.pledged.values())
+        outdated = (spec.peer for spec in specs if spec != gradients.due(after, spec.peer, spec.state_hash))
+        state.training.pledges = replace(pledges.failing(caught), outdated=frozenset(outdated))

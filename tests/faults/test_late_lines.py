@@ -1,0 +1,140 @@
+"""A pledge gets one draw, and only a wrong one costs the account, whatever befalls its step."""
+
+from collections import Counter
+
+import pytest
+
+from swarmgrad.lab import attacks
+from swarmgrad.lab.attacks import coins
+from swarmgrad.lab.attacks.gradients import SignFlip
+from swarmgrad.lab.schedules import PledgingSchedule
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.rules.parts.keepers import DEALING_STEPS
+from swarmgrad.protocol.types.statements import Toss
+
+PEERS, HOSTILE = 34, range(29, 34)
+LATE_LEAD, EARLY_LEAD = 3, 5
+
+
+class Swarm(WatchedSwarm):
+    def __init__(self, attack="", **options):
+        hostile = options.pop("hostile", HOSTILE if attack else ())
+        super().__init__(PEERS, hostile=hostile, attack=attack, gradient=0.3, **options)
+        self.tosses = self.sent(Toss)
+        self.advance(2)
+
+    @property
+    def training(self):
+        return self.checker.view.state.training
+
+    def await_coin(self):
+        """Returns the pledges, whose lines everybody now knows."""
+        known = len(self.tosses)
+        while len(self.tosses) == known:
+            assert self.now < 60
+            self.wait(0.02)
+        self.wait(0.02)
+        return self.checker.view.pledged
+
+    def checks(self, step):
+        return Counter(note["peer"] for note in self.noted("checked") if note["step"] == step)
+
+    def expect_one_draw(self, pledged):
+        """The step ends with the coin that it had, and every pledge has been repeated."""
+        self.advance(3 - self.step, seconds=300)
+        assert len({toss.coin for _, _, toss in self.tosses if toss.lot == 0}) == 1
+        assert len(pledged) > PEERS / 2 and all(self.checks(3)[author] >= LATE_LEAD for author in pledged)
+        assert self.training.pledges.account.failed == 0
+
+
+def test_a_calm_swarm_computes_each_gradient_four_times_and_its_key_outlives_layouts():
+    swarm = Swarm(rules={"layout_blocks": 4})
+    key = swarm.training.key
+    swarm.advance(4)
+    assert set(swarm.checks(2).values()) == {EARLY_LEAD}
+    assert all(swarm.checks(step) == dict.fromkeys(range(PEERS), LATE_LEAD) for step in range(3, 7))
+    assert swarm.checker.view.state.membership.layout_since > 4 and swarm.training.key == key
+
+
+def test_a_swarm_with_quick_gradients_on_slow_links_makes_no_pledges():
+    swarm = Swarm(delay=0.3)
+    swarm.advance(3)
+    assert not any(block.pledges for block in swarm.checker.blocks)
+
+
+def test_the_same_coin_comes_up_after_everybody_has_restarted():
+    swarm = Swarm()
+    pledged = swarm.await_coin()
+    swarm.restart(swarm.hosts)
+    before = len(swarm.tosses)
+    swarm.expect_one_draw(pledged)
+    assert len(swarm.tosses) > before
+
+
+def test_pledges_outlast_their_authors_and_a_redraw():
+    swarm = Swarm()
+    pledged, committee = swarm.await_coin(), swarm.checker.view.grid.committees[0]
+    for peer in committee[: len(committee) // 2 + 1]:
+        swarm.crash(swarm.hosts[peer])
+    swarm.expect_one_draw(pledged)
+    assert any(block.redraw for block in swarm.checker.blocks)
+
+
+def test_pledges_outlast_the_seats_of_leavers():
+    swarm = Swarm()
+    pledged = swarm.await_coin()
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 5
+    swarm.leave(swarm.hosts[-13:], 60)
+    assert swarm.step == 2 and not pledged.keys() <= swarm.checker.view.grid.voters
+    swarm.expect_one_draw(pledged)
+
+
+def test_early_lines_confirm_without_the_keepers_until_a_new_key_is_dealt():
+    swarm = Swarm()
+    old = swarm.training.key
+    for peer in old.keepers[: old.needed + 1]:
+        swarm.crash(swarm.hosts[peer])
+    swarm.advance(1)
+    assert any(block.pledges for block in swarm.checker.blocks) and not swarm.tosses
+    swarm.advance(DEALING_STEPS + 1, seconds=300)
+    assert swarm.training.key.seed != old.seed and swarm.tosses
+    assert swarm.training.pledges.account.failed == 0
+
+
+def test_wrong_dealings_are_struck_and_false_parts_spoil_no_coin():
+    keepers = Swarm().training.key.keepers
+    swarm = Swarm(f"{coins.__name__}:Jam", hostile=keepers[:5])
+    assert swarm.training.key.dealings.keys() & set(keepers[:5])
+    swarm.advance(2)
+    assert swarm.training.key.dealings and swarm.training.key.dealings.keys().isdisjoint(keepers[:5])
+    assert set(swarm.checks(4).values()) == {LATE_LEAD}
+
+
+@pytest.mark.parametrize("attack", ["Palm", "HoldBack"])
+def test_withheld_coins_and_words_bring_no_long_lines(attack):
+    swarm = Swarm(f"{coins.__name__}:{attack}")
+    swarm.advance(6)
+    assert any(host.number in HOSTILE for host, _, _ in swarm.tosses)
+    assert all(set(swarm.checks(step).values()) == {LATE_LEAD} for step in range(3, 9))
+    assert not any(block.round for block in swarm.checker.blocks[2:])
+
+
+class LieAndPlayDead(SignFlip, coins.PlayDead):
+    def gradient(self, honest, scene):
+        return super().gradient(honest, scene) if (scene.step, scene.me) == (3, HOSTILE[0]) else honest
+
+
+def test_a_liar_that_plays_dead_after_the_coin_is_charged_and_accused(monkeypatch):
+    monkeypatch.setitem(attacks.BUILT_IN, "dead", LieAndPlayDead)
+    swarm = Swarm("dead")
+    swarm.advance(1)
+    assert swarm.training.pledges.account.failed == 1
+    assert HOSTILE[0] in {note["peer"] for note in swarm.noted("accused")}
+    assert swarm.checker.blocks[-1].work.share_of(HOSTILE[0]) == 0
+    assert min(swarm.checks(3).values()) > LATE_LEAD
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_swarm_with_late_lines_heals_after_random_faults(seed):
+    PledgingSchedule(seed).run()

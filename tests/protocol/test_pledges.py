@@ -1,0 +1,174 @@
+"""The rules of pledges, of their account and of the coin's key, and what a voter accepts from a late line."""
+
+from fractions import Fraction
+from itertools import islice
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.crypto import threshold
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.simulator.fakes import FakeVerifier
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.keeper import CoinKeeper
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.parts import keepers
+from swarmgrad.protocol.rules.parts.grid import hostile_odds
+from swarmgrad.protocol.rules.parts.lines import capture, step_odds
+from swarmgrad.protocol.rules.parts.pledges import LATE_ODDS, Account, Lot, Pledges
+from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.step.coin import Coin
+from swarmgrad.protocol.step.proofs import Proofs
+from swarmgrad.protocol.step.reports import Reports
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.statements import Checked, Result, WrongShare
+
+AUTHOR, LIE = 7, bytes([1] * 32)
+
+
+@pytest.fixture(scope="module")
+def swarm():
+    """Its blocks draw the keepers, deal the key, hold pledges and make a step. `views` are before each."""
+    swarm = WatchedSwarm(40, gradient=0.3)
+    swarm.advance(3)
+    swarm.blocks, swarm.views = (
+        swarm.checker.blocks,
+        [ledger.genesis(swarm.run, swarm.run_id, FakeVerifier())],
+    )
+    for block in swarm.blocks:
+        swarm.views.append(ledger.extend(swarm.views[-1], encode(block)))
+    assert [len(block.pledges) for block in swarm.blocks] == [0, 0, 40, 0]
+    return swarm
+
+
+def sign(swarm, peer, statement):
+    return swarm.views[0].domain.sign(swarm.hosts[peer].identity, peer, bytes(8), statement)
+
+
+def word(swarm, signer, author, root):
+    spec = gradients.due(swarm.views[2], author, swarm.blocks[2].state_hash)
+    return sign(
+        swarm, signer, Checked(3, 3, spec.state_hash, (Result(author, spec.effort, spec.draw, root),))
+    )
+
+
+def extend(swarm, number, **changes):
+    view = swarm.views[number]
+    return ledger.extend(view, ledger.sealed(view, replace(swarm.blocks[number], **changes)))
+
+
+@pytest.mark.parametrize("ring", [(40, 6), (100, 15), (1000, 150), (946, 270)])
+def test_all_lies_together_stay_within_the_odds(ring):
+    account, spent = Account(), Fraction()
+    for _ in range(3000):
+        spent += capture(*ring, account.lead(*ring))
+        account = account.charged([ring])
+    assert LATE_ODDS / 3 < spent < LATE_ODDS
+
+
+@pytest.mark.parametrize("members", [40, 100, 1000, 1800])
+def test_a_calm_swarm_needs_a_lead_of_three(members):
+    assert Account().lead(members, members * 15 // 100) == 3
+
+
+def test_no_more_pledges_are_charged_than_can_be_lies():
+    lot = Lot(1, bitmap.pack(range(100)), 15, dict.fromkeys(range(102)))
+    assert Pledges(lots=(lot,)).failing({3, 4}).account.failed == 2
+    assert Pledges(lots=(lot,)).failing(range(102)).account.failed == 15 + 2
+
+
+@pytest.mark.parametrize(("voters", "hostile"), [(40, 6), (1000, 150), (946, 270)])
+def test_half_of_the_keepers_are_hardly_ever_hostile(voters, hostile):
+    key = keepers.draw_key(range(voters), hostile, b"seed", 1, odds := step_odds(100_000))
+    assert hostile_odds(voters, len(key.keepers), key.needed, hostile) <= odds
+    assert capture(voters, hostile, key.lead) <= odds
+    everybody, few = set(range(voters)), set(range(voters)) - set(key.keepers[: key.needed])
+    assert not key.is_worn(2, everybody, everybody)
+    assert key.is_worn(2, everybody, few) and key.is_worn(1 + keepers.KEY_STEPS, everybody, everybody)
+
+
+def test_a_leader_can_pledge_only_what_an_author_has_signed_and_can_be_refuted(swarm):
+    first = swarm.blocks[2].pledges[0]
+    assert extend(swarm, 2, pledges=(first,)).pledged.keys() == {first.signer}
+    void = replace(word(swarm, AUTHOR, AUTHOR, gradients.NO_ROOT), body=gradients.NO_ROOT)
+    wrong = {"signature": (replace(first, body=LIE),), "not due": (first, first), "refuted": (void,)}
+    for reason, pledges in wrong.items():
+        with pytest.raises(Invalid, match=reason):
+            extend(swarm, 2, pledges=pledges)
+
+
+def test_an_author_cannot_pledge_again_for_another_coin(swarm):
+    empty = {"work": None, "step": 2, "interlude": True, "entries": ()}
+    assert extend(swarm, 3, **empty).pledged == swarm.views[3].pledged
+    with pytest.raises(Invalid, match="not due"):
+        extend(swarm, 3, pledges=swarm.blocks[2].pledges[:1], **empty)
+
+
+def test_no_complaint_strikes_a_sound_dealing_or_changes_a_key_in_use(swarm):
+    key = swarm.views[2].state.training.key
+    keeper, (dealer, dealing) = key.keepers[0], min(key.dealings.items())
+    true = threshold.opening_of(FakeVerifier.curve, swarm.hosts[keeper].identity, dealing)
+    for number, opening, reason in (2, true, "sound"), (2, bytes(96), "false opening"), (3, true, "in use"):
+        with pytest.raises(Invalid, match=reason):
+            ledger.check_entry(swarm.views[number], sign(swarm, keeper, WrongShare(3, dealer, opening)))
+
+
+def test_a_dealer_cannot_copy_another_or_lower_the_threshold(swarm):
+    view = swarm.views[1]
+    first, second, *_ = view.state.training.next_key.keepers
+    dealing = CoinKeeper(swarm.hosts[first].identity).dealing(view, first)
+    ledger.check_entry(view, sign(swarm, first, dealing))
+    with pytest.raises(Invalid, match="unproven"):
+        ledger.check_entry(view, sign(swarm, second, dealing))
+    with pytest.raises(Invalid, match="other keepers"):
+        ledger.check_entry(view, sign(swarm, first, replace(dealing, commitments=dealing.commitments[:1])))
+
+
+class Voter:
+    """One that answers for `AUTHOR`, and knows the coin."""
+
+    def __init__(self, swarm):
+        self._swarm, view = swarm, swarm.views[3]
+        me = view.grid.committees[view.lines.committee(AUTHOR, len(view.grid.committees))][0]
+        stage = SimpleNamespace(
+            view=view, grid=view.grid, height=3, step=3, model=swarm.blocks[2], ctx=SimpleNamespace(me=me),
+            elapsed=0, mark=lambda _: None,
+        )  # fmt: skip
+        self._coin = Coin(stage)
+        self._coin._learn(0, b"a coin")
+        self.reports = Reports(stage, self._coin)
+        self.proofs = Proofs(stage, self.reports)
+
+    def hear(self, author, root, *ranks):
+        for peer in islice(self._coin.way(author).lines.line(author), *ranks):
+            assert self.reports.add(word(self._swarm, peer, author, root))
+        return peer
+
+
+def test_a_short_lead_confirms_only_the_root_that_was_pledged(swarm):
+    voter = Voter(swarm)
+    voter.reports.add(word(swarm, AUTHOR, AUTHOR, LIE))
+    voter.hear(AUTHOR, LIE, 3)
+    voter.hear(AUTHOR, pledged := voter.reports.pledge(AUTHOR), 3)
+    assert voter.reports.confirms(AUTHOR, pledged) and not voter.reports.confirms(AUTHOR, LIE)
+
+
+def test_a_short_lead_refutes_no_checker(swarm):
+    voter = Voter(swarm)
+    voter.hear(AUTHOR, voter.reports.pledge(AUTHOR), 3)
+    dissenter = voter.hear(AUTHOR, LIE, 3, 4)
+    assert not voter.reports.refutes(AUTHOR, LIE, dissenter)
+    voter.hear(AUTHOR, voter.reports.pledge(AUTHOR), 4, 8)
+    assert voter.reports.refutes(AUTHOR, LIE, dissenter)
+
+
+def test_a_leader_cannot_drop_a_pledge_by_leaving_its_gradient_out(swarm):
+    voter, block = Voter(swarm), swarm.blocks[3]
+    block = replace(block, work=replace(block.work, roots=replace(block.work.roots, authors=b"", roots=b"")))
+    for author in set(range(40)) - {AUTHOR}:
+        voter.hear(author, voter.reports.pledge(author), 3)
+    assert not voter.proofs.uphold(block)
+    voter.hear(AUTHOR, voter.reports.pledge(AUTHOR), 3)
+    assert voter.proofs.uphold(block)
