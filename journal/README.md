@@ -71,6 +71,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | **Checking the protocol** | | |
 | [Model checking](model-checking.md) | Do the locking and membership rules hold? | changed in part |
 | [Lifecycle](lifecycle.md) | How soon must a sleeper's seat go, and when may a peer vote or stop? | design not built |
+| [Beats](beats.md) | How do seats change while a step is computed, and what may its 180 leaders do? | current |
 | [Recovery](recovery.md) | When may a peer that lost its disk vote again? | changed in part |
 | [Steering by choice](steering.md) | How far can attackers move the model without a lie, and what stops them? | changed in part |
 | [Robustness, measured](robustness-figures.md) | How far did liars move a slice and the model, and how many lies got through? | review or measurement |

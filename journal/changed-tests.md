@@ -352,3 +352,15 @@ All of these await a second reader.
 |---|---|---|
 | `lab/promises.py`: no step holds an unchecked gradient | If no honest host has repeated a pledged gradient, the checker computes it, and it must be true | The hostile fill about one late line in 200, which the rules allow for a true gradient |
 | `test_attacks_on_checks.py`: a burst costs one exchange | Interludes are not counted as redone exchanges | A block of pledges ends none |
+## Beats
+
+These await a second reader.
+
+| Old test | New test | Why |
+|---|---|---|
+| `test_comings_and_goings.py`: a handover is not renewed, nor prolonged by coming back twice | Members that keep coming back hold up neither leavers nor steps | The ledger has no handover any more. The promise is now tested on a running swarm |
+| `test_leaving.py`: a lone voter whose crowd has gone; `test_rounds.py`: rounds of twenty minutes | They count tries in place of blocks | Beats add blocks |
+| `test_leaving.py`: a peer that asked for a seat and has gone | One that has got its seat may take 8 s, as any voter | A beat now seats it within the minute that it waits |
+| `test_old_disks.py`: a lost disk loads its model | The layout is one block old | A beat now follows it at once |
+| `test_waiting.py`: inputs that a quarter drop | It reads the block in which they drop, not the last one | After a redraw no gradient is computed, so the last has none to compare with |
+| Hooks on `hand_over`, `handing_over` and `calls_for_handover` | The same hooks on beats | Names only |

@@ -104,6 +104,8 @@ or fewer there is none, so such a swarm can come back only by counting the lost 
 | handover | joins and evictions two blocks ahead; bans and redraws at the next height | safe | 5,920,999 |
 | handover | `OWN_VOTERS`: a block is certified by the voters that it schedules | fork | 13,386 |
 | handover | `OWN_CLOCK`: a peer takes up a layout early | fork | 6,393,170 |
+| handover | interludes put a layout off, 3 heights | safe | |
+| handover | `OWN_EXCHANGE`: a peer puts it off by what it sees of the exchange | fork | |
 | eviction | the rules | safe | 83,889 |
 | eviction | `LAST_BLOCK_ONLY` | a live member is evicted | 1,779 |
 | eviction | `NO_GRACE`: judged on blocks from before it joined | a live member is evicted | 64,389 |

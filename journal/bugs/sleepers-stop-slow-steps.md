@@ -4,6 +4,6 @@
 
 **Cause.** A silent seat goes only after several blocks, and blocks come only with steps. So sleepers gather in the seats until no quorum is left.
 
-**Open.** [The lifecycle](../lifecycle.md) is the design that cures it.
+**Fix.** [Beats](../beats.md) change the seats while a step is computed.
 
-**Test.** `test_slow_steps_go_on_while_members_fall_asleep_one_by_one` in `tests/faults/test_nights.py` is expected to fail. With quick steps it passes.
+**Test.** `test_slow_steps_go_on_while_members_fall_asleep_one_by_one` in `tests/faults/test_nights.py`.

@@ -5,16 +5,15 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from swarmgrad.errors import Invalid
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.disputes.mempool import Mempool
 from swarmgrad.protocol.jobs import Queue
 from swarmgrad.protocol.lifecycle import Course
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.membership import admission, membership
+from swarmgrad.protocol.rules.membership import admission
 from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.trials import fitness
 from swarmgrad.protocol.types.statements import Invitations
 
@@ -41,17 +40,7 @@ def test_liars_notices_alone_justify_no_handover():
         notice = replace(liar.peer.ctx.membership.presence, height=voter.ctx.view.height, leaving=True)
         swarm.feed(swarm.hosts[0], fx.Received(liar.peer.ctx.me, liar.peer.ctx.sign(notice)))
     assert len(voter._departures.notices) == 4, "the notices were not heard"
-    assert not voter._departures.allows_handover(voter.ctx.view)
-
-
-def test_a_handover_under_way_is_not_renewed():
-    swarm = training(14)
-    view = swarm.checker.view
-    state, call = view.state.draft(), replace(swarm.checker.blocks[-1], work=None, handover=True)
-    roll.mark_away(state, 13)
-    state.membership.handover_until = end = state.height + 5
-    membership.reseat(view, state, call)
-    assert state.membership.handover_until <= end
+    assert not voter._departures.allows_hurry(voter.ctx.view)
 
 
 def test_a_slow_newcomer_does_not_keep_a_quick_one_out():
@@ -173,21 +162,25 @@ def test_members_that_come_and_go_justify_no_handover_beside_one_true_leaver(pas
         assert not departures.notices and not ctx.view.state.membership.returned_at
     give_notice([*liars, swarm.hosts[1]])
     assert len(departures.notices) == 3
-    assert departures.allows_handover(ctx.view) == (past == "steady")
+    assert departures.allows_hurry(ctx.view) == (past == "steady")
 
 
-def test_a_member_cannot_prolong_a_handover_by_coming_back_twice():
-    swarm = training(7)
-    view, liar = swarm.checker.view, swarm.hosts[6]
-    state = view.state.draft()
-    state.membership.handover_until = state.height + 5
-    roll.mark_away(state, 6)
-    back = presence_of(liar, view.height)
-    ledger.check_entry(View(view.run, view.domain, view.verifier, state), back)
-    roll.mark_back(state, 6)
-    roll.mark_away(state, 6)
-    with pytest.raises(Invalid, match="another return"):
-        ledger.check_entry(View(view.run, view.domain, view.verifier, state), back)
+@pytest.mark.parametrize("seconds", [0.05, 100])
+def test_members_that_keep_coming_back_hold_up_neither_leavers_nor_steps(seconds, monkeypatch):
+    swarm, own = training(20), Mempool._own
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = seconds
+    usual = swarm.advance(2, seconds=60 + 30 * seconds)
+
+    def toggle(mempool):
+        ctx = mempool._ctx
+        fickle = replace(ctx.membership.presence, leaving=ctx.me not in ctx.view.state.membership.away)
+        return [ctx.sign(fickle)] if ctx.me >= 17 else own(mempool)
+
+    monkeypatch.setattr(Mempool, "_own", toggle)
+    assert swarm.leave(swarm.hosts[:5], 60) < 15
+    assert len(swarm.checker.view.grid.voters.intersection(range(5))) <= 1, "the floor keeps one seat"
+    swarm.advance(2, seconds=5 + 4 * usual)
 
 
 def test_seats_pass_among_the_first_six_but_not_to_a_seventh_until_its_floor_is_awake():

@@ -30,7 +30,7 @@ def admit(swarm: WatchedSwarm, count: int, *, dialable: bool = True) -> None:
     """All in one block, which is the last when this returns."""
     applications, select = arrive(swarm, count, dialable=dialable), ledger.select_entries
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(ledger, "select_entries", lambda view, _: select(view, applications))
+        patch.setattr(ledger, "select_entries", lambda view, *_: select(view, applications))
         assert swarm.run_until(
             lambda: len(swarm.checker.view.state.membership.members) == len(swarm.hosts), 10
         )

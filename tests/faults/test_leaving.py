@@ -1,12 +1,14 @@
 """Leaving takes seconds, and stops no run that the others could carry. Where they cannot, they say why."""
 
+from math import inf
+
 import pytest
 
 from swarmgrad.lab.schedules import RoundsSchedule
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.consensus.departures import Departures
+from swarmgrad.protocol.consensus.beats import Beats
 from swarmgrad.protocol.jobs import ClipSlice, Queue
 from swarmgrad.protocol.step.slices import Slices
 
@@ -103,7 +105,7 @@ def test_a_voter_who_came_for_a_handover_that_never_begins_takes_part_in_the_ste
     swarm = WatchedSwarm(4)
     swarm.advance(2)
     release = stall_models(swarm, swarm.hosts[:2])
-    monkeypatch.setattr(Departures, "calls_for_handover", lambda *_: False)
+    monkeypatch.setattr(Beats, "due_at", lambda *_: inf)
     swarm.feed(swarm.hosts[3], fx.Leave())
     swarm.wait(3)
     assert all(host.peer._height.stage.behind for host in swarm.hosts[:2])
@@ -128,7 +130,8 @@ def test_the_last_voter_hands_over_to_a_peer_that_waits_for_the_next_block(succe
 def test_no_handover_counts_on_a_peer_that_asked_for_a_seat_and_has_gone_again(ghost, waited):
     swarm = with_a_seat_requested(2, ghost)
     swarm.wait(waited)
-    assert swarm.leave(swarm.hosts[2:], 60) < max(2, 32 - waited)
+    seated = 2 in swarm.checker.view.grid.voters
+    assert swarm.leave(swarm.hosts[2:], 60) < (8 if seated else max(2, 32 - waited))
     assert swarm.leave(swarm.hosts[1:2], 60) < 8
     assert swarm.checker.view.grid.voters == {0}
 
@@ -219,9 +222,9 @@ def test_a_lone_voter_goes_on_when_a_crowd_of_contributors_has_gone():
         swarm.crash(host)
     set_pace(swarm, 1)
     assert swarm.run_until(lambda: len(swarm.checker.view.state.membership.members) == 6, 2 * SLOW)
-    height = swarm.checker.view.height
+    tries = swarm.checker.view.state.tries
     swarm.advance(2, seconds=10 * SLOW)
-    assert swarm.checker.view.height <= height + 3
+    assert swarm.checker.view.state.tries <= tries + 3
 
 
 def test_newcomers_train_beside_a_lone_voter_that_checks_their_rounds():

@@ -2,13 +2,10 @@
 
 import pytest
 
-from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.watched import WatchedSwarm
 
-SLOW = pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="seats change only with steps")
 
-
-@pytest.mark.parametrize("seconds", [120, pytest.param(3600, marks=SLOW)])
+@pytest.mark.parametrize("seconds", [120, 3600])
 def test_slow_steps_go_on_while_members_fall_asleep_one_by_one(seconds, monkeypatch):
     """Three of nine go, an hour apart, and the floor needs only five awake."""
     monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 20)

@@ -389,7 +389,7 @@ def test_a_swarm_goes_on_after_a_handover_while_a_lost_disk_loads_its_model(leav
         swarm.leave(leavers, 30)
     recovery, view = lost.peer.recovery, swarm.checker.view
     assert swarm.run_until(
-        lambda: view.state.membership.layout_since == view.state.height and not recovery.done, 60
+        lambda: view.state.membership.layout_since + 1 == view.state.height and not recovery.done, 60
     )
     assert swarm.run_until(lambda: lost.number in view.grid.voters and recovery.done, 60)
     goal = swarm.step + 2

@@ -160,7 +160,7 @@ def test_a_leader_that_ignores_the_leavers_loses_its_round():
     slow_down(swarm, 1200)
     swarm.wait(20)
     leader = swarm.hosts[swarm.checker.view.leader(0)]
-    leader.peer._height._leader.hand_over = lambda: None
+    leader.peer._height._leader.beat = lambda **_: None
     assert swarm.leave([host for host in swarm.hosts if host is not leader][:3], 60) < 12
     assert len(swarm.checker.view.grid.voters) == 3
 
@@ -172,7 +172,7 @@ def test_a_hung_leader_holds_up_no_block_of_a_handover():
     swarm.wait(20)
     for host in swarm.hosts[4:]:
         swarm.feed(host, fx.Leave())
-    assert swarm.run_until(lambda: swarm.checker.view.handing_over, 200)
+    assert swarm.run_until(lambda: swarm.checker.view.state.membership.away, 200)
     start = swarm.now
     swarm.pause(swarm.hosts[swarm.checker.view.leader(0)])
     assert swarm.run_until(lambda: len(swarm.noted("departed")) == 2, 200)

@@ -15,7 +15,7 @@ from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts import speeds
 from swarmgrad.protocol.rules.parts.lines import Standard
-from swarmgrad.protocol.rules.training.efforts import SETTLING_BLOCKS
+from swarmgrad.protocol.rules.training.efforts import SETTLING_TRIES
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types import bitmap
@@ -164,7 +164,7 @@ def test_rounds_of_twenty_minutes_lose_no_work_to_timeouts_and_survive_restarts(
         swarm.start(swarm.hosts[3])
         swarm.crash(swarm.hosts[4], power=True)
         assert swarm.reach(5) < 3 * 4
-    assert all(block.work for block in swarm.checker.blocks) and swarm.works[-1].share_of(3) == 1
+    assert swarm.checker.view.state.tries == len(swarm.works) and swarm.works[-1].share_of(3) == 1
     assert not swarm.checker.view.state.training.efforts
 
 
@@ -200,7 +200,7 @@ def test_rounds_grow_again_although_all_have_shrunk(peers):
     with patch.object(Contributor, "_fit_round", lambda contributor: contributor._announce(1)):
         swarm.reach(5)
     assert all(swarm.checker.view.effort(peer) == 1 for peer in range(peers))
-    swarm.reach(SETTLING_BLOCKS + 12)
+    swarm.reach(SETTLING_TRIES + 12)
     assert all(swarm.checker.view.effort(peer) > 1 for peer in range(peers))
 
 
@@ -208,12 +208,12 @@ def test_rounds_grow_again_although_all_have_shrunk(peers):
 @pytest.mark.parametrize("peers", [3, 8])
 def test_rounds_that_have_all_shrunk_become_whole_again(monkeypatch, peers):
     """That takes three growths, so the waits between them are shortened."""
-    monkeypatch.setattr("swarmgrad.protocol.rules.training.efforts.SETTLING_BLOCKS", SETTLING_BLOCKS // 6)
+    monkeypatch.setattr("swarmgrad.protocol.rules.training.efforts.SETTLING_TRIES", SETTLING_TRIES // 6)
     swarm = Swarm(peers)
     with patch.object(Contributor, "_fit_round", lambda contributor: contributor._announce(1)):
         swarm.reach(5)
     assert {swarm.checker.view.effort(peer) for peer in range(peers)} == {1}
-    swarm.reach(SETTLING_BLOCKS + 12)
+    swarm.reach(SETTLING_TRIES + 12)
     assert {swarm.checker.view.effort(peer) for peer in range(peers)} == {8}
 
 

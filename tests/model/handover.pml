@@ -9,10 +9,12 @@
  *
  * A layout takes effect two heights after its block. A ban or a redraw takes effect at the next height.
  * A layout that waits for its roll call is the same to this model as a later block that schedules it.
+ * An interlude puts off a layout that is due, since an exchange is under way.
  *
  * Mutants:
  *   OWN_VOTERS   a block's certificate is counted among the voters that the block itself schedules
  *   OWN_CLOCK    a peer may take up a scheduled layout before its height
+ *   OWN_EXCHANGE a peer puts off a layout by what it sees of the exchange, and not by the block
  * WITNESS fails when a block commits after a ban and a new layout, to show that one can.
  */
 
@@ -29,7 +31,7 @@
 #define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) + HAS(set, 5))
 #define CERTIFIED(block, set) (SIZE(signers[block] & (set)) >= 2 * SIZE(set) / 3 + 1)
 
-mtype = { nothing, ban, join, evict, join_and_evict, redraw }
+mtype = { nothing, ban, join, evict, join_and_evict, redraw, interlude }
 #define JOINED(change) (change == join || change == join_and_evict -> JOINERS : 0)
 #define EVICTED(change) (change == evict || change == join_and_evict -> ABSENT : 0)
 #define LAYOUT(set, change) (((set) | JOINED(change)) & ~EVICTED(change))
@@ -53,9 +55,16 @@ inline commit() {
 #ifdef WITNESS
     assert(voters[peer] != (LAYOUT(FOUNDERS, join_and_evict) & ~HOSTILE));
 #endif
-    voters[peer] = LAYOUT(voters[peer], scheduled[peer]) & ~(content[block] == ban -> HOSTILE : 0);
-    if :: content[block] == redraw -> voters[peer] = LAYOUT(voters[peer], join_and_evict) :: else fi;
-    scheduled[peer] = content[block];
+    if
+    :: content[block] == interlude
+#ifdef OWN_EXCHANGE
+    :: content[block] == nothing
+#endif
+    :: content[block] != interlude ->
+        voters[peer] = LAYOUT(voters[peer], scheduled[peer]) & ~(content[block] == ban -> HOSTILE : 0);
+        if :: content[block] == redraw -> voters[peer] = LAYOUT(voters[peer], join_and_evict) :: else fi;
+        scheduled[peer] = content[block];
+    fi;
 #ifdef OWN_CLOCK
     if :: voters[peer] = LAYOUT(voters[peer], scheduled[peer]) :: skip fi
 #endif
@@ -72,6 +81,7 @@ active proctype swarm() {
                 :: content[block] = evict
                 :: content[block] = join_and_evict
                 :: content[block] = redraw
+                :: content[block] = interlude
                 fi;
                 signers[block] = HOSTILE;
                 committed[block] = false

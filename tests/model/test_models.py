@@ -60,6 +60,7 @@ def test_the_rules_are_safe(model, switches, tmp_path):
         ("agreement", "CRASHES VOTE_BEFORE_DISK", FORK),
         ("handover", "HEIGHTS=1 OWN_VOTERS", FORK),
         ("handover", "HEIGHTS=2 OWN_CLOCK", FORK),
+        ("handover", "HEIGHTS=3 OWN_EXCHANGE", FORK),
         ("eviction", "LAST_BLOCK_ONLY", LIVE_MEMBER_EVICTED),
         ("eviction", "NO_GRACE", LIVE_MEMBER_EVICTED),
         ("eviction", "INCOMPLETE_BLOCK", LIVE_MEMBER_EVICTED),

@@ -30,14 +30,14 @@ def test_a_batch_shrinks_at_once_and_grows_only_after_a_while(court):
     court.commit(halved := wish(court, 4))
     court.commit(wish(court, 1))
     assert court.view.effort(1) == 1
-    court.wait(efforts.SETTLING_BLOCKS - 2)
+    court.wait(efforts.SETTLING_TRIES - 2)
     refuse(court, wish(court, 8))
     court.wait(1)
     court.commit(wish(court, 8))
     assert court.view.effort(1) == 8
     refuse(court, halved)
     court.commit(wish(court, 1))
-    court.wait(2 * efforts.SETTLING_BLOCKS - 2)
+    court.wait(2 * efforts.SETTLING_TRIES - 2)
     refuse(court, wish(court, 8))
     court.wait(1)
     court.commit(wish(court, 8))
@@ -64,7 +64,7 @@ def test_a_slow_machine_contributes_a_smaller_batch_and_a_full_one_once_it_can(s
     view = simulation.hosts[1].peer.ctx.view
     assert view.effort(0) <= 2 and not view.state.membership.banned
     slow.gradient_seconds = 0.1
-    slices_with(0, simulation, 40 + efforts.SETTLING_BLOCKS)
+    slices_with(0, simulation, 40 + efforts.SETTLING_TRIES)
     assert simulation.hosts[1].peer.ctx.view.effort(0) == 8
 
 

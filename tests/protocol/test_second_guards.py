@@ -74,7 +74,7 @@ def test_a_handover_takes_no_accusation_at_parameters_that_are_not_published_yet
         beacon = court.identities[view.leader(0)].bls_sign(view.domain.beacon(view.height, state.beacon))
         block = Block(
             view.height, 0, state.tip, court._parent, beacon, state.training.step, None, None, None, False,
-            entries, handover=True,
+            entries,
         )  # fmt: skip
         return ledger.extend(view, ledger.sealed(view, block))
 

@@ -124,5 +124,5 @@ def test_inputs_that_a_quarter_drop_at_once_are_not_waited_for_as_long_again_as_
     for host in [host for host in simulation.hosts[1:] if host.number != checker.view.leader(0)][:3]:
         simulation.pause(host)
     advance(simulation, 6)
-    marks = commits(simulation)[-1]["marks"]
+    marks = commits(simulation)[5]["marks"]
     assert marks["inputs"] < 2 * marks["gradient"]

@@ -34,7 +34,7 @@ from swarmgrad.protocol.lifecycle import Course, Lifecycle, Turn, Wait
 from swarmgrad.protocol.own_membership import OwnMembership
 from swarmgrad.protocol.pace import Pace
 from swarmgrad.protocol.rules.membership.membership import NO_ROOM_ON_PROBATION
-from swarmgrad.protocol.rules.state.clock import Stopwatch
+from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS, Stopwatch
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Application, Signed, encode
 from swarmgrad.protocol.types.messages import (
@@ -158,6 +158,11 @@ class Context:
         """A typical step, or before the first one my gradient and a guess for a slow home link."""
         computing = FULL_EFFORT * self.pace.typical("gradient", 0)
         return self.pace.typical("step", 3 + self.view.run.calibration.floats / 1e6 + computing)
+
+    @property
+    def block_seconds(self) -> float:
+        """Ample for a block, since a long step has beats."""
+        return min(self.step_seconds, 3 * MIN_TICK_SECONDS)
 
     @property
     def round_trip_seconds(self) -> float:

@@ -3,9 +3,11 @@
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from math import inf
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.consensus.agreement import Candidate
+from swarmgrad.protocol.consensus.beats import Beats
 from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.consensus.pacemaker import (
     ANNOUNCEMENT,
@@ -24,8 +26,10 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.training import bounds
 from swarmgrad.protocol.rules.trials import cases
 from swarmgrad.protocol.step.cell import Cell
+from swarmgrad.protocol.step.gather import TIMER_SLACK_SECONDS
 from swarmgrad.protocol.step.previewer import Previewer
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
+from swarmgrad.protocol.sync.giving_way import rest_seconds
 from swarmgrad.protocol.sync.recovery import Recovery
 from swarmgrad.protocol.types.blocks import Certificate, Commit, Entry, Phase, Signed, require
 from swarmgrad.protocol.types.messages import (
@@ -89,8 +93,9 @@ class Height:
         self._pacemaker = Pacemaker(stage, self.agreement, self._nudge, ask)
         self._leader = Leader(stage, parent, self.agreement, cell)
         self._slices = cell.slices
+        self._beats, self._alarm = Beats(stage, departures), inf
         self._plan: tuple[Signed, Plan] | None = None
-        self._round, self._round_began = stage.round, stage.started
+        self._round, self._round_began = stage.round, stage.ctx.now
         self._asked: set[str] = set()
         self._ahead: dict[tuple[PeerId, type], tuple[PeerId, Signed, Plan | Proposal | Vote]] = {}
         self._resigned_round = self._announced_round = -1
@@ -216,18 +221,55 @@ class Height:
             return False
         if not self._is_proven(candidate):
             return False
-        if block.handover:
-            return repeated or self._departures.allows_handover(candidate.after)
+        if not block.state_hash:
+            return repeated or self._beats.accepts(block, candidate.after, under_way=self._cell.under_way)
         if block.interlude:
             return repeated or (stage.training and bool(block.pledges))
         if block.work is None:
             vetoes = cases.justifies_veto(block.entries)
-            return repeated or block.redraw or vetoes or not stage.training
+            return repeated or (block.redraw and self._may_have_failed) or vetoes or not stage.training
         return aggregate_store.saved(block.step, block.work) and (repeated or self._cell.confirms(block.work))
+
+    @property
+    def _absent(self) -> set[PeerId]:
+        stage = self.stage
+        return (
+            stage.ctx.down
+            | self._sitting_out(stage.round)
+            | (stage.view.silent - stage.ctx.links - {stage.ctx.me})
+        )
+
+    @property
+    def _may_have_failed(self) -> bool:
+        """Among the many leaders of a long step, three in a row are often hostile. That must undo no work."""
+        stage = self.stage
+        if not stage.is_long or stage.waits.failures or stage.lacks_a_column(self._absent):
+            return True
+        wasteful = (
+            stage.view.hostile and ledger.redraw_renews_draw(stage.view) and self._cell.has_contributors
+        )
+        return self._cell.ripe and not wasteful
+
+    def _keep_the_beat(self) -> None:
+        """Propose a beat that is due, or vote against a leader that has not."""
+        stage, beats, candidate, now = self.stage, self._beats, self.agreement.candidate, self.stage.ctx.now
+        due, overdue = beats.due_at(self._round_began), beats.overdue_at(self._round_began)
+        leading = stage.leader == stage.ctx.me
+        if now >= due:
+            self._leader.beat(may_regroup=beats.may_regroup(under_way=self._cell.under_way))
+        if now >= overdue:
+            work = candidate.block.work if candidate else None
+            promising = work and (leading or self.agreement.lock or self._cell.confirms(work))
+            if beats.overtake_steps or not promising:
+                self._pacemaker.leave()
+        elif (alarm := due if leading and now < due else overdue) < self._alarm or self._alarm <= now:
+            self._alarm = alarm
+            if alarm < inf:
+                stage.voting.after(alarm - now + TIMER_SLACK_SECONDS, self.touch)
 
     def _awaited(self) -> str | None:
         stage, agreement = self.stage, self.agreement
-        if stage.behind and not stage.view.handing_over:
+        if stage.behind and agreement.candidate and agreement.candidate.block.work:
             return None
         if agreement.lock and agreement.lock.round == stage.round:
             return COMMIT
@@ -244,6 +286,8 @@ class Height:
         if planned or self._cell.standing_plan:
             checker = self._cell.checker
             return STAND_INS if checker.called else None if checker.busy else CHECKS
+        if stage.behind:
+            return None
         if not stage.training:
             return None if stage.settled and not (stage.round or self._pending()) else "idle proposal"
         return "plan" if self._cell.reported else None
@@ -253,22 +297,21 @@ class Height:
         stage, ctx = self.stage, self.stage.ctx
         if stage.leader in ctx.down or stage.round in (self._resigned_round, self.agreement.divided_round):
             return True
-        departures = self._departures
-        if departures.has_gone(stage.leader) or departures.outlasted(stage.round, self._round_began):
+        if self._departures.has_gone(stage.leader):
             return True
         sitting_out = self._sitting_out(stage.round) | (set() if may_vote else {ctx.me})
         absent = ctx.down | sitting_out
         if sitting_out and len(stage.grid.voters - absent) < stage.view.quorum:
             return True
         # A redraw needs no column.
-        return bool(absent) and stage.round < ledger.REDRAW_ROUND and stage.lacks_a_column(absent)
+        return stage.round < ledger.REDRAW_ROUND and stage.lacks_a_column(self._absent)
 
     @property
     def _doomed(self) -> bool:
         """Only a new layout can help in my round: too much of a column is gone or may not vote."""
         stage = self.stage
         leading = stage.round >= ledger.REDRAW_ROUND and stage.leader == stage.ctx.me
-        return leading and stage.lacks_a_column(stage.ctx.down | self._sitting_out(stage.round))
+        return leading and stage.lacks_a_column(self._absent)
 
     def _nudge(self) -> None:
         ctx = self.stage.ctx
@@ -326,14 +369,14 @@ class Height:
         if self._doomed or len(self._proposed_in - {stage.round}) >= ledger.REDRAW_ROUND:
             self._leader.give_up()
         self._leader.offer(self._departures.notices)
-        if not stage.view.handing_over and self._departures.calls_for_handover(stage.round):
-            self._leader.hand_over()
+        self._leader.giving_way = self._beats.are_hurried and rest_seconds(stage.view) > 0
         self._leader.review()
         if commit := self.agreement.commit:
             return commit
         if may_vote and stage.ctx.me in stage.grid.voters:
             self.agreement.vote()
         self._pacemaker.expect(self._awaited(), self._cell.worked)
+        self._keep_the_beat()
         if self._round_is_hopeless(may_vote=may_vote):
             self._pacemaker.leave()
         return ModelInDoubt() if candidate and self._doubts_model(candidate) else None

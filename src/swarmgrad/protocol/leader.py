@@ -6,15 +6,17 @@ from functools import partial
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.consensus.agreement import Agreement
-from swarmgrad.protocol.consensus.pacemaker import idle_seconds
+from swarmgrad.protocol.consensus.pacemaker import IDLE_SECONDS, idle_seconds
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.membership import membership, shortage
 from swarmgrad.protocol.rules.training import confirmations
 from swarmgrad.protocol.rules.trials import cases, juries
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.gather import JITTER_SECONDS
 from swarmgrad.protocol.types.blocks import (
+    MAX_BEAT_ENTRIES,
     Block,
     Certificate,
     Entry,
@@ -75,6 +77,11 @@ class Leader:
         self._entries: dict[Entry, None] = {}
         self._entry_batches: dict[PeerId, dict[bytes, int]] = {}
         """The digest and size of each batch of entries taken from a peer."""
+        self._present = Tally(stage.ctx, stage.view.domain.presence(stage.view.height), 0, lambda _: False)
+        self._ruled_out = shortage.rules_out_a_step(stage.view)
+        """An interlude's entries may have changed that since the exchange was opened."""
+        self.giving_way = False
+        """Further steps would outrun those to whom leavers hand over."""
         self._ballots: dict[tuple[bytes, Finding], Tally] = {}
         self._planned = self._proposed = self._resigned = self._doubted = -1
         self._keys: list[bytes] = []
@@ -92,6 +99,8 @@ class Leader:
             return
         stage.signatures.verify(signed, entry_batch)
         known[signed.digest] = len(signed.body)
+        if entry_batch.present:
+            self._present.add(signed.signer, entry_batch.present)
         for ballot in entry_batch.ballots:
             self._on_ballot(signed.signer, ballot)
         for entry in () if full else entry_batch.entries[:ENTRIES_PER_PEER]:
@@ -134,9 +143,11 @@ class Leader:
             if lock.round < stage.round and (block := self._agreement.blocks.get(lock.subject)):
                 self._publish(block, lock)
         elif not stage.training:
-            if stage.view.handing_over or not stage.behind:
+            if not stage.behind:
                 self._lead_idly()
-        else:
+        elif stage.waits.failures > max(ledger.REDRAW_ROUND, stage.round):
+            self._abandon()  # Beats have come between the failed rounds.
+        elif not (self._ruled_out or self.giving_way):
             self._lead_step()
 
     def _slices(self) -> tuple[SliceResult, ...]:
@@ -227,11 +238,10 @@ class Leader:
         stage, state = self._stage, self._stage.view.state
         if self._rest[0] < stage.round:
             # Entries are sent anew to each round's leader, and need time to come.
-            self._rest = stage.round, stage.ctx.now + idle_seconds(stage)
-            stage.voting.after(idle_seconds(stage), self.review)
-        if (
-            state.training.hashed_step == state.training.step or stage.view.handing_over
-        ) and stage.ctx.now < self._rest[1]:
+            rest = max(IDLE_SECONDS, idle_seconds(stage) - (0 if stage.round else stage.elapsed))
+            self._rest = stage.round, stage.ctx.now + rest
+            stage.voting.after(rest, self.review)
+        if state.training.hashed_step == state.training.step and stage.ctx.now < self._rest[1]:
             return
         entries, _ = ledger.select_entries(stage.view, self._entries)
         if entries or stage.round or not stage.settled:
@@ -251,11 +261,19 @@ class Leader:
             self._take_lapses()
             self._propose(None, ledger.select_entries(stage.view, self._entries)[0], redraw=True)
 
-    def hand_over(self) -> None:
-        """Interrupt the step, so that leavers need not wait for its end."""
-        stage = self._stage
-        if stage.leader == stage.ctx.me and self._proposed < stage.round and not self._agreement.lock:
-            self._propose(None, ledger.select_entries(stage.view, self._entries)[0], handover=True)
+    def beat(self, *, may_regroup: bool) -> None:
+        """Propose a block that waits for neither the step nor anybody's model."""
+        stage, view = self._stage, self._stage.view
+        if stage.leader != stage.ctx.me or self._proposed >= stage.round or self._agreement.lock:
+            return
+        entries = [
+            e for e in self._entries if cases.fits_hash(e, view.state, None) and not isinstance(e, Lapse)
+        ]
+        quiet = list(filter(ledger.fits_interlude, entries))
+        outdated = quiet != entries or membership.layout_is_ready(view) or view.has_old_terms
+        regroups = may_regroup and (outdated or stage.ruled_out != self._ruled_out)
+        chosen, _ = ledger.select_entries(view, entries if regroups else quiet, MAX_BEAT_ENTRIES)
+        self._propose(None, chosen, interlude=not regroups, hashed=False)
 
     def _propose(
         self,
@@ -263,9 +281,9 @@ class Leader:
         entries: tuple[Entry, ...],
         *,
         redraw: bool = False,
-        handover: bool = False,
         interlude: bool = False,
         pledges: tuple[Signed, ...] = (),
+        hashed: bool = True,
     ) -> None:
         stage, state = self._stage, self._stage.view.state
         beacon = stage.ctx.options.identity.bls_sign(
@@ -274,21 +292,19 @@ class Leader:
         # An earlier proposal may have failed because the voters had measured less time than its leader.
         refused = any(decode_block(block).seconds for block in self._agreement.blocks.values())
         seconds = 0 if refused else stage.ctx.stopwatch.tick(stage.ctx.now)
-        model = None if handover or stage.view.handing_over else stage.model
-        if not model:
-            entries = tuple(entry for entry in entries if cases.fits_hash(entry, state, None))
+        model = stage.model if hashed else None
         block = Block(
             stage.view.height, stage.round, state.tip, self._parent, beacon,
             state.training.step + (work is not None),
             model.state_hash if model else None, model.checkpoint if model else None,
-            work, redraw, entries, seconds, handover, interlude, pledges,
+            work, redraw, entries, seconds, interlude, pledges, self._present.total(),
         )  # fmt: skip
         self._cell.proofs.send(block)
         self._publish(ledger.sealed(stage.view, block, vouched=True), None)
 
     def _publish(self, block: bytes, justification: Certified | None) -> None:
         stage = self._stage
-        self._proposed = stage.round
+        self._proposed, self._cell.led_at = stage.round, stage.view.height
         stage.ctx.send(
             [stage.ctx.me], stage.ctx.sign(Proposal(stage.view.height, stage.round, block, justification))
         )

@@ -163,14 +163,14 @@ class Neighbourhood:
         if self._progress[0] != ctx.view.height:
             self._progress = ctx.view.height, ctx.now
         still = ctx.now - self._progress[1]
-        self.stalled = still > 1 + 1.5 * ctx.step_seconds
+        self.stalled = still > 1 + 1.5 * ctx.block_seconds
         voters, needed = ctx.view.grid.voters - {ctx.me}, ctx.view.quorum
         near = self.seated & voters
         cut_off = still > PAUSE_SECONDS and len(near & ctx.links) + 1 < quorum(len(near) + 1)
         # Behind NAT or on a large grid I have links to few of the voters, so I ask after the others.
         # Their answers may be lost to load or to hostile relays, which a certificate is not.
         quiet = min(still, ctx.now - ctx.certified_at)
-        overdue = quiet > max(STUCK_SECONDS, 1 + 1.5 * ctx.step_seconds)
+        overdue = quiet > max(STUCK_SECONDS, 1 + 1.5 * ctx.block_seconds)
         stuck = ctx.seated and (overdue or (cut_off and quiet > PAUSE_SECONDS))
         sought, counting = set(voters - near - ctx.links), counting and ctx.seated
         # The silent hold up a handover like the dead, and voters that count differently call for none.

@@ -12,7 +12,8 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.attendance.bearings import Bearings
 from swarmgrad.protocol.attendance.course import Attendance
-from swarmgrad.protocol.consensus.departures import Departures
+from swarmgrad.protocol.consensus.beats import BEAT_SECONDS
+from swarmgrad.protocol.consensus.departures import GRACE_SECONDS, Departures
 from swarmgrad.protocol.consensus.pacemaker import OUTLIER
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.containment import OWN_TROUBLE, own_state
@@ -46,7 +47,7 @@ from swarmgrad.protocol.step.repeats import Repeats
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.chain import Chain
 from swarmgrad.protocol.sync.gaps import Gaps
-from swarmgrad.protocol.sync.giving_way import rest_seconds
+from swarmgrad.protocol.sync.giving_way import answers_are_overdue, rest_seconds
 from swarmgrad.protocol.sync.recovery import Recovery
 from swarmgrad.protocol.sync.replica import Replica
 from swarmgrad.protocol.sync.rivals import Rivals
@@ -603,11 +604,13 @@ class Peer:
         else:
             ctx.blobs.put_off()
             if self._cell:
+                marks = {"commit": self._cell.stage.elapsed}
                 self._cell.stage.follow()
         if block.seconds:
             ctx.stopwatch.restart(ctx.now, exact=height is not None)
         self._height = None
         ctx.membership.learn(block)
+        self._departures.learn(block)
         self.recovery.end()
         self.recovery.see(self._chain.last)
         if ctx.me not in ctx.view.grid.voters:
@@ -628,11 +631,11 @@ class Peer:
         """Take part in the current height, once my ledger, my model and my standing allow it."""
         ctx, model, recovery = self.ctx, self.replica.current, self.recovery
         self.attendance.check()
-        if model and self._cell and self._cell.stage.behind and not ctx.view.handing_over:
+        if model and self._cell and self._cell.stage.behind:
             self._drop_height()
-        if not model and self._departures.pressing and recovery.done:
-            # The patience for a slice is a share of the step.
-            self.fetcher.hurry_all()
+        if not model and self._is_wanted_for_a_beat() and recovery.done:
+            if self._departures.hurried:
+                self.fetcher.hurry_all()  # The patience for a slice is a share of the step.
             model = self.replica.model if self.replica.stocked else None
         if self._begun >= ctx.view.height or not model or not self._chain.durable or self._awaited_anchor:
             return None
@@ -642,7 +645,8 @@ class Peer:
         if self.attendance.leaver.standing_by:
             return None
         rest = ctx.committed_at + rest_seconds(ctx.view) - ctx.now
-        if rest > 0 and ctx.me in ctx.view.grid.voters:
+        prompt = self._departures.hurried and not answers_are_overdue(ctx.view)
+        if rest > 0 and ctx.me in ctx.view.grid.voters and not prompt:
             return ctx.forever.after(rest, self._begin)
         was_blank = recovery.blank
         if not recovery.done and recovery.try_finish(self._neighbourhood.seated, self._status()):
@@ -674,6 +678,14 @@ class Peer:
         self._replay(self._early)
         return None
 
+    def _is_wanted_for_a_beat(self) -> bool:
+        """Beats cannot wait for my model, once that has had its moment to catch up."""
+        ctx = self.ctx
+        hurried = max(self._departures.hurried_since, ctx.committed_at) + GRACE_SECONDS
+        return bool(ctx.view.state.training.cast) or ctx.now >= min(
+            hurried, ctx.committed_at + BEAT_SECONDS / 2
+        )
+
     @property
     def _awaited_anchor(self) -> int:
         """The height that a lost disk must reach. Short of it, its blocks may be a second ledger's."""
@@ -693,14 +705,19 @@ class Peer:
         return self._sync.is_abreast(self._neighbourhood.wanted)
 
     def _knock(self) -> None:
-        """A contributor without a vote may be a step behind at every height, and must still be heard."""
-        if self._height is None and (self.recovery.barred or self.ctx.me not in self.ctx.view.grid.voters):
+        """A contributor without a vote may be a step behind at every height, and must still be heard.
+
+        So must a voter whose download of the last step outlasts some beats.
+        """
+        downloading = self.ctx.view.state.training.cast and not self.replica.stocked
+        voteless = self.recovery.barred or self.ctx.me not in self.ctx.view.grid.voters
+        if self._height is None and (voteless or downloading):
             current = self._is_abreast() and self._chain.anchored and self._is_supplied()
             self._mempool.knock(ready=current and not self._reachability.checking)
 
     def _is_supplied(self) -> bool:
         ctx, replica = self.ctx, self.replica
-        if ctx.view.handing_over:
+        if self._departures.hurried:
             # Those who hand over may be about to take the last copy of what I lack with them.
             return replica.stocked
         if self.recovery.barred and ctx.me in ctx.view.grid.voters - ctx.view.state.membership.away:
@@ -730,9 +747,10 @@ class Peer:
             self._height.touch()
         entries = fitting(fitting(self._court.accusations())[:2] + self._mempool.entries())
         ballots = self._court.juror.ballots()
-        if entries or ballots:
+        present = self._mempool.sign_of_life(self._chain.last)
+        if entries or ballots or present:
             stage.outbox.tell_leader(
-                EntryBatch(stage.view.height, tuple(entries), tuple(ballots[:MAX_ENTRIES]))
+                EntryBatch(stage.view.height, tuple(entries), tuple(ballots[:MAX_ENTRIES]), present)
             )
 
     def _heartbeat(self) -> None:
@@ -758,6 +776,8 @@ class Peer:
         if self._neighbourhood.stalled or self._height is None or self._height.stage.settled:
             self._sync.say("ask" if self._height else "follow", ctx.some_links(1))
             self.replica.advance()
+        if not (self._height or self.replica.current):
+            self._begin()
         if not ctx.life.takes_blocks:
             self.fetcher.hurry_all()
         self._check_finished()

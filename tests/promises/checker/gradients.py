@@ -22,7 +22,7 @@ from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Work
 from swarmgrad.tasks.rounds.rounds import Rounds, seed_of_step
 
-FULL_EFFORT, SETTLING_BLOCKS = 8, 64
+FULL_EFFORT, SETTLING_TRIES = 8, 64
 OLDEST_INPUT_STEPS = 16
 
 
@@ -187,7 +187,7 @@ def efforts(swarm: Swarm) -> Verdict:
                 effort, since, seen = last.get(peer, (FULL_EFFORT, 0, 0))
                 if (now := step.view.effort(peer)) > effort:
                     verdict.expect(
-                        height - since > SETTLING_BLOCKS,
+                        height - since > SETTLING_TRIES,
                         f"peer {peer}'s batch grew again at step {step.step}",
                     )
                 last[peer] = now, since if now == effort else seen, height

@@ -157,7 +157,7 @@ class Faults:
                     self._cut(number, fault)
                 case "heal":
                     self._order(number, blocked=frozenset(), muted=frozenset())
-                case "leave" | "join":
+                case "leave" | "join" | "restart":
                     self._order(number, leave=fault.action == "leave")
                 case action if action in _DISK_FAULTS:
                     draws = random.Random(f"{swarm.plan.seed} {number} {fault.step}")

@@ -89,7 +89,7 @@ class History:
         return next((block.step for block in self.blocks(height, 1)), -1)
 
     def publisher(self, step: int) -> Block | None:
-        """The first block with the hash of the parameters after `step`, which a handover may put off."""
+        """The first block with the hash of the parameters after `step`, which beats may put off."""
         later = self.blocks(height + 1, page=1) if (height := self.find(step)) else ()
         return next((block for block in later if block.state_hash), None)
 

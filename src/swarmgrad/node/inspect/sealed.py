@@ -81,9 +81,9 @@ class _Block(_Row, frozen=True):
     redraw: Raw
     entries: tuple[_Entry, ...]
     seconds: Raw
-    handover: Raw
     interlude: Raw
     pledges: Raw
+    present: Raw
     seal: _Seal
 
 

@@ -128,7 +128,11 @@ class Chain:
                 state.membership.members[peer].address,
                 self._standing(peer),
                 self.view.grid.place.get(peer),
-                {role: state.trials.suspensions[role][peer].until for role in roles if peer in roles[role]},
+                {
+                    role: state.trials.suspensions[role][peer].until + state.beats
+                    for role in roles
+                    if peer in roles[role]
+                },
                 used[peer] / self._steps_due(peer, used[peer], batches[peer], steps.get(peer, 0))
                 if recent
                 else None,

@@ -1,9 +1,8 @@
 """Leaving in seconds, however long a step takes.
 
 A leaver tells every voter. While few have gone, it need not wait for a block: the others hold its notice for
-the next one. Once the quorum is at stake, they interrupt the step for a *handover*: blocks without a step,
-until a layout without the leavers has begun. The leavers vote in those. They publish no state hash, so a
-voter can take part while a long gradient keeps it from applying the last step.
+the next one. Once the quorum is at stake, beats are *hurried*: they come at once, until a layout without the
+leavers has committed a block. The leavers vote in those.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Set
@@ -17,7 +16,7 @@ from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.parts.grid import quorum
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import Entry, Signed
+from swarmgrad.protocol.types.blocks import Block, Entry, Signed
 from swarmgrad.protocol.types.messages import Submit
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Presence
@@ -25,11 +24,7 @@ from swarmgrad.protocol.types.statements import Presence
 QUICK_SECONDS = 10.0
 """While blocks come quickly it stays up to this long for its seat to go, in case others are dead."""
 GRACE_SECONDS = 1.0
-"""Quick steps free the seats by themselves, so nobody calls for a handover sooner than this."""
-LEADER_SECONDS = 4.0
-"""A leader that has not proposed a due handover in this time loses its round."""
-CALL_ROUNDS = 8
-"""So many leaders of one height are asked, and then its step goes on without a handover."""
+"""Quick steps free the seats by themselves, so no hurried beat comes sooner than this."""
 
 
 class Departures:
@@ -44,8 +39,8 @@ class Departures:
         """The step at which each peer last gave notice and then stayed."""
         self._unanswered: Set[PeerId] = frozenset()
         self._due_since: float | None = None
-        self._first_call = (0, 0)
-        """The height and round of my first call for a handover at that height."""
+        self._due_height = 0
+        self._after_hurried_beat = False
         self.told_at: float | None = None
 
     @property
@@ -68,7 +63,14 @@ class Departures:
     @property
     def hurried(self) -> bool:
         """Blocks come at once for the sake of leavers, who must stay to vote in them."""
-        return self._due_since is not None or self._ctx.view.handing_over
+        return self._due_since is not None
+
+    @property
+    def hurried_since(self) -> float:
+        return inf if self._due_since is None else self._due_since
+
+    def learn(self, block: Block) -> None:
+        self._after_hurried_beat = not block.state_hash and (self.hurried or not block.seconds)
 
     def hear(self, signed: Signed, presence: Presence) -> None:
         if signed.signer not in self._notices:
@@ -79,9 +81,9 @@ class Departures:
                 self._router.spread(signed.signer, signed)
 
     def has_gone(self, peer: PeerId) -> bool:
-        """Its notice must tell me, since I have no link that could fail. No handover keeps it here."""
+        """Its notice must tell me, since I have no link that could fail. No hurry keeps it here."""
         ctx = self._ctx
-        if peer not in self._notices or peer in ctx.links or ctx.view.handing_over:
+        if peer not in self._notices or peer in ctx.links:
             return False
         return self._due_since is None and ctx.now >= self._heard_at[peer] + QUICK_SECONDS
 
@@ -128,7 +130,10 @@ class Departures:
         return membership.needs_handover(view.run.rules, ledger.foresee(view, [*self.notices, *entries]))
 
     def _is_due(self) -> bool:
-        if not self._is_short_of_votes():
+        state = self._ctx.view.state
+        if self.hurried and state.height == state.membership.layout_since > self._due_height:
+            return True
+        if not (self._is_short_of_votes() or (self._after_hurried_beat and self._may_be_short_of_votes())):
             return False
         if self._frees_seats(()):
             return True
@@ -142,32 +147,16 @@ class Departures:
                 ctx.send(sorted(ctx.links & ctx.view.grid.voters), Submit(entry))
         return True
 
-    @property
-    def pressing(self) -> bool:
-        """A handover cannot wait for my model, which has had its moment to catch up."""
-        ctx, since = self._ctx, self._due_since
-        overdue = since is not None and ctx.now >= max(since, ctx.committed_at) + GRACE_SECONDS
-        return overdue or ctx.view.handing_over
-
-    def allows_handover(self, after: View) -> bool:
-        """At less than I would call for one, since voters do not all know of the same absences."""
+    def _may_be_short_of_votes(self) -> bool:
+        """Voters do not all know of the same absences."""
         likely = any(3 * lost > spare and lost > self._ctx.view.hostile for lost, spare in self._losses())
-        return (likely or self._is_short_of_votes()) and (after.handing_over or self._frees_seats(()))
+        return likely or self._is_short_of_votes()
 
-    def calls_for_handover(self, round: int) -> bool:
-        ctx = self._ctx
-        if self._due_since is None or ctx.now < self._due_since + GRACE_SECONDS:
-            return False
-        if self._first_call[0] != ctx.view.height:
-            self._first_call = ctx.view.height, round
-        return round < self._first_call[1] + CALL_ROUNDS
-
-    def outlasted(self, round: int, began: float) -> bool:
-        """Whether a round's leader has had its time for a block of a handover."""
-        ctx = self._ctx
-        if ctx.view.handing_over:
-            return ctx.now >= began + LEADER_SECONDS * (1 + round // CALL_ROUNDS)
-        return self.calls_for_handover(round) and ctx.now >= max(self._due_since or 0, began) + LEADER_SECONDS
+    def allows_hurry(self, after: View) -> bool:
+        """Whether to vote for an early beat. That takes less than to call for one."""
+        if self.hurried or not self._may_be_short_of_votes():
+            return self.hurried
+        return membership.needs_handover(after.run.rules, after.state) or self._frees_seats(())
 
     def review(self, unanswered: Set[PeerId]) -> None:
         """Call after each block and heartbeat, with who has failed a poll."""
@@ -181,7 +170,7 @@ class Departures:
         if not self._is_due():
             self._due_since = None
         elif self._due_since is None:
-            self._due_since = ctx.now
+            self._due_since, self._due_height = ctx.now, ctx.view.state.height
         if self._notices or self.hurried:
             self._on_change()
         if ctx.membership.leaving:

@@ -6,6 +6,7 @@ from math import inf, sqrt
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.rules.membership.shortage import awaits_restarts
+from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Vote
 
@@ -40,9 +41,9 @@ OUTLIER = 4
 
 def idle_seconds(stage: Stage) -> float:
     """A leader's rest before a block without a step. Terms count blocks, and jurors need time to compute."""
-    if awaits_restarts(stage.view) and not stage.view.handing_over:
+    if awaits_restarts(stage.view):
         return UNFIT_SECONDS
-    trying = stage.view.state.trials.cases and not stage.view.handing_over
+    trying = stage.view.state.trials.cases
     return max(IDLE_SECONDS, stage.ctx.step_seconds / 2 if trying else 0)
 
 
@@ -73,8 +74,8 @@ class Pacemaker:
         self._since = self._patience = self._rest = 0.0
         self._waits = stage.waits
         self._timer = stage.voting.child()
-        self._repeats = 0
-        self._timed_out = self._leaving = False
+        self._repeats, self._timeouts = 0, stage.waits.failures
+        self._timed_out = self._step_failed = self._leaving = False
 
     def expect(self, what: str | None, worked: float) -> None:
         """Say what I now wait for from the leader. Each new thing, and each new round, restarts the clock.
@@ -82,10 +83,9 @@ class Pacemaker:
         `worked` is how long my own part of the step took, which stands in for waits that I have never timed.
         """
         stage, ctx = self._stage, self._stage.ctx
-        if what not in ROUND_TRIPS and self._waits.awaited != (what, stage.setbacks):
-            self._waits.awaited, self._waits.since = (what, stage.setbacks), ctx.now
+        self._follow_step(what)
         if stage.round != self._round:
-            self._waits.timeouts += self._timed_out
+            self._timeouts += self._timed_out
             self._round, self._repeats, self._timed_out = stage.round, 0, False
         elif what == self.waiting:
             return
@@ -97,10 +97,20 @@ class Pacemaker:
         self._restart_timer()
         if what:
             # A redraw has been voted on, so round trips are not what has made it necessary.
-            factor = backoff(stage, self._waits.timeouts, after_redraws=what not in ROUND_TRIPS)
+            factor = backoff(stage, self._timeouts, after_redraws=what not in ROUND_TRIPS)
             self._patience = self._patience_for(what, worked) * factor
             self._rest = 0 if stage.training or what in ROUND_TRIPS else idle_seconds(stage)
             self._after(self._patience + self._rest, self._remind)
+
+    def _follow_step(self, what: str | None) -> None:
+        """A long wait goes on through rounds that end for other reasons, or attackers could renew it."""
+        waits, now = self._waits, self._stage.ctx.now
+        if self._stage.round != self._round:
+            waits.failures += self._step_failed
+            if self._step_failed or now < waits.since + MIN_TICK_SECONDS:
+                waits.awaited, self._step_failed = None, False
+        if what not in ROUND_TRIPS and what != waits.awaited:
+            waits.awaited, waits.since = what, now
 
     def _after(self, seconds: float, action: Callable[[], None], waited: float = 0) -> None:
         """`seconds` after I have `waited` so long. A leader that inherits the wait has a moment to act."""
@@ -151,6 +161,7 @@ class Pacemaker:
         if self.waiting != ANNOUNCEMENT:
             # A leader that is not there says nothing of how long the work takes.
             self._timed_out = True
+            self._step_failed |= self.waiting not in ROUND_TRIPS
             self._nudge()
         elif stage.leader in stage.ctx.links:
             # Its predecessor may have kept the last commit from it.
@@ -175,7 +186,7 @@ class Pacemaker:
 
     def _repeat(self, interval: float) -> None:
         """Repeats do not slow down for long, so that a paused swarm resumes soon after it can."""
-        longest = max(MAX_REPEAT_SECONDS, self._stage.ctx.step_seconds / 2)
+        longest = max(MAX_REPEAT_SECONDS, min(self._stage.ctx.step_seconds, MIN_TICK_SECONDS) / 2)
 
         def again() -> None:
             if interval >= min(self._patience, longest):

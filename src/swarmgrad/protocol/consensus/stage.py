@@ -11,6 +11,7 @@ from swarmgrad.protocol.effects import expiry
 from swarmgrad.protocol.jobs import ModelState
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules.membership import membership, shortage
+from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.types.blocks import Block, Entry
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
@@ -26,10 +27,11 @@ tiles to report, the plan, its slice, the proposal, prevoted, a quorum's prevote
 class Waits:
     """What one height's `Pacemaker` leaves to the next, so that no interlude restarts a step's timeouts."""
 
-    timeouts: int = 0
+    failures: int = 0
+    """The rounds that have ended after a wait of the step had timed out."""
     own_seconds: float | None = None
-    awaited: tuple[str | None, int] = None, 0
-    """What the step last waited for, and after how many setbacks."""
+    awaited: str | None = None
+    """What the step last waited for."""
     since: float = 0.0
 
 
@@ -67,14 +69,18 @@ class Stage:
         ends the wait for an attester.
         """
         self.round = self.setbacks = 0
-        """`setbacks` counts the exchange's rounds that have failed although their leaders were there."""
+        """`setbacks` counts the rounds that have failed although their leaders were there.
+
+        An interlude keeps only those that I have timed out myself, since any hostile leader can fail.
+        """
         few = len(self.grid.voters) < view.voters_to_begin or self._has_yet_to_declare_invitations()
         finished = view.state.training.step >= ctx.options.stop_at
         self.behind = model.step < view.state.training.step
-        """A computation keeps me from applying the last step, so I am here only for a handover."""
-        self.training = not (few or view.handing_over or shortage.is_short(view) or finished or self.behind)
+        """A computation keeps me from applying the last step, so I am here only for beats."""
+        self.ruled_out = shortage.rules_out_a_step(view)
+        self.training = not (few or self.ruled_out or finished or self.behind)
         gathering = few and not membership.awaits_layout(view)
-        self.settled = (finished or gathering) and view.settled and not view.handing_over
+        self.settled = (finished or gathering) and view.settled
         """Only an entry calls for a block: the run is over, or it may wait days for its first voters."""
         self.outbox = Outbox(ctx, router, view, lambda: self.leader, training=self.training)
         self._submit, self.signatures = submit, Signatures(view, submit)
@@ -100,6 +106,11 @@ class Stage:
     @property
     def elapsed(self) -> float:
         return self.ctx.now - self.started
+
+    @property
+    def is_long(self) -> bool:
+        """The step has beats, and so hostile leaders get many turns in it."""
+        return self.elapsed >= MIN_TICK_SECONDS
 
     @property
     def exchanging(self) -> float:
@@ -128,7 +139,7 @@ class Stage:
         """Call after an interlude."""
         self.voting.close()
         self.view, self.round, self.voting = self.ctx.view, 0, self.scope.child()
-        self.signatures = Signatures(self.view, self._submit)
+        self.setbacks, self.signatures = self.waits.failures, Signatures(self.view, self._submit)
         self.outbox.end_height()
         for name in "proposal", "prevote", "prepared", "precommit":
             self.marks.pop(name, None)

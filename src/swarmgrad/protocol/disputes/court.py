@@ -112,4 +112,4 @@ class Court:
     def _is_live(self, signed: Signed) -> bool:
         state, made = self._ctx.view.state, read_as(signed, Accusation)
         moot = signed.digest in state.trials.cases or cases.is_moot(state, made)
-        return not moot and state.height - made.height < cases.LIMITATION_BLOCKS
+        return not moot and made.height >= min(state.trials.recent_columns, default=0)

@@ -8,8 +8,10 @@ from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.state import clock, roll
+from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import (
     MAX_ENTRIES,
+    Commit,
     Entry,
     Equivocation,
     Lapse,
@@ -85,11 +87,19 @@ class Mempool:
         keeping = [ctx.keeper.dealing(ctx.view, ctx.me), *ctx.keeper.complaints(ctx.view, ctx.me)]
         return [ctx.sign(statement) for statement in (*statements, *keeping) if statement]
 
+    def sign_of_life(self, last: Commit | None) -> bytes | None:
+        """My share of `Block.present`, once for each tick after which no certificate shows me."""
+        ctx, state = self._ctx, self._ctx.view.state
+        if not (last and state.recent_ticks) or bitmap.contains(last.certificate.signers, ctx.me):
+            return None
+        due = state.membership.seen[ctx.me] <= state.recent_ticks[-1] and not ctx.membership.leaving
+        return ctx.options.identity.bls_sign(ctx.view.domain.presence(ctx.view.height)) if due else None
+
     def _owes_presence(self) -> bool:
         ctx, view, state = self._ctx, self._ctx.view, self._ctx.view.state
-        unseen = (
-            state.height - state.membership.seen[ctx.me] >= clock.absence_blocks(view.run.rules, state) // 2
-        )
+        oldest = state.height + 1 - view.run.rules.absence_blocks // 2
+        ticks = clock.REMINDER_TICKS + ctx.seated  # A place lets me say so more cheaply.
+        unseen = state.membership.seen[ctx.me] < max(oldest, clock.ticks_ago(state, ticks))
         return (
             ctx.membership.needs_entry
             or ctx.membership.retracting

@@ -108,10 +108,9 @@ def checkpoint_is_due(run: Run, step: int) -> bool:
 def _draft(view: View) -> State:
     state = view.state.draft()
     state.height += 1
-    recent = state.trials.recent_columns
-    recent[view.opened] = view.grid.columns
-    if len(recent) > cases.LIMITATION_BLOCKS + 1:
-        del recent[min(recent)]
+    recent, oldest = state.trials.recent_columns, state.tries - cases.LIMITATION_BLOCKS
+    recent[view.opened] = view.grid.columns, state.tries
+    state.trials.recent_columns = {opened: known for opened, known in recent.items() if known[1] >= oldest}
     return state
 
 
@@ -187,13 +186,15 @@ def priority(view: View, entry: Entry) -> tuple[int, int]:
     return 1, len(entry.body)
 
 
-def select_entries(view: View, candidates: Iterable[Entry]) -> tuple[tuple[Entry, ...], list[LedgerEvent]]:
+def select_entries(
+    view: View, candidates: Iterable[Entry], most: int = MAX_ENTRIES
+) -> tuple[tuple[Entry, ...], list[LedgerEvent]]:
     """As many candidates as fit in the next block together, and what they would do."""
     state, room = _draft(view), MAX_BLOCK_BYTES // 2
     chosen: list[Entry] = []
     news: list[LedgerEvent] = []
     for entry in sorted(candidates, key=lambda entry: priority(view, entry)):
-        if len(chosen) < MAX_ENTRIES and (size := len(encode(entry))) <= room:
+        if len(chosen) < most and (size := len(encode(entry))) <= room:
             try:
                 news += _enter(view, state, entry)
             except Invalid:
@@ -267,16 +268,18 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     return [news for author in roots for news in membership.count_confirmed(state, author, work)]
 
 
-def _make_way(view: View, state: State) -> None:
-    """At a redraw. What is owed may be why no step is possible, as after a general crash.
-
-    So may batches that fail. But a new draw would give attackers a second choice, so it is the last resort.
-    """
-    batches.take_back(state)
-    state.training.lanes = NOTHING_OWED
+def redraw_renews_draw(view: View) -> bool:
+    """Batches that fail may be why no step comes. But a new draw is a second choice, so it comes last."""
     # Pledges show that batches can be computed, and a new draw would charge them all to the account.
     attempts = shortage.FAILED_ATTEMPTS * (2 if view.pledged else 1)
-    if not view.hostile or (state.membership.redraws + 1) % attempts == 0:
+    return not view.hostile or (view.state.membership.redraws + 1) % attempts == 0
+
+
+def _make_way(view: View, state: State) -> None:
+    """At a redraw. What is owed may be why no step is possible, as after a general crash."""
+    batches.take_back(state)
+    state.training.lanes = NOTHING_OWED
+    if redraw_renews_draw(view):
         state.training.draw = state.beacon[:DRAW_BYTES]
 
 
@@ -286,9 +289,13 @@ def _cast(view: View, state: State, block: Block) -> Cast:
         peer: effort if block.redraw else view.effort(peer)
         for peer, (effort, _) in state.training.efforts.items()
     }
-    return Cast(
-        view.first_beacon, efforts, (state.training.cast.picks if state.training.cast else {}) | view.picks
+    earlier = state.training.cast
+    picks = (earlier.picks if earlier else {}) | view.picks
+    authors = (
+        view.authors.union(earlier.authors if earlier else ()) if view.run.task.has_rounds else frozenset()
     )
+    checkers = view.lines.regulars if view.hostile else frozenset()
+    return Cast(view.first_beacon, authors, checkers, efforts, picks)
 
 
 def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
@@ -318,14 +325,13 @@ def sealed(view: View, draft: Block, *, vouched: bool = False) -> bytes:
 def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
     state = _draft(view)
     require(block.height == view.height and block.hashed_step == state.training.step, "a block out of order")
-    handing_over = block.handover or (view.handing_over and not block.work)
-    require(block.interlude or (block.state_hash is None) == handing_over, "a misplaced state hash")
+    require(block.state_hash or not block.redraw, "a misplaced state hash")
     due = checkpoint_is_due(view.run, state.training.step) and block.state_hash is not None
     require((block.checkpoint is not None) == due, "a misplaced checkpoint")
     require(not block.redraw or (block.work is None and block.round >= REDRAW_ROUND), "a premature redraw")
-    require(not block.handover or not (block.work or block.redraw), "a handover in a block with another use")
+    require(len(block.entries) <= MAX_ENTRIES or not block.state_hash, "too many entries")
     if block.interlude:
-        require(not (block.work or block.redraw or handing_over), "an interlude with another use")
+        require(not (block.work or block.redraw), "an interlude with another use")
         require(all(map(fits_interlude, block.entries)), "an interlude that would end the exchange")
     _check_parent(view, block, vouched=vouched)
     if not vouched:
@@ -346,21 +352,28 @@ def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
         state.training.checkpoint = state.training.step, block.checkpoint
     if block.parent_certificate:
         membership.note_signers(state, block.parent_certificate.signers)
+    if block.present:
+        signers = bitmap.unpack(block.present.signers)
+        require(signers and view.grid.place.keys() >= set(signers), "the word of a member without a place")
+        if not vouched:
+            view.certificates.check_bls(signers, view.domain.presence(block.height), block.present.signature)
+        membership.note_signers(state, block.present.signers)
     news = [news for entry in block.entries for news in _enter(view, state, entry)]
     checked = block.state_hash or all(cases.fits_hash(entry, state, None) for entry in block.entries)
     require(checked, "an accusation of a gradient at unpublished parameters")
+    beat = block.interlude or not block.state_hash
     veto = not block.work and cases.justifies_veto(block.entries)
     if block.work:
         news += _do_work(view, state, block, block.work, vouched=vouched)
         state.first_step = state.first_step or tip
     if block.redraw:
         _make_way(view, state)
-    passing = handing_over or block.interlude
-    idle = not (block.work or block.redraw or passing or veto)
+    state.beats += beat
+    idle = not (block.work or block.redraw or beat or veto)
     going_on = not idle and state.training.draw == view.state.training.draw
     state.training.cast = _cast(view, state, block) if going_on else None
     state.training.terms = view.terms if block.interlude else None
-    news += cases.summon(view, state, redraw=block.redraw, idle=idle, handover=passing)
+    news += cases.summon(view, state, redraw=block.redraw, idle=idle, beat=beat)
     news += membership.reseat(view, state, block)
     batches.deal(view.run, state)
     if state.membership.layout_since == state.height:

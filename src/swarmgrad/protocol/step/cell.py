@@ -9,6 +9,7 @@ from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
+from swarmgrad.protocol.rules.state import clock
 from swarmgrad.protocol.rules.training import bounds
 from swarmgrad.protocol.step.attester import Attester
 from swarmgrad.protocol.step.checker import Checker
@@ -80,6 +81,8 @@ class Cell:
         self._court, self._health, self._on_change = court, court.health, on_change
         self.planner, self.complaints = Planner(stage), Complaints(stage)
         self.plan: Plan | None = None
+        self.led_at = 0
+        """The last height at which I have proposed a block."""
         self._planned_after = -1
         """The setbacks before that plan."""
         self.slices = Slices(stage, fetcher)
@@ -109,6 +112,19 @@ class Cell:
     def reported(self) -> bool:
         return all(column.reported for column in self.columns.values())
 
+    @property
+    def ripe(self) -> bool:
+        return all(column.ripe for column in self.columns.values())
+
+    @property
+    def has_contributors(self) -> bool:
+        return all(column.has_contributors for column in self.columns.values())
+
+    @property
+    def under_way(self) -> bool:
+        """Inputs or tiles are travelling, and a new exchange would have to send them again."""
+        return "gradient" in self.stage.marks or any(column.moving_on for column in self.columns.values())
+
     def confirms(self, work: Work) -> bool:
         """I have computed the same slice for each of my columns."""
         return all(column.confirms(work.slices[index]) for index, column in self.columns.items())
@@ -119,7 +135,10 @@ class Cell:
         stage, plan = self.stage, self.plan
         return (
             plan
-            if plan and plan.height < stage.view.height and self._planned_after == stage.setbacks
+            if plan
+            and plan.height < stage.view.height
+            and self.ripe
+            and self._planned_after >= stage.setbacks
             else None
         )
 
@@ -301,6 +320,13 @@ class Cell:
     def follow(self) -> None:
         """Call as the height after an interlude begins."""
         self._reports.follow()
+        stage, state = self.stage, self.stage.view.state
+        if self.led_at > clock.ticks_ago(state, clock.ABSENCE_TICKS):
+            # Those who have gone cannot tell the new leader, and their checks would have to be done again.
+            oldest = clock.ticks_ago(state, clock.REMINDER_TICKS + 1)
+            for signed in self._reports.seen:
+                if state.membership.seen[signed.signer] < oldest or signed.signer in state.membership.away:
+                    stage.router.to(stage.leader, signed)
         self.checker.follow()
         self.enter_round()
         self.coin.sign()

@@ -48,10 +48,24 @@ class Checker:
     def begin(self) -> None:
         """Call once my own gradient has been asked for, so that it goes first."""
         stage, me = self._stage, self._stage.ctx.me
-        self._duties = Rota(stage, self._coin).duties()
+        earlier = [*self._repeats.roots, *self._repeats.jobs] if me in stage.view.lines.checkers else []
+        kept = [
+            spec for spec in earlier if stage.view.is_checked(spec.peer) and spec == self._spec(spec.peer)
+        ]
+        self._repeats.keep_only(kept)
+        self._duties = list(dict.fromkeys([*(spec.peer for spec in kept), *Rota(stage, self._coin).duties()]))
         if self._after_a_gradient and not self._duties:
             self._duties += islice(filter(stage.view.authors.__contains__, stage.view.lines.before(me)), 1)
         self.review()
+
+    def follow(self) -> None:
+        """Call after an interlude. I stand in at once for those whom the beats show to be gone."""
+        if self._stage.ctx.me in self._stage.view.pledged:
+            self._stage.outbox.forget(Checked, self._word)
+        if self._stage.is_long and self._stage.training:
+            self._duties += (
+                a for a in Rota(self._stage, self._coin).duties() if a not in self._done.union(self._duties)
+            )
 
     def contributed(self, own: Contribution | None, then: Callable[[], None]) -> None:
         """Call once my gradient is sent, if I have one. `then` runs once I know how long one takes."""
@@ -68,13 +82,10 @@ class Checker:
         else:
             self._after_a_gradient = then
 
-    def follow(self) -> None:
-        if self._stage.ctx.me in self._stage.view.pledged:
-            self._stage.outbox.forget(Checked, self._word)
-
     @property
     def called(self) -> bool:
-        return self._call[:2] == (self._stage.view.height, self._stage.round)
+        stage = self._stage
+        return self._call[2] > 0 if stage.is_long else self._call[:2] == (stage.view.height, stage.round)
 
     @property
     def busy(self) -> bool:
@@ -136,7 +147,9 @@ class Checker:
         stage.router.spread(signed.signer, signed)
         wanted = {author: peers for author, peers in call.stand_ins if stage.view.is_checked(author)}
         mine = [author for author, peers in wanted.items() if me in peers and author != me]
-        duties = dict.fromkeys([*filter(wanted.__contains__, self._duties), *mine])
+        # A long step has many leaders, and no hostile one may make me throw away what I have begun.
+        begun = [spec.peer for spec in islice(self._repeats.jobs, stage.is_long)]
+        duties = dict.fromkeys([*begun, *filter(wanted.__contains__, self._duties), *mine])
         self._duties = [author for author in duties if author not in self._done][: lines.reach]
         self._repeats.keep_only(set(map(self._spec, self._duties)))
         for author in self._duties:

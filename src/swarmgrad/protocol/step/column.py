@@ -107,7 +107,8 @@ class Column:
         """By row, whole digest and signer, so that no attester can take the place of another's word."""
         self.ready: dict[int, bytes] = {}
         """For each row, the fingerprint of the first attested tile."""
-        self.reported = False
+        self.reported = self._waited = False
+        """A plan makes me report although I have not waited for the tiles."""
         self.results: dict[bytes, tuple[Recipe, SliceResult] | None] = {}
         """By plan digest. None while the slice is being computed."""
         self._inputs: dict[bytes, list[Signed]] = {}
@@ -221,7 +222,7 @@ class Column:
         self._on_change()
 
     @property
-    def _has_contributors(self) -> bool:
+    def has_contributors(self) -> bool:
         inputs = sum(len(self.tiles[name].tile.inputs) for name in self.ready.values())
         return inputs >= self._stage.view.min_contributors
 
@@ -230,7 +231,7 @@ class Column:
         """Most of the tiles are here, or half are and would do for a step. Scarce inputs must always do."""
         surplus = 2 * len(self.ready) - self._stage.grid.rows
         ample = surplus > 0 and not self._stage.view.inputs_are_scarce
-        return ample or (surplus >= 0 and self._has_contributors) or self._last_call
+        return ample or (surplus >= 0 and self.has_contributors) or self._last_call
 
     @property
     def _held_back(self) -> int:
@@ -243,7 +244,7 @@ class Column:
         rows, gather = self._stage.grid.rows, self._gather
         if self.reported or not (gather.closed or gather.awaited.isdisjoint(self._parts)):
             return
-        enough = self._has_contributors and 3 * len(self.ready) > rows
+        enough = self.has_contributors and 3 * len(self.ready) > rows
         most = len(self.ready) >= MOST * rows and not self._stage.view.inputs_are_scarce
         complete = len(self._lost.union(self.ready)) == rows
         if most or complete or (enough and 3 * self._held_back <= rows):
@@ -264,11 +265,18 @@ class Column:
             if not self.reported and self.ready:
                 middle = speeds.usual_arrival(held.tile for held in self.ready_tiles)
                 stage.ctx.pace.record(f"inputs to {self.index}", min(middle, 1) * stage.ctx.step_seconds)
-            self.reported = True
+            self.reported = self._waited = True
             self._refresh_report()
             self._on_change()
 
+    @property
+    def ripe(self) -> bool:
+        """More than a leader's word tells me that the tiles are due."""
+        return self._waited or bool(self.results) or (self.reported and not self._stage.is_long)
+
     def enter_round(self) -> None:
+        if not self.ripe:
+            self._plan, self._order, self.reported = None, None, False
         if self.reported:
             self._refresh_report()
 
@@ -370,7 +378,7 @@ class Column:
         if self._order:
             return self._order.columns[self.index], self._order.afresh
         foreseeable = (
-            self.reported and self._has_contributors and not any(map(self._gather.is_trusted, self._parts))
+            self.reported and self.has_contributors and not any(map(self._gather.is_trusted, self._parts))
         )
         return (self._holdings, False) if foreseeable else None
 

@@ -68,7 +68,7 @@ class Deliveries:
         for held in map(column.tiles.__getitem__, fresh):
             self._inputs[held.signed.signer] += len(held.tile.inputs)
             self._took[held.signed.signer] = self._stage.elapsed
-        if column.reported and (fresh or self._setbacks != self._stage.setbacks):
+        if column.ripe and (fresh or self._setbacks != self._stage.setbacks):
             self._setbacks, self._failing = self._stage.setbacks, self._judge_deliveries()
 
     def _falling_short(self, excused: frozenset[PeerId]) -> set[PeerId]:

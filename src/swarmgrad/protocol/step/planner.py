@@ -117,12 +117,16 @@ class Planner:
             return min(max(MIN_ROW_SHARE, view.share_of_inputs), MOST)
         return MIN_ROW_SHARE
 
+    def _rows(self, column: int) -> int:
+        """Those that can have a tile. Trainers who outlast a layout may fall into few rows of the next."""
+        dues = self._stage.view.dues
+        return sum(bool(dues.senders(row, column)) for row in range(dues.rows)) if dues.idle else dues.rows
+
     def _viable(self, column: int) -> bool:
-        grid = self._stage.grid
-        covered = len(self._tiles(column))
+        covered, rows = len(self._tiles(column)), self._rows(column)
         # Once a round has failed, no more tiles are likely, and a third may have enough contributors.
         failed = self._stage.setbacks > 0
-        enough_rows = 3 * covered > grid.rows if failed else covered >= self._row_share(column) * grid.rows
+        enough_rows = 3 * covered > rows if failed else covered >= self._row_share(column) * rows
         return enough_rows and self._reports[column] >= self._needed(column)
 
     def on_claim(self, signed: Signed, claim: Claim) -> bool:
@@ -172,10 +176,10 @@ class Planner:
     @property
     def is_bare(self) -> bool:
         """Some column will not get the tiles for a plan, even if each that any member holds reaches all."""
-        grid, column = self._stage.grid, self._stuck
+        column = self._stuck
         if not self._has_heard_all(column):
             return False
-        return 3 * len({row for row, _ in +self._holders[column]}) <= grid.rows
+        return 3 * len({row for row, _ in +self._holders[column]}) <= self._rows(column)
 
     def is_thin(self, keys: list[bytes]) -> bool:
         """A slice has too few contributors, and few tiles can still come. Tiles are made only once.

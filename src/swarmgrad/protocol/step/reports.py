@@ -34,7 +34,7 @@ class Reports:
         """By author, root and signer."""
         self.checking: set[PeerId] = set()
         """Those who have reported on another's gradient."""
-        self._seen: set[Signed] = set()
+        self.seen: dict[Signed, None] = {}
         self._confirmed: set[tuple[PeerId, bytes]] = set()
         self._specs: dict[PeerId, GradientSpec] = {}
 
@@ -80,7 +80,7 @@ class Reports:
 
     def add(self, signed: Signed, *, rationed: bool = False) -> bool:
         """False if it is of no use. What is `rationed` comes from its signer, who could sign without end."""
-        if signed in self._seen:
+        if signed in self.seen:
             return True
         signer, results = signed.signer, self._results(signed)
         if not results or not all(self._is_due(signer, result) for result in results):
@@ -88,7 +88,7 @@ class Reports:
         if rationed and not any(self._is_news(signer, result) for result in results):
             return False
         self._stage.view.check_signed(signed)
-        self._seen.add(signed)
+        self.seen[signed] = None
         for place, result in enumerate(results):
             self.words[result.author].setdefault(result.root, {}).setdefault(signer, Word(signed, place))
             if result.author != signer:

@@ -18,7 +18,13 @@ def rest_seconds(view: View) -> float:
     """
     state, voters = view.state, view.grid.voters
     absent = state.membership.away | (state.membership.unanswered - voters)
-    if not absent or view.handing_over:
+    if not absent:
         return 0
     seats = set((state.membership.next_layout or state.membership.layout).seats) - state.membership.banned
     return REST_SECONDS if len(seats - absent) < quorum(len(seats)) else 0
+
+
+def answers_are_overdue(view: View) -> bool:
+    """Even hurried beats then rest, or a roll call would last three seconds."""
+    membership = view.state.membership
+    return membership.next_layout is not None and view.height > membership.next_layout_at

@@ -162,7 +162,7 @@ class Recovery:
             fault = "my ledger was lost or is old, and the other voters commit no block without me"
         elif self._trusted:
             fault = "those who may have taken over have lost their ledgers"
-        # A step would not do, since a handover's blocks hold none.
+        # A step would not do, since beats hold none.
         last = f"block {self._ctx.view.state.height:,} (step {self._ctx.view.state.training.step:,})"
         return (
             f"{fault}: check that no other copy of this folder has run since and that no member, awake or "

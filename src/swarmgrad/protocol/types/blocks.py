@@ -16,6 +16,8 @@ T = TypeVar("T")
 
 MAX_COLUMNS = 1024
 MAX_ENTRIES = 128
+MAX_BEAT_ENTRIES = 2048
+"""No step waits for a beat to be checked, so it has room for a crowd."""
 MAX_REFUTED = 512
 MAX_AUTHORS = 1 << 13
 MAX_BLOCK_BYTES = 1 << 20
@@ -226,20 +228,20 @@ class Block(Record, frozen=True):
     step: Count
     """The number of steps that are committed once this block is."""
     state_hash: Digest | None
-    """Of the parameters before this block. A handover's blocks have none, so they wait for nobody's model."""
+    """Of the parameters before this block. A beat has none, so it waits for nobody's model."""
     checkpoint: Digest | None
     """Of the whole state before this block, where a checkpoint is due and there is a `state_hash`."""
     work: Work | None
     redraw: bool
-    entries: Annotated[tuple[Entry, ...], Meta(max_length=MAX_ENTRIES)]
+    entries: Annotated[tuple[Entry, ...], Meta(max_length=MAX_BEAT_ENTRIES)]
     seconds: Count = 0
     """How far it advances the ledger's clock."""
-    handover: bool = False
-    """It interrupts the step, so that leavers' seats are freed at once."""
     interlude: bool = False
     """It holds no step, and leaves the exchange under way as it is. Any other block opens a new one."""
     pledges: tuple[Signed, ...] = ()
     """Authors' words on their gradients, whose lines the coin of this block draws."""
+    present: Certificate | None = None
+    """The summed word of members that the parent's certificate, which closes at a quorum, does not show."""
     seal: Seal | None = None
     """Only a draft has none. `ledger.sealed` adds it."""
 

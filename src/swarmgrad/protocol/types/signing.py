@@ -33,6 +33,9 @@ class Domain:
     def ballot(self, case: bytes, finding: Finding) -> bytes:
         return derive("ballot", self.run_id, case, finding)
 
+    def presence(self, height: int) -> bytes:
+        return derive("presence", self.run_id, height)
+
     def lapse(self, height: int, owner: PeerId) -> bytes:
         return derive("lapse", self.run_id, height, owner)
 

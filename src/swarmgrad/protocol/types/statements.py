@@ -390,6 +390,8 @@ class EntryBatch(Statement, frozen=True):
 
     entries: Annotated[tuple[Entry, ...], Meta(max_length=MAX_ENTRIES)]
     ballots: Annotated[tuple[Ballot, ...], Meta(max_length=MAX_ENTRIES)]
+    present: BlsSignature | None = None
+    """My share of `Block.present`."""
 
 
 AnyStatement = (

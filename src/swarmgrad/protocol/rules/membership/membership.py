@@ -29,8 +29,6 @@ ROSTER_BLOCKS = 14
 So wherever they are enough to take one, the deal comes up to this many leaders after the roster."""
 ROLL_CALL_BLOCKS = 12
 """A coming layout is given up after so many blocks in which none of its voters has newly answered."""
-HANDOVER_BLOCKS = 48
-"""The most blocks without a step that one handover takes. That is room for two tries."""
 GATHERING_SECONDS = 600
 """The longest that a large swarm gathers changes for its next layout."""
 CONTRIBUTORS_PER_SEAT = 3
@@ -84,11 +82,9 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
     oldest = max(state.membership.announced.get(peer, 0) + 1, state.height - rules.absence_blocks)
     require(oldest <= presence.height <= state.height, "a stale presence")
     member, moves = state.membership.members[peer], changes_standing(state, peer, presence)
-    if moves and not presence.leaving:
-        require(not (view.handing_over and roll.is_fickle(state, peer)), "another return during a handover")
-        if peer in state.membership.probation:
-            check_room_on_probation(state)
-            require(peer not in state.suspended("probationer"), "it is the turn of other applicants")
+    if moves and not presence.leaving and peer in state.membership.probation:
+        check_room_on_probation(state)
+        require(peer not in state.suspended("probationer"), "it is the turn of other applicants")
     if presence.leaving and presence.for_good:
         require(not roll.is_indispensable(rules, state, peer), "a leaver that the run cannot do without")
     view.check_signed(signed)
@@ -175,8 +171,7 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
     rules = view.run.rules
     news = roll.expire(rules, state) if block.seconds else []
     roll.enrol(rules, state)
-    # A handover's blocks come too fast to tell who is absent. Its roll call does that.
-    absent = [] if view.handing_over else _absentees(rules, state)
+    absent = _absentees(rules, state, block)
     if state.membership.next_layout:
         absent = sorted({*absent, *_call_roll(view, state, state.membership.next_layout, block)})
     for peer in absent:
@@ -188,14 +183,12 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
         state.membership.layout = narrowed(state, _draw(state, _seated(state), state.membership.redraws))
         state.membership.layout_since = state.height
         state.membership.redraws += 1
+    if state.membership.layout_since == state.height:
+        state.membership.layout_tries = state.tries
     if block.work:
         _add_contributors(rules, state)
     if state.membership.next_layout is None:
         _prepare_layout(view, state, block)
-    if block.handover and state.height > state.membership.handover_until:
-        state.membership.handover_until = state.height + HANDOVER_BLOCKS
-    if state.height < state.membership.handover_until and not needs_handover(rules, state):
-        state.membership.handover_until = state.height
     return [*news, *(LedgerEvent("evicted", peer) for peer in absent)]
 
 
@@ -251,12 +244,18 @@ def _call_roll(view: View, state: State, layout: Layout, block: Block) -> set[Pe
     silent = (
         state.membership.unanswered - state.membership.away - state.membership.banned if overdue else set()
     )
-    if ready and block.interlude:
-        return set()
-    if due and ready:
+    if due and ready and not block.interlude:
         state.membership.layout, state.membership.layout_since = layout, state.height
         state.membership.uncounted -= state.membership.counted_next
-    if due and (ready or overdue or not _has_quorum(state, layout.seats, gone)):
+    # It may wait an hour for an exchange to end, and neither its roster nor its answers last that long.
+    horizon = clock.ticks_ago(state, clock.ABSENCE_TICKS)
+    state.membership.unanswered.update(peer for peer in layout.seats if state.membership.seen[peer] < horizon)
+    if ready and block.interlude:
+        old = state.height >= state.membership.next_layout_at + ROLL_CALL_BLOCKS
+        over = old and set(layout.seats) != set(_seating(view.run.rules, state).voters)
+    else:
+        over = due and (ready or overdue or not _has_quorum(state, layout.seats, gone))
+    if over:
         state.membership.next_layout, state.membership.unanswered = None, set()
     return silent
 
@@ -274,8 +273,11 @@ def _too_late(view: View, redraw: bool) -> set[PeerId]:
     }
 
 
-def _absentees(rules: Rules, state: State) -> list[PeerId]:
-    limit = state.height - clock.absence_blocks(rules, state)
+def _absentees(rules: Rules, state: State, block: Block) -> list[PeerId]:
+    """Beats may come far faster than steps, so in them only the clock tells who is absent."""
+    limit = clock.ticks_ago(state, clock.ABSENCE_TICKS)
+    if block.state_hash:
+        limit = max(limit, state.height - rules.absence_blocks)
     return (
         [peer for peer in _active(state) if state.membership.seen[peer] < limit]
         if min(state.membership.seen) < limit
@@ -325,6 +327,13 @@ def coming_voters(view: View, *, redraw: bool) -> list[frozenset[PeerId]]:
     return view.coming[redraw]
 
 
+def layout_is_ready(view: View) -> bool:
+    """The coming layout waits only for a block that is no interlude."""
+    state, layout = view.state, view.state.membership.next_layout
+    due = view.height >= state.membership.next_layout_at
+    return layout is not None and due and _has_quorum(state, layout.seats, state.membership.unanswered)
+
+
 def is_due_a_seat(state: State, peer: PeerId) -> bool:
     """A roster or a layout that is already fixed will make it a voter, even if it has left since."""
     dealt = state.membership.next_layout.seats if state.membership.next_layout else ()
@@ -346,11 +355,11 @@ def can_spare(state: State, peer: PeerId) -> bool:
 
 def _layout_is_due(view: View, state: State, block: Block) -> bool:
     rules, age = view.run.rules, state.height - state.membership.layout_since
-    if age + NOTICE_BLOCKS >= rules.layout_blocks:
+    if state.tries - state.membership.layout_tries + NOTICE_BLOCKS >= rules.layout_blocks:
         return True
     # New links cost more in a large swarm, so it gathers changes for longer.
     gathered = age >= len(state.membership.layout.seats) // 32 or age * clock.pace(state) >= GATHERING_SECONDS
-    urgent = block.redraw or block.handover or view.handing_over
+    urgent = block.redraw or not (block.state_hash or block.seconds)
     return (gathered or urgent) and (
         seating_is_outdated(rules, state) or lacks_owners(state, state.membership.layout)
     )

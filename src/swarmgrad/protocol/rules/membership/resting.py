@@ -19,11 +19,11 @@ MISSES_BEFORE_REST = 2
 """The steps in a row without a tile that cost an owner its tiles."""
 SILENT_MISSES = 4
 """An owner that has cast no vote in as many missed steps is taken for dead, not slow."""
-REST_BLOCKS = 24
+REST_TRIES = 24
 """For how long."""
-LAPSE_BLOCKS, LAPSE_GROWTH, MAX_LAPSES = 64, 4, 4
+LAPSE_TRIES, LAPSE_GROWTH, MAX_LAPSES = 64, 4, 4
 """The rest for a first lapse, its factor for each further one, and the most that count."""
-FORGIVEN_BLOCKS = 1024
+FORGIVEN_TRIES = 1024
 """So long after its rest, an owner starts afresh."""
 
 
@@ -39,9 +39,9 @@ def lapse(view: View, state: State, entry: Lapse) -> None:
     require(state.training.lapses.get(owner) is last, "a repeated lapse")
     require(certifies(view.grid, owner, signers), "a lapse without a majority of its column")
     view.certificates.check_bls(signers, view.domain.lapse(view.opened, owner), entry.certificate.signature)
-    count = last.count + 1 if last and state.height < last.until + FORGIVEN_BLOCKS else 1
-    blocks = LAPSE_BLOCKS * LAPSE_GROWTH ** (min(count, MAX_LAPSES) - 1)
-    state.training.lapses[owner] = Suspension(state.height + blocks, count)
+    count = last.count + 1 if last and state.tries < last.until + FORGIVEN_TRIES else 1
+    tries = LAPSE_TRIES * LAPSE_GROWTH ** (min(count, MAX_LAPSES) - 1)
+    state.training.lapses[owner] = Suspension(state.tries + tries, count)
 
 
 def preferred_owners(state: State, voters: Iterable[PeerId]) -> tuple[PeerId, ...]:
@@ -76,7 +76,7 @@ def narrowed(state: State, layout: Layout) -> Layout:
 def note_deliveries(view: View, state: State, work: Work) -> None:
     grid = view.grid
     state.training.resting = {
-        peer: until for peer, until in state.training.resting.items() if until > state.height
+        peer: until for peer, until in state.training.resting.items() if until > state.tries
     }
     missed, state.training.missed = state.training.missed, {}
     for column, result in enumerate(work.slices):
@@ -94,5 +94,5 @@ def note_deliveries(view: View, state: State, work: Work) -> None:
                 and state.membership.seen[owner] <= state.height - SILENT_MISSES
             )
             if state.training.missed[owner] >= MISSES_BEFORE_REST and room + dead > 0:
-                state.training.resting[owner] = state.height + REST_BLOCKS
+                state.training.resting[owner] = state.tries + REST_TRIES
                 room -= 1

@@ -33,6 +33,10 @@ def is_short(view: View) -> bool:
     return too_many_unfit(view) or is_hopeless(view)
 
 
+def rules_out_a_step(view: View) -> bool:
+    return is_short(view) or len(view.grid.voters) < view.voters_to_begin
+
+
 def cause_of_shortage(view: View, down: Collection[PeerId]) -> str:
     """A sentence for a person, or nothing if steps may go on. `down` are those that I have lost."""
     state, seated = view.state, view.grid.place.keys()

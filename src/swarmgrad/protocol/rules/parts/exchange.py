@@ -36,5 +36,9 @@ class Cast(Struct, frozen=True):
 
     beacon: bytes
     """That of the block which began the step."""
+    authors: frozenset[PeerId]
+    """Only in a run of rounds."""
+    checkers: frozenset[PeerId]
+    """All that have been present at some time of the step, unless nobody can be hostile."""
     efforts: dict[PeerId, int]
     picks: dict[PeerId, Pick]

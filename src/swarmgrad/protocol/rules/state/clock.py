@@ -5,42 +5,34 @@ It decides when absent members lose their seats and expire. No rule that keeps t
 
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.types.blocks import Block, require
-from swarmgrad.protocol.types.run import Rules
 
-MIN_TICK_SECONDS, MAX_TICK_SECONDS = 30, 3600
+MIN_TICK_SECONDS, MAX_TICK_SECONDS = 20, 3600
 """A block advances the clock within these bounds, or not at all. So a long pause counts as an hour."""
-SLACK_SECONDS = 3
+SLACK_SECONDS = 2
 """How far a tick may exceed a voter's own measure. Hostile leaders can so run the clock a ninth fast."""
-PACE_BLOCKS = 8
-"""The recent blocks from which the ledger's pace is taken."""
-ABSENCE_SECONDS = 1800
-"""The silence that costs a seat, if `absence_blocks` would take longer."""
-MIN_ABSENCE_BLOCKS = 4
-PRESENCES_PER_BLOCK = 128
+ABSENCE_TICKS = 6
+"""The silence that costs a seat: two minutes or more. To feign it, the hostile must lead all its blocks."""
+REMINDER_TICKS = 1
+"""A member that no block has shown for so long says that it is there."""
 
 
 def advance(state: State, block: Block) -> None:
     seconds = block.seconds
     require(seconds == 0 or MIN_TICK_SECONDS <= seconds <= MAX_TICK_SECONDS, "a tick of a wrong length")
     state.clock += seconds
-    if seconds or block.work:
-        state.recent_ticks = [*state.recent_ticks[1 - PACE_BLOCKS :], seconds]
+    if seconds:
+        state.recent_ticks = [*state.recent_ticks[-ABSENCE_TICKS:], state.height]
+
+
+def ticks_ago(state: State, ticks: int) -> int:
+    """The last block after which the clock has advanced so often."""
+    return state.recent_ticks[-1 - ticks] if len(state.recent_ticks) > ticks else 0
 
 
 def pace(state: State) -> int:
-    """The seconds that a step takes, or 0 if steps are quicker than a tick.
-
-    It is the second longest of the last ticks, which neither one pause nor a leader's zero can move.
-    """
-    return sorted([0, 0, *state.recent_ticks])[-2]
-
-
-def absence_blocks(rules: Rules, state: State) -> int:
-    """A member loses its seat after so many blocks unheard: fewer where they would take over half an hour."""
-    if not (seconds := pace(state)):
-        return rules.absence_blocks
-    fewest = MIN_ABSENCE_BLOCKS + len(state.membership.layout.seats) // PRESENCES_PER_BLOCK
-    return min(rules.absence_blocks, max(fewest, ABSENCE_SECONDS // seconds))
+    """The least seconds that blocks take, or 0 if they are quicker than a tick."""
+    recent = ticks_ago(state, 2)
+    return MIN_TICK_SECONDS if recent and state.height - recent <= ABSENCE_TICKS else 0
 
 
 class Stopwatch:

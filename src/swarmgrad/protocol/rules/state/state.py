@@ -79,6 +79,7 @@ class Case(Struct, frozen=True):
 
 class Suspension(Struct, frozen=True):
     until: int
+    """In `State.tries`."""
     count: int
 
 
@@ -158,6 +159,8 @@ class Membership(_Part, kw_only=True):
 
     layout: Layout
     layout_since: int = 0
+    layout_tries: int = 0
+    """The ledger's `tries` as of that block."""
     roster: Roster | None = None
     next_layout: Layout | None = None
     next_layout_at: int = 0
@@ -165,7 +168,6 @@ class Membership(_Part, kw_only=True):
     unanswered: set[PeerId] = set()
     """Its voters that have not been heard since it was dealt."""
     answered_at: int = 0
-    handover_until: int = 0
     redraws: int = 0
     """Forced redraws since the last step."""
 
@@ -186,6 +188,8 @@ class Training(_Part, kw_only=True):
     """The latest step with a published checkpoint, and the digest of its manifest."""
 
     efforts: dict[PeerId, tuple[int, int]] = {}
+    resized_at: dict[PeerId, int] = {}
+    """The ledger's `tries` at the last change of each."""
     growths: dict[PeerId, int] = {}
     """How often each member has raised its effort."""
     draw: bytes
@@ -219,7 +223,7 @@ class Training(_Part, kw_only=True):
     missed: dict[PeerId, int] = {}
     """Steps in a row at which each owner delivered no tile."""
     resting: dict[PeerId, int] = {}
-    """The height until which each of these owns no tiles."""
+    """The try until which each of these owns no tiles."""
     lapses: dict[PeerId, Suspension] = {}
     """The last rest of each owner that its column has certified as failing."""
 
@@ -227,8 +231,8 @@ class Training(_Part, kw_only=True):
 class Trials(_Part, kw_only=True):
     """The open cases, and what earlier ones still cost."""
 
-    recent_columns: dict[int, int] = {}
-    """Of the last exchanges, by the heights at which they were opened."""
+    recent_columns: dict[int, tuple[int, int]] = {}
+    """The columns and the try of the last exchanges, by the heights at which they were opened."""
     suspensions: dict[Role, dict[PeerId, Suspension]] = {}
     cases: Annotated[dict[bytes, Case], ORDERED] = {}
     """The oldest first. No rule may depend on the order of another dictionary, which a snapshot loses."""
@@ -259,6 +263,9 @@ class State(_Part, kw_only=True):
     clock: int = 0
     """Seconds for which the swarm has been making blocks."""
     recent_ticks: list[int] = []
+    """The last blocks that have advanced the clock."""
+    beats: int = 0
+    """How many blocks were interludes or published no hash."""
     first_step: bytes = b""
     """The digest of the block with the first step. Two ledgers of one run file differ in it."""
     lost_turns: dict[PeerId, int] = {}
@@ -266,6 +273,11 @@ class State(_Part, kw_only=True):
     membership: Membership
     training: Training
     trials: Trials
+
+    @property
+    def tries(self) -> int:
+        """The blocks that were steps or took the place of one. Beats do not hasten what counts these."""
+        return self.height - self.beats
 
     def effort_of(self, peer: PeerId) -> tuple[int, int]:
         """The eighths of a batch that a peer computes, and the block that last changed that."""
@@ -277,15 +289,15 @@ class State(_Part, kw_only=True):
 
     def lapsed(self) -> dict[PeerId, int]:
         """Those that rest for a lapse, with how many they have had in a row."""
-        return {peer: term.count for peer, term in self.training.lapses.items() if term.until > self.height}
+        return {peer: term.count for peer, term in self.training.lapses.items() if term.until > self.tries}
 
     def suspended(self, role: Role) -> set[PeerId]:
         return {
-            peer for peer, term in self.trials.suspensions.get(role, {}).items() if term.until > self.height
+            peer for peer, term in self.trials.suspensions.get(role, {}).items() if term.until > self.tries
         }
 
     def suspend(self, peer: PeerId, role: Role) -> None:
         terms = self.trials.suspensions.get(role, {})
         count = terms[peer].count + 1 if peer in terms else 1
-        until = self.height + (FIRST_SUSPENSION_BLOCKS << min(count - 1, 30))
+        until = self.tries + (FIRST_SUSPENSION_BLOCKS << min(count - 1, 30))
         self.trials.suspensions[role] = terms | {peer: Suspension(until, count)}

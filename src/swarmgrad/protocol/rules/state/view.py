@@ -8,6 +8,8 @@ from itertools import compress, count
 from operator import attrgetter
 from typing import cast
 
+from msgspec.structs import replace
+
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.numeric.aggregation import rule_named
 from swarmgrad.numeric.braking import widening
@@ -27,7 +29,7 @@ from swarmgrad.protocol.rules.parts.lines import (
     trainer_count,
 )
 from swarmgrad.protocol.rules.parts.pledges import MAX_LOTS
-from swarmgrad.protocol.rules.state import batches, roll
+from swarmgrad.protocol.rules.state import batches, clock, roll
 from swarmgrad.protocol.rules.state.leaders import LIVELY_BLOCKS, LeaderOrder, leader_order
 from swarmgrad.protocol.rules.state.state import LedgerEvent, State
 from swarmgrad.protocol.types import bitmap
@@ -84,6 +86,13 @@ class View:
             return state.training.terms
         away, unfit = frozenset(state.membership.away), frozenset(state.trials.unfit)
         return Terms(self.height, *self._owning(state.membership.layout), self.benched, away, unfit)
+
+    @cached_property
+    def has_old_terms(self) -> bool:
+        """An exchange that opened now would have other owners, or want other gradients."""
+        state = replace(self.state, training=replace(self.state.training, terms=None))
+        old, new = self.terms, View(self.run, self.domain, self.verifier, state).terms
+        return (old.ownerless, old.benched) != (new.ownerless, new.benched)
 
     @cached_property
     def grid(self) -> Grid:
@@ -163,11 +172,6 @@ class View:
         return 0 if begun else max(rules.min_peers, roll.planned_voters(rules, self.state))
 
     @property
-    def handing_over(self) -> bool:
-        """Steps wait until a layout without the leavers has begun."""
-        return self.state.height < self.state.membership.handover_until
-
-    @property
     def meshed(self) -> bool:
         return len(self.grid.place) <= self.run.rules.mesh_peers
 
@@ -243,10 +247,15 @@ class View:
 
     @cached_property
     def lines(self) -> Lines:
-        """Who checks whose gradient, unless a coin draws a late line for it."""
-        away, checkers = self.terms.away, self.grid.voters - self.terms.unfit
+        """Who checks whose gradient, unless a coin draws a late line for it.
+
+        Whoever has gone since the draw stays in line, and counts as missing. Otherwise hostile leaders, who
+        know the draw by then, could clear a line by evicting its members.
+        """
+        earlier = self.state.training.cast.checkers if self.state.training.cast else frozenset()
+        away, checkers = self.terms.away - earlier, self.grid.voters - self.terms.unfit | earlier
         present = max(len(checkers - away), min(len(checkers), 2))
-        ring = draw_ring(self.grid.place.keys() | self.pledged.keys(), self.state.training.draw)
+        ring = draw_ring(earlier.union(self.grid.place, self.pledged), self.state.training.draw)
         needed = standards(present, self.hostile, self.places, self.odds)
         return Lines(ring, checkers, *needed, reserves=away)
 
@@ -292,7 +301,12 @@ class View:
         if not self.run.task.has_rounds:
             return frozenset(able)
         rows = {peer: row for peer, (row, _) in self.grid.place.items()}
-        return choose_trainers(self.lines, able, self.terms.away, self.places, rows)
+        kept = self.state.training.cast.authors & able if self.state.training.cast else frozenset()
+        # A substitute begins late, and would only hold up a step that can do without it.
+        vacant = self.places - len(kept - self.terms.away)
+        if 3 * vacant <= self.places or self.state.training.terms:
+            return kept
+        return kept | choose_trainers(self.lines, able - kept, self.terms.away, vacant, rows)
 
     def is_checked(self, peer: PeerId) -> bool:
         return peer in self.authors or peer in self.pledged
@@ -372,6 +386,14 @@ class View:
         state, oldest = self.state, self.state.height - LIVELY_BLOCKS
         return frozenset(
             p for p in self.grid.voters if p in state.membership.away or state.membership.seen[p] <= oldest
+        )
+
+    @cached_property
+    def silent(self) -> frozenset[PeerId]:
+        """Voters that are away, and have not been heard for minutes."""
+        membership, horizon = self.state.membership, clock.ticks_ago(self.state, clock.ABSENCE_TICKS)
+        return frozenset(
+            peer for peer in membership.away & self.grid.voters if membership.seen[peer] < horizon
         )
 
     @cached_property

@@ -12,7 +12,7 @@ from swarmgrad.protocol.types.statements import Effort
 
 LEVELS = (1, 2, 4, FULL_EFFORT)
 """The sizes that a batch may have, in eighths."""
-SETTLING_BLOCKS = 64
+SETTLING_TRIES = 64
 """A batch may shrink at any time, since its peer is missing steps. It grows only this long after a change.
 
 A member can hold back the batches that it dislikes, and send them small. So each growth adds as much again
@@ -23,9 +23,9 @@ FRESH_BLOCKS = 16
 
 
 def may_change(state: State, peer: PeerId, effort: int) -> bool:
-    current, since = state.effort_of(peer)
-    wait = SETTLING_BLOCKS * (1 + state.training.growths.get(peer, 0))
-    return effort < current or (effort > current and state.height >= since + wait)
+    current, since = state.effort_of(peer)[0], state.training.resized_at.get(peer, 0)
+    wait = SETTLING_TRIES * (1 + state.training.growths.get(peer, 0))
+    return effort < current or (effort > current and state.tries >= since + wait)
 
 
 def announce(view: View, state: State, signed: Signed, wish: Effort) -> list[LedgerEvent]:
@@ -38,4 +38,5 @@ def announce(view: View, state: State, signed: Signed, wish: Effort) -> list[Led
     if wish.effort > state.effort_of(peer)[0]:
         state.training.growths[peer] = state.training.growths.get(peer, 0) + 1
     state.training.efforts[peer] = wish.effort, state.height
+    state.training.resized_at[peer] = state.tries
     return []

@@ -59,7 +59,7 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     accuser, target = signed.signer, accusation.statement.signer
     term = state.trials.suspensions.get("accuser", {}).get(accuser)
     # Going by the accusation's own height stops others from replaying it once the suspension is over.
-    require(term is None or term.until <= min(accusation.height, state.height), "a suspended accuser")
+    require(term is None or term.until <= _try_at(state, accusation.height), "a suspended accuser")
     own = (case for case in state.trials.cases.values() if case.accuser == accuser)
     require(all(case.refuted for case in own), "the accuser has an open case")
     require(not accusation.overruled, "a refutation without its checks")
@@ -67,7 +67,7 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     case = _check(view, state, signed, accusation)
     if evidence.has_exhibits(view, case.charge):
         subject = evidence.subject_of(accusation)
-        require(state.trials.recent_columns[subject.height] == subject.columns, "another grid")
+        require(state.trials.recent_columns[subject.height][0] == subject.columns, "another grid")
     if case.charge is Charge.GRADIENT and not view.run.calibration.exact:
         read_as(accusation.statement, Input)  # A report has no bytes to compare.
     grave = case.gross and proves_intent(view.run, case.charge, Finding.GUILTY)
@@ -98,8 +98,8 @@ def refute(view: View, state: State, entry: Refuted) -> list[LedgerEvent]:
     terms, news = dict(state.trials.suspensions.get("author", {})), []
     for case in found:
         last = terms.get(peer := case.accused[0], Suspension(0, 0))
-        count = 1 + max(last.count - (state.height - last.until) // PARDON_BLOCKS, 0)
-        terms[peer] = Suspension(state.height + SITTING_OUT ** min(count, 16), count)
+        count = 1 + max(last.count - (state.tries - last.until) // PARDON_BLOCKS, 0)
+        terms[peer] = Suspension(state.tries + SITTING_OUT ** min(count, 16), count)
         if view.run.calibration.exact:
             case = state.trials.cases[case.accusation.digest] = replace(case, hearing=Finding.GUILTY)
             news.append(LedgerEvent("accused", peer, _NAMES[case.charge], case))
@@ -120,11 +120,17 @@ def _dated(case: Case) -> int:
     return evidence.subject_of(accusation_of(case)).height
 
 
+def _try_at(state: State, height: int) -> int:
+    """0 for a height that is too old to tell."""
+    recent = state.trials.recent_columns.items()
+    return max((tried for opened, (_, tried) in recent if opened <= height), default=0)
+
+
 def _check_recent(state: State, subject: Input | Tile | Recipe, limit: int) -> None:
     """The accused chose these numbers, and they decide what a trial costs each juror."""
-    recent = state.trials.recent_columns
-    age = sum(opened > subject.height for opened in recent)
-    require(subject.height in recent and age <= limit, "a statement too old to accuse")
+    columns, tried = state.trials.recent_columns.get(subject.height, (0, 0))
+    age = state.tries - tried
+    require(columns and age <= limit, "a statement too old to accuse")
     # Or allies could accuse each other without end after the last step, and the run would never finish.
     require(
         not state.trials.idle_blocks or age > state.trials.idle_blocks,
@@ -256,7 +262,7 @@ def _count_offence(state: State, peer: PeerId, height: int, grounds: str, case: 
         return _ban(state, peer, grounds, case)
     state.suspend(peer, "contributor")
     # No tile takes its inputs until then. Trying them would let two allies keep a jury at work for nothing.
-    state.trials.judged[peer] = state.trials.suspensions["contributor"][peer].until
+    state.trials.judged[peer] = state.beats + state.trials.suspensions["contributor"][peer].until
     return [LedgerEvent("suspended", peer, f"contributor: {grounds}", case)]
 
 
@@ -281,16 +287,14 @@ def _is_settled(run: Run, state: State, case: Case) -> bool:
     return _punished(state, peer, _dated(case))
 
 
-def summon(
-    view: View, state: State, *, redraw: bool, idle: bool, handover: bool = False
-) -> list[LedgerEvent]:
+def summon(view: View, state: State, *, redraw: bool, idle: bool, beat: bool = False) -> list[LedgerEvent]:
     """Widen and redraw hung juries, expire what four could not decide, and start the trials that are due.
 
     An `idle` block is made while the swarm does not train. It can be far quicker than a step, and so a case
     that expires in one punishes nobody.
 
     A `redraw` counts in no term. It counts for all else, since the step may be waiting for a verdict.
-    The blocks of a `handover` are as quick as can be, and count for nothing.
+    A `beat` leaves no time for a gradient, and counts for nothing.
     """
     news: list[LedgerEvent] = []
     state.trials.idle_blocks = state.trials.idle_blocks + 1 if idle else 0
@@ -298,7 +302,7 @@ def summon(
     for key, case in list(state.trials.cases.items()):
         if _is_settled(view.run, state, case):
             del state.trials.cases[key]
-        elif case.panels and not handover:
+        elif case.panels and not beat:
             aged = replace(case, redraws=case.redraws + 1) if redraw else replace(case, age=case.age + 1)
             if aged.age < TERM_BLOCKS:
                 widened = replace(aged, sitting=len(case.panels[-1]))

@@ -1,0 +1,62 @@
+"""When a block without a step is due, so that seats follow the clock however long a step takes.
+
+A *beat* publishes no state hash, and so waits for nobody's model. Most beats are interludes. One that is not
+*regroups*: it may begin a layout, and the exchange starts again from the same gradients. All this is policy.
+"""
+
+from math import inf
+
+from swarmgrad.protocol.consensus.departures import GRACE_SECONDS, Departures
+from swarmgrad.protocol.consensus.pacemaker import IDLE_SECONDS
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.rules.membership import shortage
+from swarmgrad.protocol.rules.membership.membership import layout_is_ready
+from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS, SLACK_SECONDS
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.types.blocks import Block
+
+BEAT_SECONDS = MIN_TICK_SECONDS + 0.01
+"""The longest that a leader waits for a step. Each such beat advances the ledger's clock."""
+LEADER_SECONDS = 4.0
+"""A leader that has not proposed a due beat in this time loses its round."""
+CALL_ROUNDS = 8
+"""After so many rounds of one height, leaders get that time once more, and no beat overtakes a step."""
+
+
+class Beats:
+    def __init__(self, stage: Stage, departures: Departures) -> None:
+        self._stage, self._ctx, self._departures = stage, stage.ctx, departures
+
+    def due_at(self, began: float) -> float:
+        """When the leader of a round that `began` then owes a beat. Entries need a moment to reach it."""
+        usual = inf if self._stage.settled else self._ctx.committed_at + BEAT_SECONDS
+        return max(min(usual, self._departures.hurried_since + GRACE_SECONDS), began + IDLE_SECONDS)
+
+    def overdue_at(self, began: float) -> float:
+        patience = LEADER_SECONDS + 2 * self._ctx.round_trip_seconds
+        return self.due_at(began) + patience * (1 + self._stage.round // CALL_ROUNDS)
+
+    @property
+    def overtake_steps(self) -> bool:
+        """Leavers cannot wait for the slices of a step that has been proposed."""
+        return self._departures.hurried and self._stage.round < CALL_ROUNDS
+
+    @property
+    def are_hurried(self) -> bool:
+        return self._ctx.now >= self._departures.hurried_since + GRACE_SECONDS
+
+    def may_regroup(self, *, under_way: bool) -> bool:
+        """As leader. An exchange that is `under_way` gives way only if the quorum or the step is at stake."""
+        view = self._stage.view
+        return (
+            not under_way
+            or (self._departures.hurried and layout_is_ready(view))
+            or shortage.rules_out_a_step(view)
+        )
+
+    def accepts(self, beat: Block, after: View, *, under_way: bool) -> bool:
+        """On the terms on which I would propose it, so that hostile leaders cannot crowd steps out."""
+        ctx, patient = self._ctx, self._ctx.committed_at + MIN_TICK_SECONDS - SLACK_SECONDS
+        timely = bool(beat.seconds) or ctx.now >= patient
+        harmless = beat.interlude or self.may_regroup(under_way=under_way)
+        return (timely and harmless) or self._departures.allows_hurry(after)
