@@ -27,6 +27,8 @@ class SideBySide(Workspace):
     def __init__(self, task: Any, copies: int, batches: int) -> None:
         """Each of the `copies` takes so many `batches` in a step."""
         self._task, self._batches = task, batches
+        # On a CPU the fused attention takes twice as long as the rest of a small model.
+        torch.backends.cuda.enable_flash_sdp(task.device.type != "cpu")
         self.places = list(places_of(task.table()))
         self._point = torch.zeros(copies, self.places[-1].span.stop, device=task.device)
         self._slope = torch.zeros_like(self._point)
