@@ -52,7 +52,7 @@ DESIGNS = {
     "Dense, 4 bits": Steps("late", 4.25, (1, 1, 1)),
     "Dense, 2 bits": Steps("late", 2.25, (1, 1.1, 1.1)),
     "No state, a quarter": Steps("late", 2.25 / 4, (1.9, 2.1, 2.5)),
-    "No state, a ninth": Steps("late", 2.25 / 9, (2.9, 3.2, 4.9)),
+    "No state, a ninth": Steps("late", 2.25 / 9, (2.9, 3.2, 3.9)),
     "Windows, a quarter": Steps("early", 2.25 / 4, (1.3, 1.5, 1.7)),
     "Windows, a ninth": Steps("early", 2.25 / 9, (1.5, 1.8, 2.2)),
     "Windows, a 27th": Steps("early", 2.25 / 27, (2.5, 3.2, 4.4)),
@@ -172,7 +172,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--tokens", type=float, default=Run.tokens)
     parser.add_argument("--free-tiles", action="store_true", help="as if tiles needed no attesters")
-    parser.add_argument("--kinder", type=float, default=1, help="divide the sketches' penalties by this")
+    parser.add_argument("--kinder", type=float, default=1, help="divide all penalties of single steps by this")
     given = vars(parser.parse_args())
     print(f"| {', '.join(SILENT)} (trainers) | {' | '.join(map(str, MEMBERS))} |")
     print("|---" * (1 + len(MEMBERS)) + "|")
