@@ -25,6 +25,7 @@ from swarmgrad.tasks.exact.compute import fastest, using
 from swarmgrad.tasks.exact.kernels import Kernels
 from swarmgrad.tasks.pytorch import device_memory, torch_task
 from swarmgrad.tasks.pytorch.script_optimizer import describe
+from swarmgrad.tasks.registry import default_optimizer
 from swarmgrad.tasks.rounds.rounds import OUTER, Rounds, default_outer, seed_of_step
 from swarmgrad.tasks.torch_task import TorchTask
 
@@ -327,3 +328,37 @@ def test_a_local_swarm_gets_the_outer_step_of_init(tmp_path):
         assert (
             swarm.run.optimizer == found_run(tmp_path, 'name = "synthetic"\nlocal_steps = 8', sgd).optimizer
         )
+
+
+@pytest.mark.parametrize(
+    ("task", "rest", "expected"),
+    [
+        (f"{TINY_TEXT}local_steps = 3", "", (0.8, 0.999)),
+        (f"{TINY_TEXT}local_steps = 3", "momentum = 0.95", (0.95, 0.999)),
+        (f"{TINY_TEXT}local_steps = 3", 'name = "adamw"', (0.9, 0.95)),
+        (f"{TINY_TEXT}local_steps = 3", 'name = "adamw"\nmomentum = 0.8', (0.8, 0.95)),
+        (f"{TINY_TEXT}local_steps = 1", 'name = "muon"', (0.9, 0.95)),
+        ('name = "synthetic"\nlocal_steps = 3', "", (0.9, 0.95)),
+    ],
+)
+def test_only_muons_rounds_from_scratch_get_their_own_moments(tmp_path, task, rest, expected):
+    (tmp_path / "run.toml").write_text(f'name = "n"\nsteps = 10\n[task]\n{task}\n[optimizer]\n{rest}')
+    optimizer = RunFile(tmp_path / "run.toml").charter(tmp_path / "shards").optimizer
+    assert (optimizer.momentum, optimizer.beta2) == expected
+
+
+@pytest.mark.parametrize(
+    ("options", "momentum"), [({"model": "m"}, 0.9), ({"config": {"hidden_size": 64}}, 0.8)]
+)
+def test_a_fine_tune_keeps_the_usual_momentum_in_rounds(founder, options, momentum):
+    spec = replace(founder.prepare("synthetic", local_steps=3), name="hf", options=options)
+    assert default_optimizer(spec, 20).momentum == momentum
+
+
+@pytest.mark.parametrize("first", ["", "[optimizer]\nmomentum = 0.9\nbeta2 = 0.95"])
+def test_a_successor_keeps_the_default_moments_that_its_run_began_with(tmp_path, first):
+    earlier = found_run(tmp_path, f"{TINY_TEXT}local_steps = 2", first)
+    (tmp_path / "run.toml").write_text('name = "n"\nsteps = 20')
+    after = RunFile(tmp_path / "run.toml").charter(tmp_path / "shards", earlier=earlier).optimizer
+    before = earlier.task.local_optimizer
+    assert (after.momentum, after.beta2) == (before.momentum, before.beta2)

@@ -88,6 +88,8 @@ class BuiltIn:
     """From the run's options and its number of steps."""
     least_floats: Callable[[dict[str, Any]], int] = lambda options: 0
     """A lower bound on the vector's length, known before the model is built."""
+    from_scratch: Callable[[dict[str, Any]], bool] = lambda options: False
+    """Whether it trains a language model from random weights."""
 
 
 def task_factory(build: Callable[[Setup], Task]) -> TaskFactory:

@@ -41,7 +41,7 @@ from swarmgrad.tasks.custom.traces import Findings, Traces
 from swarmgrad.tasks.data.spreading import processors
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.generators import seeded_build
-from swarmgrad.tasks.rounds.rounds import Rounds
+from swarmgrad.tasks.rounds.rounds import SCRATCH_MOMENTS, Rounds
 from swarmgrad.tasks.shards import write_data
 from swarmgrad.tasks.sketch import Sketch
 from swarmgrad.tasks.sources import Source, find_files
@@ -245,6 +245,8 @@ def default_optimizer(spec: TaskSpec, steps: int) -> OptimizerSpec:
         plain = BUILT_IN[spec.name].optimizer(_own_options(spec), gradients)
     if not spec.has_rounds:
         return plain
+    if spec.name in BUILT_IN and BUILT_IN[spec.name].from_scratch(_own_options(spec)):
+        plain = replace(plain, **SCRATCH_MOMENTS)
     return replace(in_rounds(plain, spec.local_steps), name="muon", final_rate_share=0.0)
 
 

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import Group, OptimizerSpec, Points
 
+PLAIN_MOMENTS = {"momentum": OptimizerSpec().momentum, "beta2": OptimizerSpec().beta2}
+"""Only Muon's rounds have other defaults, and earlier releases gave them these too."""
 _FALL = "decay_steps", "final_rate_share", "cooldown_steps"
 _SHAPE = "warmup_steps", *_FALL
 
@@ -17,6 +19,8 @@ def overridden(
 ) -> OptimizerSpec:
     """`usual`, with the values that `own` has for `keys`. An error calls their table `place`."""
     given = {key: getattr(own, key) for key in keys}
+    if usual.name == "muon" and given.get("name", "muon") != "muon":
+        usual = replace(usual, **PLAIN_MOMENTS)
     spec = replace(usual, **given)
     if "momentum" in given and "momentum_schedule" not in given:
         spec = replace(spec, momentum_schedule=())

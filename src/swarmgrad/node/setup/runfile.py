@@ -16,7 +16,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.settings import Network
 from swarmgrad.node.setup.forecast import Expectation, Forecast, choose_length
 from swarmgrad.node.setup.founding import Charter, check_choices
-from swarmgrad.node.setup.overrides import overridden
+from swarmgrad.node.setup.overrides import PLAIN_MOMENTS, overridden
 from swarmgrad.numeric.rates import in_rounds
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules.parts.grid import most_hostile
@@ -183,6 +183,9 @@ class RunFile:
         usual, own = default_optimizer(spec, steps), in_rounds(given, length)
         if earlier and earlier.optimizer.name == "muon" and not spec.script_optimizer:
             usual = structs.replace(usual, name="muon")  # Single steps that were once rounds have it unasked.
+        if earlier and (local := earlier.task.local_optimizer) and not spec.script_optimizer:
+            former = {key: plain for key, plain in PLAIN_MOMENTS.items() if getattr(local, key) == plain}
+            usual = structs.replace(usual, **former)
         optimizer = overridden(usual, own, document.optimizer, f"{self.path}: optimizer")
         if earlier and "warmup_steps" not in document.optimizer:
             # The default grows with `steps`, and would begin again a warm-up that is over.

@@ -137,4 +137,8 @@ def _optimizer(options: dict[str, Any], steps: int) -> OptimizerSpec:
     return structs.replace(usual, muon_gain=float(chosen.weight_scale or 1))
 
 
-HF = BuiltIn(_prepare, _load, _optimizer)
+def _from_scratch(options: dict[str, Any]) -> bool:
+    return read_options(options, HfOptions).config is not None
+
+
+HF = BuiltIn(_prepare, _load, _optimizer, from_scratch=_from_scratch)

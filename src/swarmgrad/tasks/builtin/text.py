@@ -77,4 +77,4 @@ def _least_floats(given: dict[str, Any]) -> int:
     return 12 * options.width**2 * options.layers
 
 
-TEXT = BuiltIn(_prepare, _load, _optimizer, _least_floats)
+TEXT = BuiltIn(_prepare, _load, _optimizer, _least_floats, from_scratch=lambda options: True)

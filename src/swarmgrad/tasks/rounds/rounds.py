@@ -25,6 +25,8 @@ OUTER = OptimizerSpec(
     "sgd", learning_rate=1.0, momentum=0.7, weight_decay=0.0, nesterov=True, short_momentum=True
 )
 """The swarm's step along the mean of the rounds. They have followed the schedule already."""
+SCRATCH_MOMENTS = {"momentum": 0.8, "beta2": 0.999}
+"""For Muon's rounds from scratch. At its default rate a fine-tune loses (journal/round-settings.md)."""
 TRIAL_STEPS = 2
 """Enough to use every operation of a round."""
 SCHEDULE_SAMPLES = 256
