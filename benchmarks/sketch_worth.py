@@ -172,7 +172,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--tokens", type=float, default=Run.tokens)
     parser.add_argument("--free-tiles", action="store_true", help="as if tiles needed no attesters")
-    parser.add_argument("--kinder", type=float, default=1, help="divide all penalties of single steps by this")
+    parser.add_argument("--kinder", type=float, default=1, help="divide all penalties of steps by this")
     given = vars(parser.parse_args())
     print(f"| {', '.join(SILENT)} (trainers) | {' | '.join(map(str, MEMBERS))} |")
     print("|---" * (1 + len(MEMBERS)) + "|")

@@ -1,6 +1,6 @@
 # Do sketched single steps beat rounds?
 
-**Status: raced, and not built.** Sketches had to be twice as good as checked rounds at 300 members. They are 0.6 to 1.5 times as good.
+**Status: raced, and not built.** Sketches had to be twice as good as checked rounds at 300 members. By a cost model they are 0.6 to 1.5 times as good, or up to 1.8 if the ledger could take steps back.
 
 Rounds stop gaining at a few dozen trainers. Single steps gain up to the critical batch, but a dense one takes a 1.3B model many minutes on home links.
 A sketch is a linear map that all trainers share, so the grid can add sketches. A first estimate gave them 23 to 34 machines at 1,800 members. This race gives 12, against 6 to 16 for rounds.
@@ -52,7 +52,7 @@ A star is a little beyond the dense runs. Dense AdamW needs 1.8 at width 64 and 
 | 256 | 4 × 256 | 1,200 | | 2.2 | | | | | |
 
 The short run at width 256 looked as if size would rescue the stateless forms. But their penalty follows the tokens for each parameter. From that we predicted 2.1 for the last row, before it was run.
-The dense runs that these match read 0.1 to 4 tokens for each parameter, and the 1.3B run reads 20. In the long run at width 64, a quarter reached 1.834, and  at twice the rate. Columns at 4 bits reached .
+The dense runs that these match read 0.1 to 4 tokens for each parameter, and the 1.3B run reads 20. In the long run at width 64, a quarter reached 1.834, and 1.837 at twice the rate. Columns at 4 bits reached 1.802.
 
 The penalty also rises with the batch, which is where a large swarm works. By the dense runs at width 64, the three batches are about 0.06, 0.2 and 0.8 of the critical one.
 
