@@ -51,7 +51,7 @@ class _Petitioner(Attack):
 
     def hears(self, received: Received) -> bool:
         signed, statement = received.message, statement_in(received.message)
-        current = statement and statement.height == self.ctx.view.height != self._petitioned_at
+        current = statement and statement.height == self.ctx.view.opened != self._petitioned_at
         if statement and current and isinstance(signed, Signed) and signed.signer not in self.allies:
             self.witnessed(signed, statement, received.blob)
         return True
@@ -60,7 +60,7 @@ class _Petitioner(Attack):
         """An honest peer has sent me this, at a height at which I have not yet petitioned."""
 
     def petition(self, *entries: Entry) -> None:
-        self._petitioned_at = self.ctx.view.height
+        self._petitioned_at = self.ctx.view.opened
         self.tell_leaders(EntryBatch(self.ctx.view.height, entries, ()))
 
     def accusation(self, charge: Charge, signed: Signed, *, gross: bool = True) -> Signed:

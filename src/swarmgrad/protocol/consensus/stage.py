@@ -60,6 +60,7 @@ class Stage:
         self.voting = self.scope.child()
         """It ends with the height being decided."""
         self.started: float = ctx.now - (earlier.marks.get("gradient", earlier.elapsed) if earlier else 0)
+        self._joined_late = view.height > view.opened
         self.waits = Waits()
         self.marks: dict[str, float] = {}
         """When each part of the step ended, in seconds from the start.
@@ -130,6 +131,11 @@ class Stage:
     def model_matches(self, block: Block) -> bool:
         mine = self.model.state_hash, self.model.checkpoint
         return not self.behind and (block.state_hash, block.checkpoint) == mine
+
+    def time(self, part: str, seconds: float) -> None:
+        """One who joins an exchange under way finds its tiles at once, and learns nothing of their pace."""
+        if not self._joined_late:
+            self.ctx.pace.record(part, seconds)
 
     def mark(self, name: Mark) -> None:
         """Only the first time counts, so a later round does not move a mark."""

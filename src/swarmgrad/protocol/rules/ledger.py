@@ -187,14 +187,14 @@ def priority(view: View, entry: Entry) -> tuple[int, int]:
 
 
 def select_entries(
-    view: View, candidates: Iterable[Entry], most: int = MAX_ENTRIES
+    view: View, candidates: Iterable[Entry], most: int | None = None
 ) -> tuple[tuple[Entry, ...], list[LedgerEvent]]:
     """As many candidates as fit in the next block together, and what they would do."""
     state, room = _draft(view), MAX_BLOCK_BYTES // 2
     chosen: list[Entry] = []
     news: list[LedgerEvent] = []
     for entry in sorted(candidates, key=lambda entry: priority(view, entry)):
-        if len(chosen) < most and (size := len(encode(entry))) <= room:
+        if len(chosen) < (most or MAX_ENTRIES) and (size := len(encode(entry))) <= room:
             try:
                 news += _enter(view, state, entry)
             except Invalid:

@@ -353,15 +353,15 @@ class Cell:
         self.complainant.review()
         if not self._timed and self._tiles.closed:
             self._timed = True
-            stage.ctx.pace.record("tiles", min(stage.elapsed, stage.ctx.step_seconds))
+            stage.time("tiles", min(stage.elapsed, stage.ctx.step_seconds))
         if not self._halfway and all(column.moving_on for column in columns):
             self._halfway = True
-            stage.ctx.pace.record(HALF_OF_THE_TILES, stage.elapsed)
+            stage.time(HALF_OF_THE_TILES, stage.elapsed)
         if self.reported:
             stage.mark("tiles")
             if not self._report_timed:
                 self._report_timed = True
-                stage.ctx.pace.record("report", min(stage.elapsed, stage.ctx.step_seconds))
+                stage.time("report", min(stage.elapsed, stage.ctx.step_seconds))
         if not self._sampled and 4 * sum(len(c.ready) for c in columns) > len(columns) * stage.grid.rows:
             # Half of the tiles may never come, and these show better than any guess how long one takes.
             self._sampled = True

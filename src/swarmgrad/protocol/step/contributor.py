@@ -83,7 +83,7 @@ class Contributor:
             if ctx.me in view.dues.idle and not benched:
                 ctx.note("abstained", step=stage.step)
             return then()
-        self._training = True
+        self._training, asked_at = True, ctx.now
         barren = [self._owner(stage, column) for column in set(columns).difference(fresh, debts)]
         stage.outbox.post(barren, Abstain(stage.height), relay=True)
         self._send(stage, debts)
@@ -105,10 +105,10 @@ class Contributor:
                 return skip(result)
             if isinstance(result, Unfinished):
                 if result.share:
-                    ctx.pace.record("gradient", stage.elapsed / result.share / due.effort)
+                    ctx.pace.record("gradient", (ctx.now - asked_at) / result.share / due.effort)
                 return self._fit_round()
             if result and result.seconds:
-                ctx.pace.record("gradient", stage.elapsed / result.spec.effort)
+                ctx.pace.record("gradient", (ctx.now - asked_at) / result.spec.effort)
                 ctx.reach(Milestone.COMPUTED, stage.step, effort=result.spec.effort, seconds=result.seconds)
             if result and stage.scope.open:
                 stage.mark("gradient")
