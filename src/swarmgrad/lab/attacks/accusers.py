@@ -48,9 +48,12 @@ class _Petitioner(Attack):
 
     def start(self) -> None:
         self._petitioned_at = 0
+        self._petition = EntryBatch(0, (), ())
 
     def hears(self, received: Received) -> bool:
         signed, statement = received.message, statement_in(received.message)
+        if self._petitioned_at == self.ctx.view.opened and self._petition.height < self.ctx.view.height:
+            self.petition(*self._petition.entries)  # A beat takes no accusation of this step's gradients.
         current = statement and statement.height == self.ctx.view.opened != self._petitioned_at
         if statement and current and isinstance(signed, Signed) and signed.signer not in self.allies:
             self.witnessed(signed, statement, received.blob)
@@ -61,7 +64,8 @@ class _Petitioner(Attack):
 
     def petition(self, *entries: Entry) -> None:
         self._petitioned_at = self.ctx.view.opened
-        self.tell_leaders(EntryBatch(self.ctx.view.height, entries, ()))
+        self._petition = EntryBatch(self.ctx.view.height, entries, ())
+        self.tell_leaders(self._petition)
 
     def accusation(self, charge: Charge, signed: Signed, *, gross: bool = True) -> Signed:
         return self.ctx.sign(Accusation(self.ctx.view.height, charge, signed, gross))

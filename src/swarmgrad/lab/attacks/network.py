@@ -212,6 +212,6 @@ class Ballast(Attack):
     def on_height(self) -> None:
         ctx, junk, victims = self.ctx, bytes(MAX_BLOCK_BYTES), self.victims
         for _ in range(self.count if victims else 0):
-            self.send(victims[:1], WantTile(ctx.view.height, 0, 0, ctx.random.randbytes(FINGERPRINT_BYTES)))
+            self.send(victims[:1], WantTile(ctx.view.opened, 0, 0, ctx.random.randbytes(FINGERPRINT_BYTES)))
             self.send(victims[:1], Locked(ctx.view.height + 1, junk))
             self.send(victims[:1], Routed(victims[-1], Signed(ctx.me, ctx.nonce, junk, bytes(64))))

@@ -70,7 +70,7 @@ class BadSlice(Attack):
 def ask_allies_first(attack: Attack) -> None:
     """The honest code turns to the most reliable of a tile's attesters."""
     for peer in attack.victims:
-        attack.ctx.detector.blame(Duty(peer, "being honest"), attack.ctx.view.height)
+        attack.ctx.detector.blame(Duty(peer, "being honest"), attack.ctx.exchanges)
 
 
 class _OwnTileLiar(Attack):
@@ -125,7 +125,7 @@ class Decoy(_OwnTileLiar):
     def _clean_version(self, tile: Tile) -> tuple[Signed, Blob] | None:
         ctx, signers = self.ctx, [given.signer for given in tile.inputs]
         bundle, view = ctx.blobs.held(tile.bundle), self.ctx.view
-        if ctx.me not in signers or not bundle or not self.true_inputs or tile.height != view.height:
+        if ctx.me not in signers or not bundle or not self.true_inputs or tile.height != view.opened:
             return None
         given, carry = evidence.split(view.codec(), bundle.data, len(signers))
         parts: list[Buffer] = list(given)
@@ -167,7 +167,7 @@ class FalseReports(Attack):
         view = self.ctx.view
         phantoms = tuple((row, bytes(FINGERPRINT_BYTES)) for row in range(view.grid.rows))
         for column in view.grid.columns_of(self.ctx.me):
-            self.tell_leaders(Holdings(view.height, column, phantoms))
+            self.tell_leaders(Holdings(view.opened, column, phantoms))
 
     def statement(self, statement: Statement) -> Statement:
         if isinstance(statement, Vote):

@@ -79,7 +79,7 @@ class Turnstile(Drift):
 
         def computed(result: object) -> None:
             if isinstance(result, Contribution) and self._state_hash:
-                self.send(self.allies, self.sign_as_twin(result.statement(view.height, 0)), result.inputs[0])
+                self.send(self.allies, self.sign_as_twin(result.statement(view.opened, 0)), result.inputs[0])
 
         if ctx.me == min(self.allies):
             ctx.forever.run(Contribute(view, ctx.me, FULL_EFFORT), computed)
