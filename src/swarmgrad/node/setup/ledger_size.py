@@ -15,6 +15,8 @@ FIXED_BYTES = 2 * VOLUNTEERS_BYTES + SUMMARY_BYTES + (2 << 20)
 """The event log, and the database's own log."""
 SYNCED_BYTES = 64 << 10
 """The whole pages that a block and its votes dirty, however small they are."""
+PLEDGE_BYTES = 120
+PAGES_FILLED = 0.75
 
 
 def state_bytes(run: Run, peers: int) -> int:
@@ -26,15 +28,19 @@ def _blocks_per_step(run: Run) -> int:
 
 
 def step_bytes(run: Run, peers: int) -> int:
-    """A step's own block, and those that keep the clock while it lasts."""
-    return 60 * min(peers, 100) + 30 * peers + _blocks_per_step(run) * (1000 + peers // 2)
+    """A step's own block, its pledges, and the blocks that keep the clock while it lasts."""
+    own = 600 + 60 * min(peers, 100) + 30 * peers
+    pledges = 0 if run.task.has_rounds else PLEDGE_BYTES * peers
+    return own + pledges + _blocks_per_step(run) * (400 + 5 * peers // 8)
 
 
 def most_bytes(run: Run, peers: int) -> int:
-    """Without the evidence of bans. The database's file may be half unused."""
+    """Without the evidence of bans."""
     interval = run.rules.checkpoint_steps
     spans = ceil(LIMITATION_BLOCKS / interval) + 2
-    blocks = 2 * max(RECENT_BYTES, (spans + 2) * interval * step_bytes(run, peers))
+    # The lowest loss keeps another span, and the first stripes of two checkpoints a quarter each.
+    steps = min(run.steps - run.start, LIMITATION_BLOCKS + 3.5 * interval)
+    blocks = max(2 * RECENT_BYTES, ceil(steps * step_bytes(run, peers) / PAGES_FILLED))
     # The cached state is in the database twice as it is replaced, and in its log.
     return FIXED_BYTES + blocks + (spans + MOST_HOPS + 3) * state_bytes(run, peers)
 
