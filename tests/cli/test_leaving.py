@@ -196,21 +196,11 @@ def once_the_voter_leaves(mempool, *, ready):
 Shell._carry_out, Mempool.knock = slowly, once_the_voter_leaves
 main(sys.argv[4:])
 """
-PATIENT = """
-import sys
-
-from swarmgrad.cli.main import main
-from swarmgrad.protocol.attendance import course
-
-course.QUIET_SECONDS = 60
-sys.exit(main(sys.argv[4:]))
-"""
-"""So that a busy machine cannot make the heir look uninterested."""
 
 
 def test_the_last_voter_stays_until_its_heir_has_the_last_step(collective):
     collective.found(min_peers=2, task={"name": "synthetic", "floats": 400_000})
-    voter = collective.join("organizer", prefix=[sys.executable, "-c", PATIENT])
+    voter = collective.join("organizer")
     heir = collective.join("heir", *collective.invite())
     heir.takes_part().advances()
     heir.leave()

@@ -16,8 +16,8 @@ from swarmgrad.protocol.peer import RecoveredState
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.types.blocks import encode
 
-EXIT_SECONDS = 3 * LEAVE_SECONDS + 2
-"""A leaver has three courses, and waits for at most a minute in each."""
+EXIT_SECONDS = 3 * LEAVE_SECONDS + 5
+"""A leaver waits for at most two minutes for the others, and one for its own disk."""
 
 
 class Habits(Mishaps):

@@ -20,8 +20,8 @@ class OwnMembership:
         """A block holds what I have signed since this start, so no past life of mine got past it."""
         self.needs_entry = False
         """My disk was lost, so I want such a block even if I have no news."""
-        self.retracting = False
-        """I am leaving for good, and want an entry that voids an earlier request to join."""
+        self.insisting = False
+        """I am leaving, and want another entry: to void a request to join, or to make an idle run commit."""
         self.heeded = False
         """I am leaving, and a block holds something that I have signed since this start."""
         self.issued = Issued()

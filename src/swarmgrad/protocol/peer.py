@@ -626,6 +626,8 @@ class Peer:
     def _saved(self, state: State, commit: Commit) -> None:
         self._sync.saved(state.height, commit)
         self.replica.saved(state)
+        if self._departures.hurried:
+            self._begin()
 
     def _begin(self) -> None:
         """Take part in the current height, once my ledger, my model and my standing allow it."""

@@ -1,5 +1,6 @@
 """What a stopping peer goes by."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from math import inf
 
@@ -44,7 +45,7 @@ class Bearings:
         members = sorted(self.ctx.links - self.ctx.view.state.membership.banned)
         return [peer for peer in members if peer >= 0 and self.lacks(peer, height=height, step=step)]
 
-    def wanted_at(self, peers: list[PeerId]) -> float:
+    def wanted_at(self, peers: Iterable[PeerId]) -> float:
         """Now if I am sending to one of these, and else when anybody last asked me for a blob."""
         return self.server.asked_at if self.host.sending_to.isdisjoint(peers) else self.ctx.now
 

@@ -21,8 +21,8 @@ class Attendance:
         self._lingerer = Lingerer(bearings)
         self._resignation: Resignation | None = None
         self._reason = ""
-        self._since, self._state = 0.0, self._ctx.view.state
-        """When my present wait began, and my ledger then."""
+        self._since, self._height = 0.0, 0
+        """When my present wait began, and my height then."""
         self._timer = self._ctx.forever.child()
 
     def leave(self, order: Leave) -> None:
@@ -65,7 +65,7 @@ class Attendance:
         elif before is Course.SERVING:
             self._lingerer.end()
         ctx.turn(turn, self.wait if self._resignation else None)
-        self._since, self._state = ctx.now, ctx.view.state
+        self._since, self._height = ctx.now, ctx.view.height
         if course is not Course.LEAVING:
             self._review_after(0)
 
@@ -95,8 +95,12 @@ class Attendance:
         self.wait = self._wait(course)
         if self.wait is None:
             self.turn(Turn.DONE)
-        elif ctx.now >= self._since + LEAVE_SECONDS:
+        elif ctx.now >= self._since + LEAVE_SECONDS * (1 + self._is_supplying_new_voters()):
             self.turn(Turn.OVERDUE)
+
+    def _is_supplying_new_voters(self) -> bool:
+        wanted_at = self.bearings.wanted_at(self._ctx.view.grid.voters)
+        return self.wait is Wait.NEW_VOTERS and self._ctx.now < wanted_at + QUIET_SECONDS
 
     def _wait(self, course: Course) -> Wait | None:
         match course:
@@ -109,18 +113,10 @@ class Attendance:
         return self._lingerer.wait(self._since)
 
     def _passing_on(self) -> Wait | None:
-        """The block that released me may have come from me. A new voter has yet to fetch the last step."""
-        ctx, bearings = self._ctx, self.bearings
-        behind = bearings.neighbours_lacking(height=self._state.height + 1)
-        if behind and ctx.now < self._since + QUIET_SECONDS:
-            bearings.greet(behind)
-            return Wait.LAST_BLOCK
-        voters = sorted(ctx.view.grid.voters & ctx.links)
-        wanted = ctx.now < max(self._since, bearings.wanted_at(voters)) + QUIET_SECONDS
-        if voters and wanted and all(bearings.lacks(peer, step=self._state.training.step) for peer in voters):
-            bearings.greet(voters)
-            return Wait.LAST_STEP
-        return None
+        """The block that released me may have come from me."""
+        behind = self.bearings.neighbours_lacking(height=self._height)
+        self.bearings.greet(behind)
+        return Wait.LAST_BLOCK if behind and self._ctx.now < self._since + QUIET_SECONDS else None
 
     def _closing(self) -> Wait | None:
         """A folder that lacks a step of its ledger can found no successor."""

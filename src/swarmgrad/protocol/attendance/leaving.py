@@ -1,10 +1,11 @@
-"""The rule for leaving: stay until a block holds my notice, and the voters can go on without me.
+"""The rule for leaving: stay until a block holds my notice, and voters without me have committed another.
+
+That block shows that they have saved the ledger and its last step, since nobody votes before it has.
 
 One who means to come back may leave its notice with the voters, if they do not need its vote.
 """
 
 from swarmgrad.protocol.attendance.bearings import QUIET_SECONDS, Bearings
-from swarmgrad.protocol.attendance.heirs import unconfirmed_heirs
 from swarmgrad.protocol.consensus.departures import QUICK_SECONDS
 from swarmgrad.protocol.context import NOBODY
 from swarmgrad.protocol.lifecycle import Wait
@@ -12,7 +13,7 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.rules.state.state import State
 
 LEAVE_SECONDS = 60.0
 """The longest that a leaver waits, which it does only while the others need its vote and fail to use it."""
@@ -20,6 +21,11 @@ NOTICE_SECONDS = 3.0
 """A leaver stays this long after its notice, to hear of the others who leave with it."""
 SUCCESSOR_SECONDS = 45.0
 """A leaver that the run needs waits this long for successors to get ready. Seating them fills its minute."""
+
+
+def is_untried(state: State) -> bool:
+    """The present voters have yet to commit a block."""
+    return 0 < state.height == state.membership.layout_since
 
 
 class Leaver:
@@ -31,16 +37,16 @@ class Leaver:
 
     @property
     def is_replaced(self) -> bool:
-        return self._ctx.me not in self._ctx.view.grid.voters and not self._awaited_heirs()
+        return self._ctx.me not in self._ctx.view.grid.voters and not self._awaits_new_voters
 
-    def _awaited_heirs(self) -> list[PeerId]:
-        ctx = self._ctx
-        leavers = {*ctx.view.state.membership.away, *(notice.signer for notice in self._departures.notices)}
-        return unconfirmed_heirs(ctx, leavers) if self._had_a_vote else []
+    @property
+    def _awaits_new_voters(self) -> bool:
+        return self._had_a_vote and is_untried(self._ctx.view.state)
 
     def review(self) -> bool:
         """Returns whether I have stopped standing by."""
         self._had_a_vote |= self._ctx.me in self._ctx.view.grid.voters
+        self._ctx.membership.insisting = self._ctx.me != NOBODY and is_untried(self._ctx.view.state)
         stood_by = self.standing_by
         self.standing_by = not self._departures.hurried and self._expects_successors(trainees=False)
         return stood_by and not self.standing_by
@@ -50,8 +56,7 @@ class Leaver:
         if self._bearings.finished or ctx.me in state.membership.banned:
             return None
         # One that has crashed may be back in a moment, and need my last block.
-        if (heirs := self._awaited_heirs()) and ctx.now < ctx.committed_at + SUCCESSOR_SECONDS:
-            self._bearings.greet(heirs)
+        if self._awaits_new_voters:
             return Wait.NEW_VOTERS
         if not ctx.links:
             # No block can come, but a peer that has only just started may get links yet.

@@ -6,12 +6,14 @@ from math import inf
 from msgspec.structs import replace
 
 from swarmgrad.protocol.attendance.bearings import Bearings
-from swarmgrad.protocol.attendance.heirs import MOST_WITNESSES, unconfirmed_heirs
+from swarmgrad.protocol.attendance.leaving import is_untried
 from swarmgrad.protocol.context import NOBODY
 from swarmgrad.protocol.lifecycle import Wait
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.state import roll
 
+MOST_WITNESSES = 7
+"""Of the voters that I have chosen, so many are all but never all hostile."""
 PAUSE_SECONDS, DOWNLOAD_SECONDS = 15.0, 60.0
 LAST_BLOCKS_SECONDS = 3.0
 """A ledger that counts as abreast may lack a few blocks, which come within this time."""
@@ -70,8 +72,8 @@ class Resignation:
         ctx, rules, state = self._ctx, self._ctx.view.run.rules, self._ctx.view.state
         if ctx.me != NOBODY and not roll.has_left(state, ctx.me):
             return Wait.INVITATIONS if roll.is_indispensable(rules, state, ctx.me) else Wait.NOTICE
-        ctx.membership.retracting = self._request_is_pending()
-        if ctx.membership.retracting:
+        if self._request_is_pending():
+            ctx.membership.insisting = True
             return Wait.REQUEST
         # A liar can show me any old part of the ledger, but none with a notice that I have just signed.
         if not (ctx.membership.heeded or self._is_witnessed()):
@@ -80,8 +82,7 @@ class Resignation:
             return Wait.MEMBERSHIP
         if not membership.can_spare(state, ctx.me):
             return Wait.SEAT if membership.could_go_on(rules, state, set()) else Wait.SUCCESSOR
-        self._bearings.greet(heirs := unconfirmed_heirs(ctx))
-        return Wait.NEW_VOTERS if heirs else None
+        return Wait.NEW_VOTERS if is_untried(state) else None
 
     def _is_witnessed(self) -> bool:
         view = self._ctx.view

@@ -78,7 +78,7 @@ class Mempool:
             return (
                 [application]
                 if (application := ctx.membership.application(ctx.membership.address, ctx.view.height))
-                and (ctx.membership.retracting or not ctx.membership.leaving)
+                and (ctx.membership.insisting or not ctx.membership.leaving)
                 else []
             )
         if ctx.me in ctx.view.state.membership.banned:
@@ -102,7 +102,7 @@ class Mempool:
         unseen = state.membership.seen[ctx.me] < max(oldest, clock.ticks_ago(state, ticks))
         return (
             ctx.membership.needs_entry
-            or ctx.membership.retracting
+            or ctx.membership.insisting
             or membership.changes_terms(state, ctx.me, ctx.membership.presence)
             or membership.changes_standing(state, ctx.me, ctx.membership.presence)
             or membership.owes_answer(view, ctx.me)
