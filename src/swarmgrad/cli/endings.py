@@ -13,7 +13,7 @@ _NOT_LEFT: dict[Wait | None, tuple[str, str]] = {
     Wait.WITNESSES: ("too few voters confirm its copy of the ledger", _WHILE_TRAINING),
     Wait.PAUSE: ("the run is paused", _WHILE_TRAINING),
     Wait.NEW_VOTERS: (
-        "the voters that take over have not shown that they have saved its last block",
+        "the voters that take over have made no block of their own",
         _WHILE_TRAINING,
     ),
     Wait.SUCCESSOR: (
@@ -26,6 +26,18 @@ _NOT_LEFT: dict[Wait | None, tuple[str, str]] = {
         "Then leave again",
     ),
 }
+_WAITS = {
+    Wait.SEAT: "The others need this peer's vote to free its seat.",
+    Wait.SUCCESSOR: "The run would pause without this peer, so it waits for others to get ready.",
+    Wait.NEW_VOTERS: "Waiting until the remaining voters have made a block of their own.",
+    Wait.REQUEST: "Waiting until nobody counts on this peer's request for a seat.",
+    Wait.OWN_DISK: "Fetching the last steps, so that this folder can found a successor.",
+}
+
+
+def explain_wait(name: str) -> str:
+    """For the log's event `stopping`."""
+    return _WAITS.get(Wait[name.upper()], "")
 
 
 def explain(stop: Stop) -> str:

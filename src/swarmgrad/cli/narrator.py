@@ -7,6 +7,7 @@ from itertools import pairwise
 from statistics import median
 from typing import TextIO
 
+from swarmgrad.cli.endings import explain_wait
 from swarmgrad.cli.outlet import outlet_of
 from swarmgrad.node.events import Event
 from swarmgrad.node.overview.own_work import OwnWork
@@ -121,6 +122,8 @@ class Narrator:
             return f"The run has ended. Serving the model until {until}."
         if name == "leaving" and ctx.membership.for_good:
             return "Waiting for a block that records the leave, which can take a step. Ctrl-C gives up."
+        if name == "stopping":
+            return explain_wait(event["wait"])
         if name == "stopped":
             if event["for_good"]:
                 return "This peer has left the run."

@@ -11,6 +11,8 @@ from swarmgrad.protocol.effects import Inquire, Leave
 from swarmgrad.protocol.lifecycle import Course, Turn, Wait
 
 REVIEW_SECONDS = 0.1
+NOTICEABLE_SECONDS = 8.0
+"""The log names what I still wait for after so long."""
 
 
 class Attendance:
@@ -20,7 +22,7 @@ class Attendance:
         self.wait: Wait | None = None
         self._lingerer = Lingerer(bearings)
         self._resignation: Resignation | None = None
-        self._reason = ""
+        self._reason, self._told = "", set[Wait]()
         self._since, self._height = 0.0, 0
         """When my present wait began, and my height then."""
         self._timer = self._ctx.forever.child()
@@ -34,7 +36,10 @@ class Attendance:
             self._reason = order.reason
             ctx.membership.leaving, ctx.membership.for_good = not unneeded, order.for_good
             if order.for_good:
-                self._resignation, self.wait = Resignation(self.bearings, order.requested_at), Wait.NOTICE
+                self._resignation, self.wait = (
+                    Resignation(self.bearings, self.leaver, order.requested_at),
+                    Wait.NOTICE,
+                )
             ctx.note("leaving", reason=order.reason)
         self.turn(Turn.UNNEEDED if unneeded else Turn.NOTICE)
 
@@ -95,12 +100,11 @@ class Attendance:
         self.wait = self._wait(course)
         if self.wait is None:
             self.turn(Turn.DONE)
-        elif ctx.now >= self._since + LEAVE_SECONDS * (1 + self._is_supplying_new_voters()):
+        elif ctx.now >= self._since + LEAVE_SECONDS + (course is Course.LEAVING) * self.leaver.extra_seconds:
             self.turn(Turn.OVERDUE)
-
-    def _is_supplying_new_voters(self) -> bool:
-        wanted_at = self.bearings.wanted_at(self._ctx.view.grid.voters)
-        return self.wait is Wait.NEW_VOTERS and self._ctx.now < wanted_at + QUIET_SECONDS
+        elif ctx.now >= self._since + NOTICEABLE_SECONDS and self.wait not in self._told:
+            self._told.add(self.wait)
+            ctx.note("stopping", wait=self.wait.name.lower())
 
     def _wait(self, course: Course) -> Wait | None:
         match course:

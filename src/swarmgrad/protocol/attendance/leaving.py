@@ -13,25 +13,21 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS
-from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.types.run import PeerId
 
 LEAVE_SECONDS = 60.0
-"""The longest that a leaver waits, which it does only while the others need its vote and fail to use it."""
+"""The longest that most leavers wait, while the others need their votes and fail to use them."""
 NOTICE_SECONDS = 3.0
 """A leaver stays this long after its notice, to hear of the others who leave with it."""
 SUCCESSOR_SECONDS = 45.0
 """A leaver that the run needs waits this long for successors to get ready. Seating them fills its minute."""
 
 
-def is_untried(state: State) -> bool:
-    """The present voters have yet to commit a block."""
-    return 0 < state.height == state.membership.layout_since
-
-
 class Leaver:
     def __init__(self, bearings: Bearings) -> None:
         self._bearings, self._ctx, self._departures = bearings, bearings.ctx, bearings.departures
-        self._had_a_vote = False
+        self._had_a_vote = self._passes_the_run = False
+        self._voters, self._voters_since = frozenset[PeerId](), 0
         self.standing_by = False
         """I stay only for successors that are catching up, and further steps would outrun them."""
 
@@ -40,15 +36,31 @@ class Leaver:
         return self._ctx.me not in self._ctx.view.grid.voters and not self._awaits_new_voters
 
     @property
+    def voters_are_new(self) -> bool:
+        """They have yet to commit a block. A redraw begins a layout too, but mostly of the same voters."""
+        state = self._ctx.view.state
+        return 0 < state.height == state.membership.layout_since == self._voters_since
+
+    @property
+    def extra_seconds(self) -> float:
+        """Those who may take over have been fetching from me since my notice."""
+        asked = self._bearings.server.asked_at > (self._departures.told_at or 0)
+        return LEAVE_SECONDS if self._passes_the_run and asked else 0
+
+    @property
     def _awaits_new_voters(self) -> bool:
-        return self._had_a_vote and is_untried(self._ctx.view.state)
+        return self._had_a_vote and self.voters_are_new
 
     def review(self) -> bool:
         """Returns whether I have stopped standing by."""
-        self._had_a_vote |= self._ctx.me in self._ctx.view.grid.voters
-        self._ctx.membership.insisting = self._ctx.me != NOBODY and is_untried(self._ctx.view.state)
+        view = self._ctx.view
+        if view.grid.voters != self._voters:
+            self._voters, self._voters_since = view.grid.voters, view.state.height
+        self._had_a_vote |= self._ctx.me in view.grid.voters
+        self._ctx.membership.insisting = self._ctx.me != NOBODY and self.voters_are_new
         stood_by = self.standing_by
         self.standing_by = not self._departures.hurried and self._expects_successors(trainees=False)
+        self._passes_the_run |= self.standing_by or self._awaits_new_voters
         return stood_by and not self.standing_by
 
     def wait(self, since: float) -> Wait | None:
@@ -89,7 +101,10 @@ class Leaver:
     def _expects_successors(self, *, trainees: bool) -> bool:
         """The run stops when I go, unless it passes to peers that are catching up, or to `trainees` too."""
         ctx, view, departures = self._ctx, self._ctx.view, self._departures
-        if departures.told_at is None or ctx.now >= departures.told_at + SUCCESSOR_SECONDS:
+        if (
+            departures.told_at is None
+            or ctx.now >= departures.told_at + SUCCESSOR_SECONDS + self.extra_seconds
+        ):
             return False
         if (
             ctx.me not in view.grid.voters

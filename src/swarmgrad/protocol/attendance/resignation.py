@@ -6,7 +6,7 @@ from math import inf
 from msgspec.structs import replace
 
 from swarmgrad.protocol.attendance.bearings import Bearings
-from swarmgrad.protocol.attendance.leaving import is_untried
+from swarmgrad.protocol.attendance.leaving import Leaver
 from swarmgrad.protocol.context import NOBODY
 from swarmgrad.protocol.lifecycle import Wait
 from swarmgrad.protocol.rules.membership import membership
@@ -34,8 +34,9 @@ PATIENCE = PATIENCE_FOR_A_BLOCK | {
 
 
 class Resignation:
-    def __init__(self, bearings: Bearings, requested_at: int) -> None:
+    def __init__(self, bearings: Bearings, leaver: Leaver, requested_at: int) -> None:
         self._bearings, self._ctx, self._requested_at = bearings, bearings.ctx, requested_at
+        self._leaver = leaver
         self._waited = defaultdict[Wait, float](float)
         self._height, self._reviewed_at = self._ctx.view.height, self._ctx.now
         self._current = False
@@ -82,7 +83,7 @@ class Resignation:
             return Wait.MEMBERSHIP
         if not membership.can_spare(state, ctx.me):
             return Wait.SEAT if membership.could_go_on(rules, state, set()) else Wait.SUCCESSOR
-        return Wait.NEW_VOTERS if is_untried(state) else None
+        return Wait.NEW_VOTERS if self._leaver.voters_are_new else None
 
     def _is_witnessed(self) -> bool:
         view = self._ctx.view
