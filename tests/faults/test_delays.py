@@ -81,9 +81,7 @@ def test_a_few_quick_peers_do_not_make_a_run_begin_with_a_redraw():
         assert not any(block.redraw for block in swarm.checker.blocks)
 
 
-@pytest.mark.parametrize(
-    "hidden_leavers", [(), pytest.param((2, 3), marks=known("the others behind NAT wait for them"))]
-)
+@pytest.mark.parametrize("hidden_leavers", [(), (2, 3)])
 def test_steps_soon_go_on_after_a_change_of_shift_that_leaves_a_bare_quorum(hidden_leavers):
     """Steps take 1.1 s. Leavers 2 and 3 keep seats to fill the floor, and peer 9 comes just in time."""
     for seed in range(3):

@@ -6,9 +6,10 @@ import pytest
 
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.schedules import Schedule
+from swarmgrad.lab.volunteers import VolunteersSchedule
 from swarmgrad.protocol.consensus import agreement
 from swarmgrad.protocol.height import Height
-from swarmgrad.protocol.lifecycle import Standing
+from swarmgrad.protocol.lifecycle import Lifecycle, Standing
 from swarmgrad.protocol.rules.parts import certificates
 from swarmgrad.protocol.rules.parts.certificates import Certificates
 from swarmgrad.protocol.rules.parts.grid import majority, quorum
@@ -21,6 +22,20 @@ from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 @pytest.mark.parametrize("seed", range(40))
 def test_a_schedule_keeps_the_promises_and_heals(seed):
     Schedule(seed).run()
+
+
+@pytest.mark.parametrize("first", range(0, 60, 10))
+def test_volunteers_who_sleep_leave_and_lose_disks_keep_the_promises(first):
+    for seed in range(first, first + 10):
+        VolunteersSchedule(seed).run()
+
+
+def test_a_lost_disk_that_trusts_itself_is_caught_among_volunteers(monkeypatch):
+    start = Lifecycle.__init__
+    monkeypatch.setattr(Lifecycle, "__init__", lambda life, lost: start(life, lost=False))
+    with pytest.raises(BrokenPromise, match=r"two blocks|two versions of Vote|before saved step"):
+        for seed in range(300):
+            VolunteersSchedule(seed).run()
 
 
 def test_a_seed_repeats_exactly():

@@ -90,13 +90,22 @@ class Leaver:
             return None
         # Others may be dead. Polls will tell, and quick blocks free my seat in any case.
         quick = ctx.now < ctx.committed_at + NOTICE_SECONDS
-        soon = self._bearings.poll.searching or (
-            quick and membership.needs_handover(view.run.rules, view.state)
-        )
+        unsettled = membership.needs_handover(view.run.rules, view.state) or not self._others_have_voted()
+        soon = self._bearings.poll.searching or (quick and unsettled)
         if self._departures.hurried or (soon and ctx.now < told_at + QUICK_SECONDS):
             return Wait.SEAT
         trainees = ctx.now < ctx.committed_at + QUICK_SECONDS
         return Wait.SUCCESSOR if self._expects_successors(trainees=trainees) else None
+
+    def _others_have_voted(self) -> bool:
+        """A quorum of them, if there is one. A voter that has just come back sits out its first heights."""
+        view, members = self._ctx.view, self._ctx.view.state.membership
+        others = view.grid.voters - self._departures.gone()
+        # A vote shows in the block after its own.
+        shown = sum(
+            members.seen[p] > 1 + max(self._voters_since, members.announced.get(p, 0)) for p in others
+        )
+        return shown >= view.quorum or len(others) < view.quorum
 
     def _expects_successors(self, *, trainees: bool) -> bool:
         """The run stops when I go, unless it passes to peers that are catching up, or to `trainees` too."""
