@@ -316,6 +316,8 @@ Simulated peers now exit by the code that real ones run. All of these await a se
 | `node/test_lingering.py`, on a mock | `faults/test_lingering.py`, on a swarm | The code has moved |
 | A peer that winds down gets its aggregates | The same through a whole leave, also with a model that lags | `wind_down` is gone |
 | `test_odd_fields.py`, `test_guest_admission.py`: a refused guest runs on | The first makes its guest ignore refusals | It now exits |
+| The last voter waits for a successor that missed 100 steps | The same for 100, 108, 116 and 124 | It had passed by luck |
+| `cli/test_leaving.py`: the last voter stays for its heir, with a lengthened wait | The same, with no constant changed | That wait is gone |
 | The broken builds `no_abstention` and `leavers_do_not_wait`, and the patched constants in `tests/cli` | The same, at their new places. The drowsy peer still looks every 2 s | Moved |
 
 ## With pruning

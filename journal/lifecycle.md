@@ -107,45 +107,55 @@ The bound must stay while inputs are unchecked. Once each input is checked befor
 
 ## The states of a peer
 
-`protocol/lifecycle.py` holds one table. Hosts turn signals, marks, `--moved`, `--steps` and a volunteer's limits into events, and do nothing but exit on the effect `Stop`.
-`join`, `local` and the simulator then run the same code. Each wait has a typed reason, which only `cli` puts into words.
+This part is built. `protocol/lifecycle.py` holds the tables, `sync/recovery.py` and `protocol/attendance` find their turns, and `join`, `local` and the simulator all run them.
+A host turns signals, marks and limits into events, and exits on the effect `Stop`.
 
-| State | Votes | Is a witness | Trains | Serves |
-|---|---|---|---|---|
-| lost | no | no | with a place | yes |
-| asking | no | yes | no | yes |
-| following | no | yes | with a place | yes |
-| fenced | only past its fence | yes | yes | yes |
-| voting | yes | yes | yes | yes |
-| leaving | as in the state that it left | the same | only if steps need it | yes |
-| serving | no | yes | no | yes |
-| stopped | no | no | no | no |
+The design had one table of eight states. Its "leaving" had to vote "as in the state that it left", so it was really four states. There are two tables instead.
 
-| From | Event | To |
+| Standing | Votes | Is a witness | Ends when |
+|---|---|---|---|
+| lost | no | no | a block holds an entry of this start, or its owner vouches for it |
+| cleared | no | yes | it has caught up |
+| asking | no | yes | enough witnesses are not ahead |
+| following | no | yes | it begins a height with a vote |
+| fenced | no | yes | enough voters have left the round, or the height ends |
+| voting | yes | yes | a block takes its seat |
+
+| Course | Waits for | At most |
 |---|---|---|
-| | a start with a lost, damaged or outdated disk | lost |
-| | any other start | asking |
-| any | a certificate holds a vote of mine that my disk lacks | lost |
-| lost | a saved block holds an entry of this start | following |
-| lost | the owner's word, and nobody has shown a later block | asking |
-| asking | enough witnesses are not ahead, and both marks are sound | following |
-| asking | the same after a reboot or the owner's word | fenced |
-| fenced | the doubtful heights are over | following |
-| following, voting | a saved block gives or takes my seat | voting, following |
-| any but serving | a signal, a break, `--steps` or `leave` | leaving |
-| leaving | **a saved block holds my notice, and voters without me have committed a block** | stopped |
-| leaving | the same, but the floor keeps my seat and its quorum does not need me | stopped |
-| leaving | a minute is over, or a second signal | stopped, and `leave` says that it has not finished |
-| any | the last step is settled | serving |
-| serving | nobody who was there lately lacks the model | stopped |
-| any | a ban, a refused invitation or a second ledger | stopped |
+| staying | a signal, a break, `--steps`, the last step, a ban or a refusal | |
+| leaving | **a block with its notice, and one by the voters after it** | a minute, or two while successors fetch from it. For good: as long as the run makes blocks |
+| released | its neighbours to have its last block | 3 s |
+| closing | the aggregates of its own blocks | a minute |
+| serving | members that lack the model | an hour |
 
-The one rule for leaving replaces `heirs.py`, `farewell.py`, handovers, `Departures._is_free` and the loops of `attendance.py`, which are about 750 lines. It costs a leaver some four beats, which come at once if its vote is needed.
-If it is not, a leaver that only pauses may go as soon as a leader has its notice.
+Each wait of a stopping peer is a `Wait`, which only `cli/endings.py` puts into words. The reasons for a pause are still sentences in `protocol`, since the log has always held them, but nothing acts on their words.
+
+### What the one rule replaced, and what it did not
+
+Nobody votes before it has saved the ledger and the last aggregate. So one block by the new voters replaces asking each heir what it has saved, the count of how many must answer, the relay that stood in for those behind NAT, and a second wait for their last step.
+It costs one more beat.
+
+We had expected it to replace about 750 lines. It replaced under 100, and the rest moved into `protocol/attendance`. These could not go:
+
+- **A leaver whose vote is not needed** goes 3 s after its notice. A layout that is not urgent may wait an hour for its exchange to end.
+- **The last voter** waits for successors that have yet to ask for a seat, which no block shows.
+- **Leaving for good** must know that its ledger is current, and tell its owner why it gave up.
+
+Our first version took any new layout for new voters. A swarm that only redraws begins one with each block, and never let its leaver go.
+
+Running the real exit in the simulator led to two fixes: [the change of shift](bugs/slow-change-of-shift.md) and [the last voter](bugs/last-voter-leaves-its-successor.md).
+The rule cannot help [a lone heir that dies](bugs/handover-to-a-dead-voter.md) or [reboots](bugs/reboot-during-a-handover.md): whoever is the only voter may have gone on alone.
+
+### Schedules
+
+`python benchmarks/schedules.py --volunteers` mixes breaks, leaves for good, power cuts, lost disks, restores with and without a reboot, and partitions. Owners give `--moved` when a peer asks and passes its check.
+It stands in for the marks, which need a real folder. Seeds 0 to 299 gave no fork, lost step or honest ban, and every swarm healed, in a median of 3 s. They catch a build whose lost disks trust themselves.
 
 ### What the model says
 
 `lifecycle.pml` has three peers, blocks that may name any voters, and disks that come back with any earlier part of the ledger. Nobody lies in it, and it has neither reboots nor the owner's word.
+The tests search 2 blocks with 2 lost disks and 3 with none, in 25 s, and catch each broken rule below.
 
 | Search | Result |
 |---|---|

@@ -29,7 +29,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Rounds that have all shrunk grow back only to half](rounds-stay-halved.md)
 - [A schedule for accumulated gradients ended after a quarter of the run](schedule-ends-early.md)
 - [A SIGTERM as a break begins or ends kills the peer, or is lost](sigterm-around-a-break.md)
-- [A clean change of shift cost a minute without a step](slow-change-of-shift.md)
 - [Training resumes slowly after faults](slow-resumption.md)
 - [A view of a weight kept its first values](stale-view-of-a-weight.md)
 - [Three hangs or exits were never explained](unexplained-hangs.md)

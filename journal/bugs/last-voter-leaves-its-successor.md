@@ -11,8 +11,11 @@
 Waiting alone failed twice. The successor's own `Departures` passed its request on before it was ready, so it got the seat without the model. Only voters pass requests on now. Then the leaver's steps outran a slow disk,
 so it begins no height while it waits for a peer that is catching up.
 
-**Cost.** Such a leave takes up to 45 s longer.
+Once simulated peers exited as real ones do, the test turned out to pass by luck. With a few more steps to fetch, 45 s were too short. And a successor that was ready lost its roll call, since the leaver made twelve blocks before its slow disk had saved them.
+The leaver now waits a minute more if somebody has fetched from it, and makes no block while a successor that it has waited for owes its answer.
 
-**Limit.** The leave still ends after a minute, since a volunteer must be able to stop, so a successor that needs longer finds the run paused.
+**Cost.** Such a leave takes up to 105 s longer.
+
+**Limit.** The leave still ends after two minutes, since a volunteer must be able to stop, so a successor that needs longer finds the run paused.
 
 **Test.** `test_the_last_voter_waits_for_a_successor_that_is_catching_up` and `test_the_last_voter_waits_for_a_newcomer_that_is_not_ready` in `tests/faults/test_comings_and_goings.py`.

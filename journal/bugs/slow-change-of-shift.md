@@ -9,6 +9,13 @@ With those two leavers dialable, the same seeds take 2 to 4 s. If the others com
 
 **Failed attempt.** The first suspect was `Departures._gone`, which counts a voter that sits out as present. Counting it as gone changed none of the eight times.
 
-**Open.** It costs only time, and a fix would change the protocol's timing. If the fifth peer starts only as the leavers go, it gets no seat, and the run pauses below its floor until a leaver returns. The pause names them.
+A second attempt had voters count unlinked leavers as down whenever somebody sits out. The next step then came after 2 to 22 s, in place of 12 to 40 s: they still waited for columns that the leavers had emptied.
 
-**Test.** `test_steps_soon_go_on_after_a_change_of_shift_that_leaves_a_bare_quorum` in `tests/faults/test_delays.py` is expected to fail with leavers behind NAT.
+**Fix.** The leavers went too soon. While blocks come quickly, one whose seat is kept now stays until the ledger shows that a quorum of the others has voted in this layout, for at most 10 s.
+In eight seeds the next step then came 0.2 to 5.3 s after the last exit. The second attempt added nothing to that, and was dropped.
+
+**Cost.** Those leaves took 9 to 10 s in place of 4 to 5 s.
+
+A peer that starts only as the leavers go still gets no seat. The run then pauses below its floor until a leaver returns, and the pause names them.
+
+**Test.** `test_steps_soon_go_on_after_a_change_of_shift_that_leaves_a_bare_quorum` in `tests/faults/test_delays.py`.

@@ -77,12 +77,13 @@ def test_six_of_seven_train_after_the_seventh_joined_at_night():
     assert goes_on(swarm, 90)
 
 
-def test_the_last_voter_waits_for_a_successor_that_is_catching_up():
+@pytest.mark.parametrize("missed", [100, 108, 116, 124])
+def test_the_last_voter_waits_for_a_successor_that_is_catching_up(missed):
     swarm = training(2)
     voter, successor = swarm.hosts
     swarm.leave([successor], 30)
     voter.profile.gradient_seconds *= 2  # Each step past the checkpoint takes one of the successor's 45 s.
-    swarm.advance(100)
+    swarm.advance(missed)
     successor.profile.disk_seconds = 1
     swarm.start(successor)
     swarm.wait(1)

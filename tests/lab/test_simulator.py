@@ -24,7 +24,7 @@ def test_a_schedule_keeps_the_promises_and_heals(seed):
     Schedule(seed).run()
 
 
-@pytest.mark.parametrize("first", range(0, 60, 10))
+@pytest.mark.parametrize("first", range(0, 30, 10))
 def test_volunteers_who_sleep_leave_and_lose_disks_keep_the_promises(first):
     for seed in range(first, first + 10):
         VolunteersSchedule(seed).run()

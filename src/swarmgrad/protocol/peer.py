@@ -713,7 +713,8 @@ class Peer:
         """
         downloading = self.ctx.view.state.training.cast and not self.replica.stocked
         voteless = self.recovery.barred or self.ctx.me not in self.ctx.view.grid.voters
-        if self._height is None and (voteless or downloading):
+        # A leaver that stands by for me has no height that could take my entry.
+        if (self._height is None or self._departures.hurried) and (voteless or downloading):
             current = self._is_abreast() and self._chain.anchored and self._is_supplied()
             self._mempool.knock(ready=current and not self._reachability.checking)
 

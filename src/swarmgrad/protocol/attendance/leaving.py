@@ -13,6 +13,7 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS
+from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import PeerId
 
 LEAVE_SECONDS = 60.0
@@ -59,7 +60,8 @@ class Leaver:
         self._had_a_vote |= self._ctx.me in view.grid.voters
         self._ctx.membership.insisting = self._ctx.me != NOBODY and self.voters_are_new
         stood_by = self.standing_by
-        self.standing_by = not self._departures.hurried and self._expects_successors(trainees=False)
+        hurried = self._departures.hurried
+        self.standing_by = self._expects_answers() if hurried else self._expects_successors(trainees=False)
         self._passes_the_run |= self.standing_by or self._awaits_new_voters
         return stood_by and not self.standing_by
 
@@ -106,6 +108,15 @@ class Leaver:
             members.seen[p] > 1 + max(self._voters_since, members.announced.get(p, 0)) for p in others
         )
         return shown >= view.quorum or len(others) < view.quorum
+
+    def _expects_answers(self) -> bool:
+        """From successors that I have waited for. Their roll call lasts only so many blocks."""
+        ctx, view, told_at = self._ctx, self._ctx.view, self._departures.told_at or 0
+        if not self._passes_the_run or ctx.now >= told_at + SUCCESSOR_SECONDS + self.extra_seconds:
+            return False
+        awaited = {peer for peer in ctx.links - view.grid.voters if membership.owes_answer(view, peer)}
+        signers = (entry.signer for entry in self._bearings.mempool.entries() if isinstance(entry, Signed))
+        return bool(awaited) and awaited.isdisjoint(signers)
 
     def _expects_successors(self, *, trainees: bool) -> bool:
         """The run stops when I go, unless it passes to peers that are catching up, or to `trainees` too."""
