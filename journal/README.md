@@ -15,7 +15,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 7. [Backdoor cures](backdoor-cures.md): why the sampled audits of single steps fail, and what is to replace them.
 8. [Steering by choice](steering.md): what attackers can do without a lie.
 9. [Recovery](recovery.md): how lost disks forked the ledger, and the rule that ended it.
-10. [Lifecycle](lifecycle.md): what must change before volunteers can come and go during long steps.
+10. [Lifecycle](lifecycle.md): how volunteers come and go during long steps.
 
 ## All entries
 
@@ -72,7 +72,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Trial cost](trial-cost.md) | How few can judge a case, and who must wait? | changed in part |
 | **Checking the protocol** | | |
 | [Model checking](model-checking.md) | Do the locking and membership rules hold? | changed in part |
-| [Lifecycle](lifecycle.md) | How soon must a sleeper's seat go, and when may a peer vote or stop? | design not built |
+| [Lifecycle](lifecycle.md) | How soon must a sleeper's seat go, and when may a peer vote or stop? | built, except for the load |
 | [Beats](beats.md) | How do seats change while a step is computed, and what may its 180 leaders do? | current |
 | [Recovery](recovery.md) | When may a peer that lost its disk vote again? | changed in part |
 | [Steering by choice](steering.md) | How far can attackers move the model without a lie, and what stops them? | changed in part |

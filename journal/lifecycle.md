@@ -1,7 +1,7 @@
 # One lifecycle, and seats that follow the clock
 
-This is a design, and none of it is built. Its evidence is two models: [lifecycle.pml](../tests/model/lifecycle.pml) for safety, and [nights.py](nights.py), which only counts seats.
-Neither runs the protocol, so the simulator must confirm each figure.
+The states of a peer, the rule for leaving, beats and the margin in `init` are built. The design came from two models: [lifecycle.pml](../tests/model/lifecycle.pml) for safety, and [nights.py](nights.py), which only counts seats.
+Neither runs the protocol.
 
 ## The problem
 
@@ -169,9 +169,7 @@ The tests search 2 blocks with 2 lost disks and 3 with none, in 25 s, and catch 
 
 The last was our first rule: "stay until a layout without me has committed a block". A member that has just asked for a seat meets that at once, and is then dealt one. Hence the notice in the rule.
 
-## Order of work
+## The margin in `init`
 
-1. The table, with today's rules behind it, in all three hosts. Random schedules then mix leaves with lost disks.
-2. Pieces and work that is bound to the step, together with the checks before an input counts.
-3. Units for the constants, then beats, and the deletion of handovers.
-4. The margin in `init`, and the load.
+`init` refuses a run whose `hours_awake` give a margin under 4, before it has founded anything. A remark after the founding would come when the folder is taken and the rules are fixed.
+Without `hours_awake` it checks nothing, since friends may well accept a pause each night.

@@ -9,6 +9,8 @@
 **Fix.** A finished peer that can be dialled waits 90 s for members that gave up or lost their seats within the last hour, and for silent voters that it cannot reach. It stops waiting once they have told it that they have the model.
 Every finished peer then names the members that may lack it, and `join --stay`. A member that finds nobody says whom to ask for what.
 
+At first it waited only for members that the ledger had heard. In a short run a slow voter may be in no certificate, as the simulator showed, so one that has greeted the peer counts too.
+
 **Cost.** A run that somebody has left lately ends 90 s later on dialable peers. Ctrl-C ends the wait.
 
 **Open.** No wait is long enough for everybody: a finished peer cannot tell a member that will be back in a day from one that never will. The case that found this brings its peer back only after all others have exited, so only peers that never exit could pass it.

@@ -62,4 +62,6 @@ class Lingerer:
 
     def _expected(self) -> list[PeerId]:
         members, since = self._ctx.view.state.membership, self._ctx.view.state.clock - LATELY_SECONDS
-        return [p for p in self._absent() if members.seen[p] and members.away_since.get(p, since) >= since]
+        # A certificate closes at a quorum, so a short run's ledger may never show a neighbour of mine.
+        known = (p for p in self._absent() if members.seen[p] or p in self._bearings.poll.latest)
+        return [peer for peer in known if members.away_since.get(peer, since) >= since]
