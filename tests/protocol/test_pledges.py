@@ -13,10 +13,12 @@ from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.keeper import CoinKeeper
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.membership.shortage import FAILED_ATTEMPTS
 from swarmgrad.protocol.rules.parts import keepers
 from swarmgrad.protocol.rules.parts.grid import hostile_odds
 from swarmgrad.protocol.rules.parts.lines import capture, step_odds
 from swarmgrad.protocol.rules.parts.pledges import LATE_ODDS, Account, Lot, Pledges
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.step.proofs import Proofs
@@ -104,6 +106,36 @@ def test_an_author_cannot_pledge_again_for_another_coin(swarm):
     assert extend(swarm, 3, **empty).pledged == swarm.views[3].pledged
     with pytest.raises(Invalid, match="not due"):
         extend(swarm, 3, pledges=swarm.blocks[2].pledges[:1], **empty)
+
+
+def redrawn(swarm, change):
+    """The view after a redraw in the middle of the step, from a state with this change."""
+    old, state = swarm.views[3], swarm.views[3].state.draft()
+    change(state)
+    view = View(old.run, old.domain, old.verifier, state)
+    beacon = swarm.hosts[view.leader(2)].identity.bls_sign(view.domain.beacon(view.height, state.beacon))
+    block = replace(swarm.blocks[3], round=2, beacon=beacon, work=None, step=2, redraw=True, entries=())
+    return ledger.extend(view, ledger.sealed(view, block))
+
+
+def test_only_the_last_resort_of_new_batches_ends_open_pledges_and_it_is_paid_for(swarm):
+    before = swarm.views[3]
+    for redraws in range(2 * FAILED_ATTEMPTS):
+        after = redrawn(swarm, lambda state, redraws=redraws: setattr(state.membership, "redraws", redraws))
+        last = redraws + 1 == 2 * FAILED_ATTEMPTS
+        assert after.pledged == ({} if last else before.pledged)
+        assert (after.state.training.draw != before.state.training.draw) == last
+        assert after.state.training.pledges.account.failed == last * before.hostile
+
+
+def test_a_pledge_stays_open_when_its_author_comes_to_owe_a_smaller_batch(swarm):
+    after = redrawn(swarm, lambda state: state.training.efforts.update({AUTHOR: (4, 3)}))
+    assert after.effort(AUTHOR) == 4 and AUTHOR in after.pledged and AUTHOR not in after.authors
+
+
+def test_a_ban_fails_a_pledge(swarm):
+    after = redrawn(swarm, lambda state: state.membership.banned.add(AUTHOR))
+    assert AUTHOR not in after.pledged and after.state.training.pledges.account.failed == 1
 
 
 def test_no_complaint_strikes_a_sound_dealing_or_changes_a_key_in_use(swarm):

@@ -177,3 +177,16 @@ def test_a_run_goes_on_when_its_only_copy_is_put_back_beside_the_running_source(
     shutil.copytree(spare, source.shelf._folder, dirs_exist_ok=True)
     assert reaches(swarm, 60, 120)
     assert {*swarm.run.task.shard_names} <= source.peer._loader._held
+
+
+def test_checkers_on_late_lines_fetch_their_batches_although_the_authors_have_gone(streaming):
+    swarm = streaming([Profile(0.3) for _ in range(34)], 4000, 100)
+    ctx = swarm.hosts[0].peer.ctx
+    assert swarm.run_until(lambda: len(ctx.view.pledged) > 30, 60)
+    step, gone = ctx.view.state.training.step + 1, set(range(29, 34)) & ctx.view.pledged.keys()
+    for number in gone:
+        swarm.crash(swarm.hosts[number])
+    assert reaches(swarm, step, hosts=swarm.hosts[:29])
+    checks = Counter(fields["peer"] for _, fields in events(swarm, "checked") if fields["step"] == step)
+    assert gone and all(checks[author] >= 3 for author in gone)
+    assert ctx.view.state.training.pledges.account.failed == 0
