@@ -68,8 +68,9 @@ def _digest(paths: list[Path]) -> str:
 def read_plan(folder: Path) -> Plan:
     try:
         fields = msgspec.json.decode((folder / PLAN_FILE).read_bytes(), type=dict[str, object])
-        if isinstance(scenario := fields.get("scenario"), dict):
-            scenario.pop("audit_rate", None)  # A migrated folder's plan has it.
+        match fields:
+            case {"scenario": {"rules": dict(rules)}}:
+                rules.pop("audit_rate", None)  # A migrated folder's plan has it.
         plan = msgspec.convert(fields, Plan, str_keys=True)
     except msgspec.DecodeError as error:
         raise UserError(f"{folder / PLAN_FILE} is not a run's plan ({error}): use another folder") from error
