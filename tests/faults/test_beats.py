@@ -11,6 +11,7 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Application, Signed
 from swarmgrad.protocol.types.statements import Call, Plan
@@ -101,7 +102,8 @@ def test_distant_voters_keep_their_seats_by_one_summed_signature():
 
 
 def regroup(leader):
-    leader._stage.voting.after(19.5, lambda: leader._propose(None, (), hashed=False))
+    stage = leader._stage
+    leader.beat = lambda **_: leader._proposed < stage.round and leader._propose(None, (), hashed=False)
 
 
 def hurry(leader):
@@ -131,7 +133,7 @@ def call_off_the_checks(leader):
 
 @pytest.mark.parametrize("meddle", [regroup, hurry, run_the_clock, redraw, plan_nothing, call_off_the_checks])
 def test_hostile_leaders_of_beats_neither_delay_the_step_nor_evict_anybody(meddle, monkeypatch):
-    review, hostile, turns = Leader.review, range(17, 20), set()
+    review, drawn, hostile, turns = Leader.review, View.leader, range(17, 20), set()
 
     def lead(leader):
         stage = leader._stage
@@ -141,13 +143,18 @@ def test_hostile_leaders_of_beats_neither_delay_the_step_nor_evict_anybody(meddl
             meddle(leader)
         review(leader)
 
+    def lucky(view, round):
+        return hostile[round] if view.height in (3, 6, 9) and round < 3 else drawn(view, round)
+
     monkeypatch.setattr(Leader, "review", lead)
+    monkeypatch.setattr(View, "leader", lucky)
     swarm = slow_swarm(20, 300)
     swarm.checker.hostile = frozenset(hostile)
     assert swarm.run_until(lambda: swarm.step == 1, 1100)
     blocks, state = swarm.checker.blocks, swarm.checker.view.state
     assert len(turns) >= 2 and not swarm.noted("evicted")
     assert state.clock <= swarm.now and len(blocks) <= swarm.now / 18 + 1
-    assert not any(block.redraw for block in blocks)
+    assert all(block.seconds or block.round for block in blocks[:-1])
+    assert not any(block.redraw for block in blocks) and not state.training.lapses
     assert all(block.interlude for block in islice(blocks, 400 // 20, len(blocks) - 1))
     assert_nothing_was_computed_twice(swarm)
