@@ -12,6 +12,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Application, Signed
 from swarmgrad.protocol.types.statements import Call, Plan
@@ -158,3 +159,15 @@ def test_hostile_leaders_of_beats_neither_delay_the_step_nor_evict_anybody(meddl
     assert not any(block.redraw for block in blocks) and not state.training.lapses
     assert all(block.interlude for block in islice(blocks, 400 // 20, len(blocks) - 1))
     assert_nothing_was_computed_twice(swarm)
+
+
+def test_beats_do_not_renew_the_wait_for_a_plan_that_cannot_be_made(monkeypatch):
+    swarm, plan = slow_swarm(7, 100, local_steps=1), Planner.plan
+    swarm.advance(1, seconds=1000)
+
+    def is_redrawn():
+        return any(block.redraw for block in swarm.checker.blocks)
+
+    monkeypatch.setattr(Planner, "plan", lambda planner: plan(planner) if is_redrawn() else None)
+    swarm.advance(1, seconds=3000)
+    assert is_redrawn()

@@ -106,8 +106,7 @@ class Height:
 
     def end(self) -> None:
         """Call once a block has been committed."""
-        if self._pacemaker.waiting == COMMIT:
-            self._pacemaker.expect(None, 0)
+        self._pacemaker.end()
 
     def touch(self) -> None:
         self.dirty = True

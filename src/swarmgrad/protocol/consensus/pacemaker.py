@@ -102,6 +102,12 @@ class Pacemaker:
             self._rest = 0 if stage.training or what in ROUND_TRIPS else idle_seconds(stage)
             self._after(self._patience + self._rest, self._remind)
 
+    def end(self) -> None:
+        """A block has been committed. If it is an interlude, the step's own wait goes on."""
+        ctx = self._stage.ctx
+        if self.waiting == COMMIT:
+            ctx.pace.record(COMMIT, min(ctx.now - self._since, OUTLIER * self._patience))
+
     def _follow_step(self, what: str | None) -> None:
         """A long wait goes on through rounds that end for other reasons, or attackers could renew it."""
         waits, now = self._waits, self._stage.ctx.now
