@@ -150,7 +150,7 @@ The rule cannot help [a lone heir that dies](bugs/handover-to-a-dead-voter.md) o
 ### Schedules
 
 `python benchmarks/schedules.py --volunteers` mixes breaks, leaves for good, power cuts, lost disks, restores with and without a reboot, and partitions. Owners give `--moved` when a peer asks and passes its check.
-It stands in for the marks, which need a real folder. Seeds 0 to 299 gave no fork, lost step or honest ban, and every swarm healed, in a median of 3 s. They catch a build whose lost disks trust themselves.
+It stands in for the marks, which need a real folder. Seeds 0 to 699 gave no fork, lost step or honest ban, and every swarm healed, in a median of 3 s. They catch a build whose lost disks trust themselves.
 
 ### What the model says
 
