@@ -32,6 +32,30 @@ These rivals were rejected on paper, and none was built.
 
 - With its record of the first height damaged, a young pruned ledger looked like a whole one with holes, and its peer went back to block 1. The oldest stored state now tells the two apart.
 - A peer whose ledger is over its limit takes a break, and only a running peer pruned. So a former archive would never have started. `join` now prunes it first.
+- The first formula for the ledger's room took 1 kB for a beat, which has under 400 bytes, and doubled all. With slow steps and 1,024 of them to a checkpoint, it asked for 1.3 GB and turned a default volunteer away.
+
+## Long runs
+
+`benchmarks/long_run.py`: real peers under `join`, with 500 floats, on a machine whose load was 30 to 57 on 32 cores. Each cell with a range has three tries. Disk and memory are the organizer's.
+The four peers met a kill or a newcomer every 1,000 steps. The lone one met a newcomer every 7,000, and was itself restarted at each row. Both ran the code that first joined from a signed state, with pruning on.
+
+| Peers | Step | Disk, MB | Memory, MB | Restart, s | Newcomer, s | Newcomer's memory, MB |
+|---|---|---|---|---|---|---|
+| 4 | 3,000 | 7.2 | 97 | 1.1 to 1.8 | 1.9 to 2.3 | 85 |
+| 4 | 10,000 | 7.2 | 105 | 1.4 to 1.5 | 2.0 to 2.4 | 85 |
+| 4 | 20,000 | 7.8 | 108 | 1.7 to 3.5 | 2.9 to 3.2 | 85 |
+| 4 | 30,000 | 8.5 | 111 | 1.1 to 1.5 | 1.9 to 2.3 | 85 |
+| 1 | 3,000 | 7.2 | 94 | 1.1 to 1.2 | 2.4 to 2.7 | 84 |
+| 1 | 30,000 | 8.0 | 108 | 1.0 to 1.1 | 2.0 to 2.1 | 85 |
+| 1 | 60,000 | 7.1 | 110 | 0.9 to 1.1 | 1.9 to 2.5 | 84 |
+
+No run reached 100,000 steps, which take about 75 minutes with one peer. The row of step 20,000 came near the highest load. The disk swings by the 2 MiB of the log.
+Memory still rose by 2 to 3 MB in 10,000 steps. The cause was not traced: no container of a simulated peer grew between steps 1,300 and 4,000, but for the members and the capped history that waits for downloaders.
+Three peers on commit 3b326605, with beats and lines, went from 7.5 to 8.2 MB of disk and from 96 to 102 MB of memory between steps 3,000 and 8,000.
+
+With 100,000 floats and the least limit, 26.7 MB, a lone peer took at most 14.5 MB in 7,000 steps. It made 20 steps a second, and so pruned its recent steps before `verify` had come to replay them, which `verify` said.
+
+`join` foretold 73 kB and 4.01 MB of writes a step for 500 and 3M floats among four peers. The kernel counted 61 kB and 4.03 MB. Both then included a saved bundle. The share of mapped files was not measured.
 
 ## Crashes
 
@@ -40,13 +64,13 @@ with a random half of its unsynced pages and names undone. With SQLite's syncs t
 
 ## Sizes
 
-`benchmarks/signed_state.py state`, with 5% of inputs missing. The last column is what `join` asks for at least. It is a bound by formula, with 8 hops, a half unused database and the log.
+`benchmarks/signed_state.py state`, with 5% of inputs missing. The last column is what `join` asks for at least. It is a bound by formula, with 8 hops, the log, and 120 bytes of pledges a member in each step, which the other columns leave out.
 
 | Members | Dataset | Block, kB | State, kB | 100,000 blocks, MB | Room at any age, MB |
 |---|---|---|---|---|---|
 | 100 | no | 8.2 | 65 | 820 | 16 |
 | 100 | yes | 8.2 | 485 | 820 | 20 |
-| 1,800 | no | 53 | 1,453 | 5,250 | 49 |
-| 1,800 | yes | 53 | 9,098 | 5,250 | 155 |
+| 1,800 | no | 53 | 1,453 | 5,250 | 83 |
+| 1,800 | yes | 53 | 9,098 | 5,250 | 188 |
 
 Bans come on top, with two blocks and the exhibits of each. The state still grows by 200 bytes for each member ever admitted.

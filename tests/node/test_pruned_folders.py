@@ -9,6 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.cli.main import main
 from swarmgrad.errors import Invalid
@@ -27,6 +28,7 @@ from swarmgrad.node.inspect.salvage import course_of
 from swarmgrad.node.inspect.shrinking import shrink
 from swarmgrad.node.inspect.verification import verify
 from swarmgrad.node.overview.watcher import Watcher
+from swarmgrad.node.setup import ledger_size
 from swarmgrad.node.storage import records
 from swarmgrad.node.storage.records import cast_suspicion
 from swarmgrad.node.storage.store import DATABASE, EARLIER, Store
@@ -251,3 +253,19 @@ def test_a_former_archive_shrinks_to_its_new_limit_before_it_starts(tmp_path, mo
     assert (home.path / DATABASE).stat().st_size < before / 2
     with closing(Store(home.path, readonly=True)) as store:
         assert History(store, swarm.run, lambda: None).model_at(STEPS)
+
+
+def test_a_ledger_of_mostly_beats_is_pruned_and_keeps_to_its_forecast(tmp_path, monkeypatch):
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 8)
+    swarm = OnDisk(home := Home(tmp_path), [Profile(gradient_seconds=70) for _ in range(2)])
+    host = swarm.hosts[0]
+    assert swarm.run_until(lambda: swarm.step_of(host) == 60, 100_000)
+    with closing(host.store) as store:
+        assert store.height() > 180 and store.first() > 40
+        steps = 60 - host.engine.history.block(store.first()).hashed_step
+        size = sum(map(len, store.records(store.first(), store.height())))
+    assert size <= steps * ledger_size.step_bytes(replace(swarm.run, step_seconds=swarm.now / 60), 2)
+    assert restart(swarm, home).view.state.training.step == 60
+    with closing(EventLog(home.events_file)), closing(Watcher(home)) as watcher:
+        assert len(watcher.look().radius.recent) == steps
+    assert verify(home).replayed[-32:] == list(range(29, 61))
