@@ -323,7 +323,7 @@ class Cell:
         stage, state = self.stage, self.stage.view.state
         if self.led_at > clock.ticks_ago(state, clock.ABSENCE_TICKS):
             # Those who have gone cannot tell the new leader, and their checks would have to be done again.
-            oldest = clock.ticks_ago(state, clock.REMINDER_TICKS + 1)
+            oldest = clock.ticks_ago(state, 0)
             for signed in self._reports.seen:
                 if state.membership.seen[signed.signer] < oldest or signed.signer in state.membership.away:
                     stage.router.to(stage.leader, signed)
