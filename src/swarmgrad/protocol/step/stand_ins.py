@@ -55,7 +55,7 @@ class StandIns:
                 # Some reports are of earlier coins, and a leader that is new has only now got them.
                 own = turns * stage.ctx.gradient_seconds or usual
                 usual = LATE_SLACK * min(
-                    max(usual, own / LATE_SLACK), own * LATE_SLACK if stage.round else inf
+                    max(usual, own / LATE_SLACK), own * LATE_SLACK if stage.round or stage.is_long else inf
                 )
             elif stage.round or stage.view.height > stage.height:
                 # The reports have only now been passed on to me, so I go by my own machine.
