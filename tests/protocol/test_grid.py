@@ -1,9 +1,13 @@
 """Seating, and the counts that safety rests on."""
 
+from collections import Counter
 from itertools import combinations
+from types import SimpleNamespace
 
 import pytest
 
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.protocol.rules.membership.membership import deal_odds
 from swarmgrad.protocol.rules.parts.grid import (
     CAPTURE_ODDS,
     Grid,
@@ -13,6 +17,7 @@ from swarmgrad.protocol.rules.parts.grid import (
     majority,
     quorum,
 )
+from swarmgrad.protocol.rules.parts.lines import RUN_ODDS
 from swarmgrad.protocol.sync.recovery import fewest_witnesses
 from swarmgrad.protocol.types.run import Rules
 
@@ -79,7 +84,17 @@ def test_each_committee_gets_its_share_of_the_dialable_and_of_the_willing(seed):
         assert len(shares) > 1 and max(shares) - min(shares) <= 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the odds are bounded for each layout alone")
-def test_no_committee_is_ever_captured_in_99_long_runs_of_100():
-    layouts = 100_000 // Rules().layout_blocks
-    assert layouts * capture_odds(1000, committee_count(1000, 1000)) < 0.01
+@pytest.mark.parametrize("peers", [100, 1000])
+def test_the_committees_of_a_long_run_stay_within_its_odds_even_with_a_layout_for_each_step(peers):
+    run = SimpleNamespace(steps=100_000, start=0, rules=Rules())
+    deals = Counter(deal_odds(run, deal) for deal in range(1, 100_001))
+    counts = {odds: committee_count(peers, peers, None, odds) for odds in deals}
+    assert sum(deals[odds] * capture_odds(peers, count) for odds, count in counts.items()) < RUN_ODDS
+    assert min(counts.values()) > 1
+
+
+def test_a_longer_run_is_dealt_larger_committees():
+    views = [
+        Simulation([Profile() for _ in range(100)], steps=n).hosts[0].peer.ctx.view for n in (10, 100_000)
+    ]
+    assert [(len(view.grid.committees), view.state.membership.deals) for view in views] == [(5, 1), (3, 1)]

@@ -96,7 +96,7 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
         ),
         trials=Trials(),
     )
-    state.membership.layout = membership.first_layout(rules, state)
+    state.membership.layout = membership.first_layout(run, state)
     batches.deal(run, state)
     return View(run, Domain(run_id), verifier, state)
 

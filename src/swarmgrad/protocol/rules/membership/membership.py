@@ -1,6 +1,7 @@
 """Ledger rules for coming, going and seating. Only a ban changes the voters without a new layout."""
 
 from collections.abc import Collection, Sequence
+from fractions import Fraction
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -14,14 +15,17 @@ from swarmgrad.protocol.rules.parts.grid import (
     fewest_voters,
     quorum,
 )
+from swarmgrad.protocol.rules.parts.lines import step_odds
 from swarmgrad.protocol.rules.state import clock, roll
 from swarmgrad.protocol.rules.state.state import LedgerEvent, Roster, State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Signed, Work, require
-from swarmgrad.protocol.types.run import Member, PeerId, Rules, name_peers
+from swarmgrad.protocol.types.run import Member, PeerId, Rules, Run, name_peers
 from swarmgrad.protocol.types.statements import Presence
 
+FIRST_DEALS = 16
+"""A run plans for so many layouts while its members arrive, and twice as many as its steps call for."""
 NOTICE_BLOCKS = 2
 """A layout is announced this far ahead, so that peers can dial their new neighbours."""
 ROSTER_BLOCKS = 14
@@ -158,8 +162,8 @@ def note_signers(state: State, signers: bytes) -> None:
         state.membership.seen[peer] = state.height
 
 
-def first_layout(rules: Rules, state: State) -> Layout:
-    return _draw(state, _roster(rules, state), 0)
+def first_layout(run: Run, state: State) -> Layout:
+    return _draw(run, state, _roster(run.rules, state), 0)
 
 
 def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
@@ -180,7 +184,8 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
         news += _end_probations(state)
 
     if block.redraw:
-        state.membership.layout = narrowed(state, _draw(state, _seated(state), state.membership.redraws))
+        drawn = _draw(view.run, state, _seated(state), state.membership.redraws)
+        state.membership.layout = narrowed(state, drawn, deal_odds(view.run, state.membership.deals))
         state.membership.layout_since = state.height
         state.membership.redraws += 1
     if state.membership.layout_since == state.height:
@@ -292,7 +297,7 @@ def _prepare_layout(view: View, state: State, block: Block) -> None:
             set(state.membership.uncounted) if _seating(view.run.rules, state).whole else set()
         )
     if state.membership.roster and state.membership.roster.deal_at <= state.height:
-        state.membership.next_layout = layout = _draw(state, state.membership.roster, 0)
+        state.membership.next_layout = layout = _draw(view.run, state, state.membership.roster, 0)
         state.membership.roster, state.membership.answered_at = None, state.height
         state.membership.next_layout_at = state.height + NOTICE_BLOCKS
         # An entry in this very block is an answer, unless it may have waited until its author went.
@@ -466,8 +471,15 @@ def _seated(state: State) -> Roster:
     )
 
 
-def _draw(state: State, roster: Roster, squeeze: int) -> Layout:
+def deal_odds(run: Run, deal: int) -> Fraction:
+    """The chance of a captured committee that a run's nth layout may take, however many there will be."""
+    return step_odds(FIRST_DEALS + 2 * (run.steps - run.start) // run.rules.layout_blocks, deal)
+
+
+def _draw(run: Run, state: State, roster: Roster, squeeze: int) -> Layout:
     willing, dialable = set(roster.willing), set(roster.dialable)
+    state.membership.deals += 1
+    odds = deal_odds(run, state.membership.deals)
     return draw_layout(
-        roster.voters, willing, roster.probationers, state.beacon, squeeze, roster.hostile, dialable
+        roster.voters, willing, roster.probationers, state.beacon, squeeze, roster.hostile, dialable, odds
     )

@@ -5,6 +5,7 @@ A *lapse* has no such limit and needs no step, since a majority of the owner's c
 """
 
 from collections.abc import Iterable
+from fractions import Fraction
 
 from msgspec.structs import replace
 
@@ -62,13 +63,13 @@ def lacks_owners(state: State, layout: Layout) -> bool:
     return bool(preferred) and any(map(preferred.isdisjoint, committees))
 
 
-def narrowed(state: State, layout: Layout) -> Layout:
+def narrowed(state: State, layout: Layout, odds: Fraction) -> Layout:
     """The same seats, in few enough columns for each to have an owner that may deliver.
 
     A leader chooses its block's lapses, and so could try many deals if they decided the order of the seats.
     """
     while lacks_owners(state, layout):
-        fewer = committee_count(len(layout.seats), layout.committees - 1, layout.hostile)
+        fewer = committee_count(len(layout.seats), layout.committees - 1, layout.hostile, odds)
         layout = replace(layout, committees=fewer)
     return layout
 

@@ -18,6 +18,7 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.types.run import HOSTILE_PERCENT, PeerId
 
 CAPTURE_ODDS = Fraction(1, 10_000)
+"""No layout takes more. Each has its share of the whole run's odds."""
 MIN_ROWS = 3
 MIN_TILES = 6
 """Columns are split only as far as leaves each this many tiles, so that no owner weighs too much in one."""
@@ -68,10 +69,10 @@ def capture_odds(peers: int, committees: int, hostile: int | None = None) -> Fra
 
 
 @cache
-def committee_count(peers: int, limit: int, hostile: int | None = None) -> int:
+def committee_count(peers: int, limit: int, hostile: int | None = None, odds: Fraction = CAPTURE_ODDS) -> int:
     """The most committees, up to about a square, that keep capture unlikely."""
     widest = min(limit, peers // MIN_ROWS, isqrt(peers * 11 // 10))
-    return next((c for c in range(widest, 1, -1) if capture_odds(peers, c, hostile) <= CAPTURE_ODDS), 1)
+    return next((c for c in range(widest, 1, -1) if capture_odds(peers, c, hostile) <= odds), 1)
 
 
 def column_count(peers: int, committees: int) -> int:
@@ -112,6 +113,7 @@ def draw_layout(
     squeeze: int,
     hostile: int | None = None,
     dialable: Collection[PeerId] = (),
+    odds: Fraction = CAPTURE_ODDS,
 ) -> Layout:
     """Deal the willing voters first, so that each committee gets its share of possible owners.
 
@@ -121,8 +123,8 @@ def draw_layout(
     order = draws.shuffled(voters, derive("layout", seed))
     order = sorted(order, key=lambda peer: (peer not in willing, peer not in dialable))
     hostile = most_hostile(len(voters)) if hostile is None else hostile
-    limit = min(len(willing), committee_count(len(voters), len(voters), hostile) >> squeeze)
-    committees = committee_count(len(voters), limit, hostile)
+    limit = min(len(willing), committee_count(len(voters), len(voters), hostile, odds) >> squeeze)
+    committees = committee_count(len(voters), limit, hostile, odds)
     return Layout(tuple(order), tuple(probationers), committees, len(willing), hostile, len(dialable))
 
 

@@ -161,6 +161,8 @@ class Membership(_Part, kw_only=True):
     layout_since: int = 0
     layout_tries: int = 0
     """The ledger's `tries` as of that block."""
+    deals: int = 0
+    """How many layouts have been dealt. Each takes a share of the run's odds of a captured committee."""
     roster: Roster | None = None
     next_layout: Layout | None = None
     next_layout_at: int = 0
