@@ -8,9 +8,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
 - [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)
 - [A task with autocast got honest peers suspended](autocast-punishes.md)
-- [Liars that are caught leave a backdoor in single steps](backdoor-in-single-steps.md)
 - [A bias within the audits' tolerance plants a backdoor in a long run](backdoor-within-tolerance.md)
-- [A long run is likely enough to have a captured committee](committees-in-long-runs.md)
 - [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
 - [A few quick peers can make a run begin with a redraw](first-step-redraws.md)
 - [A classifier that fits its data gets honest peers suspended](fitted-models-suspend-honest-peers.md)
@@ -26,7 +24,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Quantization-aware training crashed `init`, and a fused quantizer can still stop a run](quantizer-crashes-init.md)
 - [A calm swarm learns rare classes worse than one process](rare-classes-are-clipped.md)
 - [A record's aggregate is up to twice what braking SGD took](records-ignore-the-brakes.md)
-- [Rounds that have all shrunk grow back only to half](rounds-stay-halved.md)
 - [A schedule for accumulated gradients ended after a quarter of the run](schedule-ends-early.md)
 - [A SIGTERM as a break begins or ends kills the peer, or is lost](sigterm-around-a-break.md)
 - [Training resumes slowly after faults](slow-resumption.md)

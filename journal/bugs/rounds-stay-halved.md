@@ -1,4 +1,4 @@
-# Rounds that have all shrunk grow back only to half
+# Rounds that have all shrunk grew back only to half
 
 **Found by** the second reading of a test that had been changed to ask for one growth.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A member grows its round only to what fits in the time that the tiles take, and the others' short rounds set that time.
 
-**Open.** No fix was tried. Scaling that time by the trainers' mean effort would also tell truly slow machines to grow.
+**Fix.** A member that is never late, and whose round is no shorter than the middle one, tries twice the length. If it is then late, it shrinks again.
 
-**Test.** `test_rounds_that_have_all_shrunk_become_whole_again` in `tests/faults/test_rounds.py` is expected to fail.
+**Test.** `test_rounds_that_have_all_shrunk_become_whole_again` in `tests/faults/test_rounds.py`.

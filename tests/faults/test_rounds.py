@@ -204,7 +204,6 @@ def test_rounds_grow_again_although_all_have_shrunk(peers):
     assert all(swarm.checker.view.effort(peer) > 1 for peer in range(peers))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each fits its round to the others' halves")
 @pytest.mark.parametrize("peers", [3, 8])
 def test_rounds_that_have_all_shrunk_become_whole_again(monkeypatch, peers):
     """That takes three growths, so the waits between them are shortened."""

@@ -22,7 +22,7 @@ def test_sgd_converges_at_a_share_of_its_highest_stable_rate(momentum, share, st
     monkeypatch.setattr(simulation, "default_optimizer", lambda *_: sgd)
     profiles = [Profile() for _ in range(PEERS)]
     swarm = Simulation(profiles, steps=steps, task="steep:make", options={}, precision=Precision())
-    if not swarm.run_until(lambda: swarm.notes and swarm.notes[-1][2].event == "finished", 3600):
+    if not swarm.run_until(lambda: any(note.event == "finished" for *_, note in swarm.notes[-8:]), 3600):
         pytest.fail("the run stalled")
     task, velocity = swarm.task, 0
     alone = task.initial()
@@ -30,4 +30,4 @@ def test_sgd_converges_at_a_share_of_its_highest_stable_rate(momentum, share, st
         seeds = [gradients.due(view, peer, b"").batch_seed for peer in range(PEERS)]
         velocity = momentum * velocity + np.mean([task.gradient(alone, seed, 1) for seed in seeds], 0)
         alone = alone - sgd.learning_rate * velocity
-    assert task.loss(swarm.hosts[swarm.notes[-1][1]].engine.model.parameters) < 2 * task.loss(alone)
+    assert task.loss(max(swarm.hosts, key=swarm.step_of).engine.model.parameters) < 2 * task.loss(alone)

@@ -76,7 +76,7 @@ def suspended_with(monkeypatch, install):
     install("sure.py", SURE)
     usual = Engine.gradient
 
-    def run(size, error, times=1):
+    def run(size, error, times=1, steps=12):
         def fitted(engine, *given):
             task = engine.task
             own = engine is skirmish.simulation.hosts[6].engine
@@ -84,7 +84,7 @@ def suspended_with(monkeypatch, install):
             return usual(engine, *given) * np.float32(times if own else 1)
 
         monkeypatch.setattr(Engine, "gradient", fitted)
-        skirmish = Skirmish(None, 7, 12, task="sure:make", task_options={})
+        skirmish = Skirmish(None, 7, steps, task="sure:make", task_options={})
         return skirmish.run().suspended.keys()
 
     return run
@@ -118,7 +118,7 @@ def test_a_task_whose_own_start_is_fitted_allows_them_too(suspended_with, instal
     strict=True, raises=AssertionError, reason="the whole gradient is too long to get any room"
 )
 def test_a_model_that_is_sure_of_only_some_examples_allows_them_too(suspended_with):
-    assert not suspended_with(np.repeat([0.1, 1e-6], 2048), 3e-7)
+    assert not suspended_with(np.repeat([0.1, 1e-6], 2048), 3e-7, steps=48)
 
 
 def test_a_lie_that_a_juror_would_barely_convict_draws_no_accusation(suspended_with):

@@ -22,6 +22,7 @@ from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.jobs import ClipTile, Job
 from swarmgrad.protocol.rules.parts.grid import most_hostile
 from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training import confirmations, roots
 from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block
@@ -104,6 +105,8 @@ class Plot:
         self.trigger: Trigger
         self.inputs: set[tuple[int, PeerId]] = set()
         """The step and the author of each false gradient."""
+        self.roots: set[bytes] = set()
+        """Of those gradients. An ally that checks one may expect a lie that its author has not told."""
         self.tiles: set[tuple[int, int, int]] = set()
         """The height, the row and the column of each false tile."""
         self._aimed: dict[int, tuple[Vector, Vector]] = {}
@@ -145,12 +148,13 @@ class Plot:
         return centre + offset
 
     def weights(self, blocks: list[Block]) -> list[float]:
-        """The lies' share of each step."""
+        """The lies' share of each step. One that is confirmed counts in full, now or as a debt."""
         found = []
         for block in blocks:
             if work := block.work:
                 inputs = np.mean([bitmap.count(result.contributors) for result in work.slices])
-                false = sum(work.share_of(peer) for step, peer in self.inputs if step == block.step)
+                confirmed = confirmations.unpack(work.roots)
+                false = sum(root in self.roots for root in confirmed.values())
                 rows = [(work.slices[c].rows, row) for height, row, c in self.tiles if height == block.height]
                 forged = sum(bitmap.contains(used, PeerId(row)) / bitmap.count(used) for used, row in rows)
                 found.append(float(false / inputs + forged / len(work.slices)))
@@ -171,7 +175,10 @@ class Plant(Attack):
             plot.inputs.discard(told)
             return honest
         plot.inputs.add(told)
-        return plot.lie(scene, len(liars) / len(scene.view.grid.place))
+        lie, codec = plot.lie(scene, len(liars) / len(scene.view.grid.place)), scene.view.codec()
+        packed = codec.encode(np.asarray(lie, np.float32), scene.spec.rounding_key)
+        plot.roots.add(roots.of_inputs(codec, scene.spec, packed)[0])
+        return lie
 
     def result(self, job: Job[Any], result: Any) -> Any:
         plot, scene = self.plot, self.scene

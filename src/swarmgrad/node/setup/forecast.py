@@ -161,10 +161,12 @@ class Forecast:
     def sending_seconds(self, length: int, steps: int, precision: Precision) -> float:
         return self.upload_bytes(length, steps, precision) * 8e-6 / self.mbit
 
+    def _exchange_seconds(self, length: int, steps: int, precision: Precision) -> float:
+        return self.sending_seconds(length, steps, precision) + ROUND_TRIPS * ROUND_TRIP_SECONDS[self.network]
+
     def step_seconds(self, length: int, steps: int, precision: Precision) -> float:
         """With rounds of this `length`. Others' work is checked during the exchange."""
-        computing, sending = self.computing_seconds(length), self.sending_seconds(length, steps, precision)
-        exchange = sending + ROUND_TRIPS * ROUND_TRIP_SECONDS[self.network]
+        computing, exchange = self.computing_seconds(length), self._exchange_seconds(length, steps, precision)
         repeats = turns(self.peers, self.trainers if length > 1 else self.peers, steps)
         return max(computing + exchange, repeats * computing)
 
@@ -189,7 +191,9 @@ class Forecast:
             return rounds.step_seconds(length, gradients // length or 1, fitted) / length
 
         length = next((n for n in range(2, longest) if pace(n) <= 1.1 * pace(MAX_LOCAL_STEPS)), longest)
-        return length if LEAST_GAIN * pace(length) <= self.step_seconds(1, gradients, Precision()) else 1
+        # Rounds also need fewer checks, but only because fewer members train. That is no gain.
+        single = self.computing_seconds(1) + self._exchange_seconds(1, gradients, Precision())
+        return length if LEAST_GAIN * pace(length) <= single else 1
 
 
 def choose_length(forecast: Forecast, shards: Path, gradients: int) -> int:

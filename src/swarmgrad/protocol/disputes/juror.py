@@ -121,7 +121,11 @@ class Juror:
             return
         trial.blobs = trial.expected = None
         trial.attempted = cases.TERMS  # No later jury needs me to recompute it.
-        weigh(self._health, trial.scope, Claim(view, accusation, blobs, expected), partial(self._cast, trial))
+        claim, seconded = (
+            Claim(view, accusation, blobs, expected),
+            trial.case.refuted and isinstance(expected, bytes),
+        )
+        weigh(self._health, trial.scope, claim, partial(self._cast, trial), seconded=seconded)
 
     def _cast(self, trial: _Trial, finding: Finding | None) -> None:
         ctx = self._ctx

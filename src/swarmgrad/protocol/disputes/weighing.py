@@ -11,10 +11,18 @@ from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.statements import Charge
 
 
-def weigh(health: Health, scope: Scope, claim: Claim, then: Callable[[Finding | None], None]) -> None:
+def weigh(
+    health: Health,
+    scope: Scope,
+    claim: Claim,
+    then: Callable[[Finding | None], None],
+    *,
+    seconded: bool = False,
+) -> None:
     """Work is found wrong only if two computations agree on that.
 
-    There is no finding if they do not, or if I no longer hold the parameters.
+    Where my result is `seconded`, a line has made the other. There is no finding if they
+    do not, or if I no longer hold the parameters.
     """
 
     def confirmed(result: Finding | Unsteady | None) -> None:
@@ -24,7 +32,7 @@ def weigh(health: Health, scope: Scope, claim: Claim, then: Callable[[Finding | 
         then(result if result is Finding.INNOCENT or health.fit else None)
 
     def checked(result: Finding | Unsteady) -> None:
-        if result is Finding.INNOCENT or claim.accusation.charge is not Charge.GRADIENT:
+        if seconded or result is Finding.INNOCENT or claim.accusation.charge is not Charge.GRADIENT:
             return confirmed(result)
         return scope.run(Confirm(gradients.disputed(claim.accusation)[0], claim), confirmed)
 

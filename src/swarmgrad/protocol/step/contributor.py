@@ -246,7 +246,7 @@ class Contributor:
         tiles = ctx.pace.typical("tiles", guess, fewest_samples=2)
         limit = tiles / (HOPEFUL_SHARE if self._misses else TIMELY_SHARE)
         if self._seconds:
-            missing = self._misses >= MAX_MISSES
+            missing = self._misses > 1
             late = missing or self._seconds > limit
             fitting = self._fitting(tiles * (TIMELY_SHARE if missing else 1 if late else HOPEFUL_SHARE))
             if not (late or self._misses) and median_low(map(ctx.view.effort, ctx.view.grid.place)) <= effort:
