@@ -12,7 +12,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 4. [The roll](roll.md): who may vote, and why a swarm pauses when too many sleep.
 5. [Exact arithmetic](exact-arithmetic.md): what lets an audit compare hashes.
 6. [Checked rounds](checked-rounds.md): how work is checked before it counts.
-7. [Backdoor cures](backdoor-cures.md): why the sampled audits of single steps fail, and what is to replace them.
+7. [Backdoor cures](backdoor-cures.md): why the sampled audits of single steps failed, and what has replaced them.
 8. [Steering by choice](steering.md): what attackers can do without a lie.
 9. [Recovery](recovery.md): how lost disks forked the ledger, and the rule that ended it.
 10. [Lifecycle](lifecycle.md): how volunteers come and go during long steps.
@@ -55,11 +55,11 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Fine-tuning](fine-tuning.md) | Why did rounds lose on pretrained models? | current |
 | [Mechanisms](mechanisms.md) | What does each optional one gain, and how far has the protocol grown? | changed in part |
 | **Catching liars** | | |
-| [Audit policy](audit-policy.md) | Whom to audit, how often, and can lies be undone? | changed in part |
+| [Audit policy](audit-policy.md) | Whom to audit, how often, and can lies be undone? | reversed |
 | [Audit thresholds](audit-thresholds.md) | How far apart are honest gradients? | reversed |
 | [Claims](claims.md) | What may an audit let pass, and what becomes of a bad batch or a flaky machine? | changed in part |
 | [Fitted models](fitted-models.md) | How much room for rounding does a model need once it fits its data? | current |
-| [Gradient audit timing](gradient-audit-timing.md) | Audit after one's own gradient, or instead of it? | current |
+| [Gradient audit timing](gradient-audit-timing.md) | Audit after one's own gradient, or instead of it? | reversed |
 | [Batch size](batch-size.md) | Who chooses the size of a batch? | changed in part |
 | [Tile audit](tile-audit.md) | One auditor for a tile, or secret chunks? | reversed |
 | [Tile checks](tile-checks.md) | Can wrong tiles be kept out for fewer bytes? | raced, not built |
@@ -67,7 +67,8 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Checked rounds](checked-rounds.md) | Who must repeat a round before it counts? | changed in part |
 | [No inexact rounds](no-inexact-rounds.md) | Why do rounds need an exact task? | current |
 | [Juries of newcomers](juries-of-newcomers.md) | Why does a new member's ballot count in full? | current |
-| [Backdoor cures](backdoor-cures.md) | How few lies plant a backdoor in single steps, and what will keep them out? | design not built |
+| [Backdoor cures](backdoor-cures.md) | How few lies plant a backdoor in single steps, and what will keep them out? | changed in part |
+| [Lines](lines.md) | How is every gradient confirmed without a certificate for each, and at what cost? | current |
 | [Late lines](late-lines.md) | How does a large swarm get by with four computations of each gradient? | current |
 | [Trial cost](trial-cost.md) | How few can judge a case, and who must wait? | changed in part |
 | **Checking the protocol** | | |
