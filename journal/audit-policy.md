@@ -1,6 +1,6 @@
 # Whom to audit, how often, and what to do about lies that got in
 
-**Changed in part.** Single steps are still audited by independent draws, but the few lies that those let through [can plant a backdoor](bugs/backdoor-in-single-steps.md). A false accusation [no longer switches vetoes off](bugs/vetoes-abused.md), and local rounds are [checked before they count](checked-rounds.md).
+**Reversed.** The few lies that sampled audits let through [could plant a backdoor](bugs/backdoor-in-single-steps.md), so [every gradient now has a line](lines.md).
 
 ## The problem
 

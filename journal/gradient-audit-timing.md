@@ -1,5 +1,7 @@
 # Auditing after one's own gradient, or instead of it
 
+**Reversed.** Sampled audits have given way to [lines](lines.md).
+
 ## The problem
 
 An audit is one more gradient. When the exchange is the slow part, it hides there. When the gradient is, the
