@@ -35,6 +35,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Topology](topology.md) | A grid, or a flat butterfly? | current |
 | [Grid and agreement](grid-and-agreement.md) | Can one certificate prove both agreement and audit? | changed in part |
 | [Narrow columns](pieces.md) | How few tiles can a committee do with, and who should send them? | changed in part |
+| [Pieces and roots](roots.md) | How can a gradient have one name on every grid, and what does that cost? | current |
 | [Speeds](speeds.md) | How can strangers agree on whose uplink is quick? | current |
 | [Slow uplinks](slow-uplinks.md) | How can a gradient count that cannot arrive within its step? | changed in part |
 | [Tile duty](tile-duty.md) | Should an owner that keeps missing steps rest? | changed in part |
@@ -65,6 +66,8 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Tile checks](tile-checks.md) | Can wrong tiles be kept out for fewer bytes? | raced, not built |
 | [Evidence and juries](evidence-and-juries.md) | Who may accuse, and what stops a storm of accusations? | changed in part |
 | [Checked rounds](checked-rounds.md) | Who must repeat a round before it counts? | changed in part |
+| [Computing once](computing-once.md) | What must change so that nobody repeats its own work, and no flaky machine is banned? | current |
+| [Rounds in one turn](one-turn.md) | How many should train, and what becomes of checkers that stay silent? | current |
 | [No inexact rounds](no-inexact-rounds.md) | Why do rounds need an exact task? | current |
 | [Juries of newcomers](juries-of-newcomers.md) | Why does a new member's ballot count in full? | current |
 | [Backdoor cures](backdoor-cures.md) | How few lies plant a backdoor in single steps, and what will keep them out? | changed in part |
@@ -110,7 +113,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Parity](parity.md) | Does a calm swarm export the model that PyTorch would, whatever the task? | review or measurement |
 | [Spectral norm](spectral-norm.md) | Why did such a model end below PyTorch's loss? | review or measurement |
 | [Recipes](recipes.md) | How does somebody else's optimizer, data folder or chat template get into a run? | changed in part |
-| [Hidden state](hidden-state.md) | What else does a task remember or draw on, and how would we know? | current |
+| [Hidden state](hidden-state.md) | What else does a task remember or draw on, and how would we know? | changed in part |
 | [Divergence](divergence.md) | When has a run failed, and which step is still good? | current |
 | **Costs and plumbing** | | |
 | [Baseline](baseline.md) | What did the first version cost, and what made it faster? | review or measurement |

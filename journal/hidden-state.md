@@ -1,5 +1,7 @@
 # Hidden state
 
+**Changed in part.** The watch on files by inotify and the page cache [is gone](computing-once.md#the-watchers), since one wrong result is no longer a ban.
+
 An auditor repeats a gradient in another process, with another past. Whatever a task remembers or draws on
 outside the vector therefore gives a wrong model or an honest ban. Users' ordinary scripts showed six ways:
 

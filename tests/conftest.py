@@ -13,6 +13,8 @@ from hypothesis import HealthCheck, settings
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.lab.simulator import simulation
+from swarmgrad.protocol.rules.state.state import Mark
+from swarmgrad.protocol.rules.trials import ladder
 
 MISSING_TOOL = re.compile("could not import|spin is not|chromium|nftables|byzfl|older interpreters")
 """The reasons for a skip that name something which `.ci/run` installs."""
@@ -92,3 +94,16 @@ def pytest_runtest_makereport():
 @pytest.hookimpl(wrapper=True, tryfirst=True)
 def pytest_make_collect_report():
     return _fail_if_ci_lacks_a_tool((yield))
+
+
+@pytest.fixture
+def no_second_chance(monkeypatch):
+    """In this process, a member is sentenced as if it had been marked before the run began."""
+    convict = ladder.convict
+
+    def as_marked(view, state, peer, *details):
+        if peer not in state.membership.banned:
+            state.trials.marks.setdefault(peer, Mark(0, 0))
+        return convict(view, state, peer, *details)
+
+    monkeypatch.setattr(ladder, "convict", as_marked)

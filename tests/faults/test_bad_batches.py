@@ -191,11 +191,12 @@ def test_the_first_gradient_is_let_go_before_it_is_computed_again():
 
     def compute(*_):
         held.append(sum(result() is not None for result in results))
-        results.append(weakref.ref(gradient := np.ones(8, np.float32)))
+        results.append(weakref.ref(gradient := np.ones(300, np.float32)))
         return gradient
 
-    calculator.Calculator(WatchedSwarm(1).run, compute, compute).gradient_to_sign(None, None)
-    assert held == [0, 0]
+    swarm = WatchedSwarm(1)
+    swarm.hosts[0].engine.gradient = compute
+    assert swarm.run_until(lambda: swarm.noted("computed"), 10) and held == [0, 0]
 
 
 def test_hidden_state_on_a_batch_of_the_accused_stops_no_juror():

@@ -1,14 +1,18 @@
 """A flaky task or device, or one that differs from all others, does not empty the swarm."""
 
+from collections import Counter
+
 import numpy as np
 import pytest
 
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute.engine import RETEST
+from swarmgrad.protocol.jobs import Confirm
 from swarmgrad.protocol.rules.membership import shortage
 from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.rules.trials import cases, fitness
+from swarmgrad.protocol.rules.trials import fitness
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 
 
@@ -47,23 +51,80 @@ def test_a_flaky_task_halts_the_swarm_with_its_cause_and_bans_nobody(exact, peer
     assert swarm.run_until(lambda: halted(swarm), 300)
     step = swarm.step
     swarm.wait(20)
-    assert swarm.step == step and not swarm.noted("suspect") and not swarm.noted("suspended")
+    assert swarm.step == step and not swarm.noted("banned")
     assert all("unseeded randomness" in swarm.noted("paused", host)[-1]["reason"] for host in swarm.hosts)
 
     unfit = [host for host in swarm.hosts if swarm.noted("unfit", host)]
-    assert len(unfit) < peers
     swarm.restart(swarm.hosts)
-    swarm.advance(6, swarm.hosts)
-    assert not swarm.checker.view.state.trials.unfit and all(map(swarm.contributed, unfit))
+    assert swarm.run_until(lambda: all(map(swarm.contributed, unfit)) and swarm.step > step + 3, 120)
+    assert not swarm.checker.view.state.trials.unfit
 
 
-def test_a_machine_signs_no_gradient_that_it_cannot_repeat():
+def marks(swarm):
+    return swarm.checker.view.state.trials.marks
+
+
+def test_a_machine_that_never_repeats_itself_is_marked_and_then_stops_itself(exact):
     swarm = started(8)
-    victim = swarm.hosts[0]
+    victim, sound = swarm.hosts[0], swarm.step + 1
     alter(victim, noisy(0, lambda spec: spec.peer == 0))
-    swarm.advance(20, swarm.hosts)
-    assert not swarm.noted("suspect") and swarm.checker.view.state.trials.unfit == {0}
+    swarm.advance(30, swarm.hosts)
+    assert marks(swarm).keys() == swarm.checker.view.state.trials.unfit == {0}
     assert "differed" in swarm.noted("unfit", victim)[0]["reason"]
+    assert not any(
+        block.work.share_of(0) for block in swarm.checker.blocks if block.work and block.step > sound
+    )
+
+
+@pytest.mark.parametrize("spoilt", [1, 300], ids=["one value", "all"])
+def test_one_fault_costs_a_suspension_and_a_second_is_never_signed(exact, spoilt):
+    swarm, faults, computed = started(8), [True], Counter()
+    victim = swarm.hosts[0]
+
+    def spoil(gradient, spec):
+        computed[spec] += 1
+        if spec.peer == 0 and faults and faults.pop():
+            return np.concatenate([-gradient[:spoilt], gradient[spoilt:]])
+        return gradient
+
+    alter(victim, spoil)
+    assert swarm.run_until(lambda: 0 in marks(swarm), 60)
+    assert 0 in swarm.checker.view.benched
+    swarm.advance(12, swarm.hosts)
+    assert swarm.contributed(victim) and not swarm.noted("unfit")
+    assert {count for spec, count in computed.items() if (spec.peer, spec.step) == (0, swarm.step)} == {2}
+    accused = len(swarm.noted("accused"))
+    faults.append(True)
+    swarm.advance(12, swarm.hosts)
+    assert not faults and swarm.noted("skipped", victim) and len(swarm.noted("accused")) == accused
+
+
+def test_a_sound_machine_computes_nothing_twice(exact):
+    swarm, computed = started(8), Counter()
+    alter(swarm.hosts[0], lambda gradient, spec: computed.update([spec]) or gradient)
+    swarm.advance(6, swarm.hosts)
+    assert len(computed) > 6 and set(computed.values()) == {1}
+
+
+def test_a_checker_that_sees_another_root_computes_again_and_is_not_even_marked():
+    swarm = started(14)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 0.5
+    swarm.advance(8, swarm.hosts)
+    alter(swarm.hosts[0], noisy(0, lambda spec: spec.peer != 0))
+    swarm.advance(8, swarm.hosts)
+    assert swarm.checker.view.state.trials.unfit == {0} and not swarm.noted("accused")
+
+
+def test_jurors_that_get_the_root_which_the_accuser_names_compute_it_once():
+    swarm, again = WatchedSwarm(14, hostile=[13], attack="sign-flip"), []
+    swarm.observers.append(lambda _, effect: again.append(isinstance(getattr(effect, "job", 0), Confirm)))
+    assert swarm.run_until(lambda: 13 in marks(swarm), 60) and not any(again)
+
+
+def test_a_checker_that_copies_roots_is_banned():
+    swarm = WatchedSwarm(14, hostile=[13], attack="echo")
+    assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned == {13}, 60)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -73,9 +134,8 @@ def test_machines_that_spoil_a_few_of_their_computations_are_not_banned(seed):
         chance = np.random.default_rng([seed, host.number])
         alter(host, noisy(host.number, lambda _, chance=chance: chance.random() < 0.02))
     swarm.run_until(lambda: halted(swarm) or swarm.step > 40, 60)
-    assert (
-        swarm.noted("unfit") and not swarm.noted("suspect") and not swarm.checker.view.state.membership.banned
-    )
+    assert swarm.noted("unfit") or marks(swarm)
+    assert not swarm.checker.view.state.membership.banned
 
 
 def test_a_false_accuser_cannot_use_a_flaky_task_to_ban(exact):
@@ -88,7 +148,7 @@ def test_a_false_accuser_cannot_use_a_flaky_task_to_ban(exact):
     assert halted(swarm) and {note["peer"] for note in swarm.noted("suspended")} <= {12, 13}
 
 
-def test_an_auditor_whose_two_results_differ_accuses_nobody_and_only_votes_until_it_restarts(exact):
+def test_a_checker_whose_two_results_differ_accuses_nobody_and_only_votes_until_it_restarts(exact):
     swarm = started(8)
     victim = swarm.hosts[0]
     alter(victim, noisy(0, lambda spec: spec.peer != 0))
@@ -103,44 +163,51 @@ def test_an_auditor_whose_two_results_differ_accuses_nobody_and_only_votes_until
 
 
 @pytest.mark.parametrize("peers", [4, 14])
-def test_a_device_that_always_differs_is_never_banned_from_an_inexact_task(monkeypatch, peers):
+def test_a_device_that_always_differs_is_stopped_with_advice_until_it_is_mended(exact, peers):
     """It passed the self-test, and its owner restarts it whenever it complains."""
-    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
     swarm = started(peers)
     victim = swarm.hosts[0]
-    for _ in range(cases.BANNING_OFFENCE + 1):
+    for _ in range(4):
         alter(victim, lambda gradient, _: -gradient)
         swarm.advance(50, swarm.hosts)
         swarm.restart([victim])
-    assert cases.offences(swarm.checker.view.state, 0) == cases.BANNING_OFFENCE - 1
-    assert "another machine" in swarm.noted("unfit", victim)[-1]["reason"]
-    assert {note["peer"] for note in swarm.noted("suspended")} == {0}
+    assert ["library versions" in note["reason"] for note in swarm.noted("unfit", victim)] == [True] * 4
+    assert marks(swarm).keys() == {0} and not victim.engine.history.model_at(marks(swarm)[0].case.step - 1)
+    assert swarm.run_until(lambda: swarm.contributed(victim), 60) and not victim.store.packs(RETEST)
 
 
-def test_a_liar_in_an_inexact_task_is_banned_at_its_third_offence(monkeypatch):
-    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
+def test_a_liar_is_banned_at_its_second_conviction(exact):
     swarm = WatchedSwarm(14, hostile=[12, 13], attack="drift")
     assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned == {12, 13}, 60)
-    told = swarm.noted("suspended", swarm.hosts[0])
-    assert [note["peer"] for note in told if note["reason"].startswith("contributor")].count(12) == 2
+    terms = [note for note in swarm.noted("suspended", swarm.hosts[0]) if "contributor" in note["reason"]]
+    assert sorted(note["peer"] for note in terms) == [12, 13]
     swarm.advance(3)
 
 
-def test_once_more_are_convicted_than_can_be_hostile_the_rest_only_stop_computing():
-    """Six of twenty machines compute other bytes, each the same ones every time."""
+def test_machines_that_each_differ_in_their_own_way_all_stop_and_come_back():
     swarm = started(20)
-    swarm.checker.hostile = frozenset(range(6))  # A wrong result that a machine has signed is evidence.
     for host in swarm.hosts[:6]:
         alter(host, lambda gradient, _, factor=2 + host.number: gradient * np.float32(factor))
     swarm.advance(80, swarm.hosts[6:])
-    state = swarm.checker.view.state
-    assert len(state.membership.banned) == 4 and state.membership.banned | state.trials.unfit == set(range(6))
+    assert swarm.checker.view.state.trials.unfit == set(range(6))
+    swarm.restart(swarm.hosts[:6])
+    assert swarm.run_until(lambda: all(map(swarm.contributed, swarm.hosts[:6])), 60)
 
-    spared = [host for host in swarm.hosts[:6] if host.number not in state.membership.banned]
-    assert all("library versions" in swarm.noted("unfit", host)[0]["reason"] for host in spared)
-    swarm.restart(spared)
-    assert swarm.run_until(lambda: all(map(swarm.contributed, spared)), 60)
-    assert swarm.checker.view.state.membership.banned == state.membership.banned
+
+def lie(swarm, host):
+    """It doubles its own gradients, and takes no notice of a conviction."""
+    swarm.checker.hostile |= {host.number}
+    host.peer._court.health.begin = lambda: None
+    alter(host, lambda gradient, spec: gradient * np.float32(1 + (spec.peer == host.number)))
+
+
+def test_once_more_are_convicted_than_can_be_hostile_nobody_is_banned_for_a_gradient():
+    swarm = started(20)
+    for host in swarm.hosts[:4]:
+        lie(swarm, host)
+    swarm.advance(40, swarm.hosts[4:])
+    terms = swarm.checker.view.state.trials.suspensions["contributor"]
+    assert min(terms[peer].count for peer in range(4)) > 1 and not swarm.noted("banned")
 
 
 def test_liars_that_come_one_after_another_do_not_add_up():
@@ -151,31 +218,29 @@ def test_liars_that_come_one_after_another_do_not_add_up():
         liar = swarm.join(Profile(parts=parts_for("sign-flip", first_step=1, settings={}, allies=())))
         assert swarm.run_until(lambda: liar.number in swarm.checker.view.state.membership.banned, 120)  # noqa: B023
         swarm.advance(3, swarm.hosts[:7])
-    assert not swarm.noted("suspended")
+    assert len(swarm.noted("suspended", swarm.hosts[0])) == 3
 
 
 def test_departures_between_convictions_do_not_spare_the_last_liar():
     """Three of twenty are hostile. The last lies once it is one of eleven, and the others are banned."""
     swarm = started(20)
-    swarm.checker.hostile = frozenset({1, 2, 3})
     for host in swarm.hosts[1:3]:
-        alter(host, lambda gradient, _: 2 * gradient)
+        lie(swarm, host)
     assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned == {1, 2}, 120)
     for host in swarm.hosts[13:]:
         swarm.leave([host], 120, for_good=True)
     swarm.advance(3)
     assert roll.size(swarm.checker.view.state) == 11
-    alter(swarm.hosts[3], lambda gradient, _: 2 * gradient)
-    assert swarm.run_until(lambda: 3 in swarm.checker.view.state.trials.convicted, 120)
-    assert swarm.checker.view.state.membership.banned == {1, 2, 3} and not swarm.noted("suspended")
+    lie(swarm, swarm.hosts[3])
+    assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned == {1, 2, 3}, 120)
+    assert len(swarm.noted("suspended", swarm.hosts[0])) == 3
 
 
 def test_admissions_between_convictions_do_not_lower_their_count():
     swarm = started(8)
-    swarm.checker.hostile = frozenset({0, 1})
     for host in swarm.hosts[:2]:
         newcomer = swarm.join(Profile())
         assert swarm.run_until(lambda: swarm.contributed(newcomer), 60)  # noqa: B023
-        alter(host, lambda gradient, _: 2 * gradient)
-        assert swarm.run_until(lambda: host.number in swarm.checker.view.state.membership.banned, 120)  # noqa: B023
+        lie(swarm, host)
+        assert swarm.run_until(lambda: host.number in swarm.checker.view.state.trials.convicted, 120)  # noqa: B023
     assert fitness.too_many_convicted(swarm.run.rules, swarm.checker.view.state)

@@ -1,22 +1,38 @@
-"""A machine that flips a bit, in a sum or in memory, signs nothing that would be held against it."""
+"""A machine that flips a bit, in a sum or in memory, is never banned, and that bit never counts."""
 
 from dataclasses import replace
 from itertools import count
 
 import pytest
 
-from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.rules.trials import evidence
 
 
-@pytest.fixture
-def swarm():
-    made = WatchedSwarm(8)
+@pytest.fixture(params=[False, True], ids=["clean", "marked"])
+def marked(request):
+    return request.param
+
+
+def started(*, marked, **options):
+    made = WatchedSwarm(8, **options)
     made.advance(2, made.hosts)
+    if marked:
+        engine, faults = made.hosts[0].engine, [1]
+        sound = engine.gradient
+        engine.gradient = lambda at, spec: sound(at, spec) + (faults.pop() if faults and not spec.peer else 0)
+        made.advance(14, made.hosts)
+        assert made.contributed(made.hosts[0]) and made.hosts[0].peer.ctx.marked
+        made.notes.clear()
     return made
+
+
+@pytest.fixture
+def swarm(marked):
+    return started(marked=marked)
 
 
 def flipped(data, bit=0):
@@ -33,8 +49,8 @@ def spoil(monkeypatch, swarm, kinds, owner, name, change, times=1):
     def faulty(*given, **named):
         if (call := next(calls)) >= times:
             return sound(*given, **named)
-        spoiled.append(call)
-        return change(sound(*given, **named), call)
+        spoiled.append(change(sound(*given, **named), call))
+        return spoiled[-1]
 
     def flaky(job):
         with monkeypatch.context() as patch:
@@ -55,15 +71,31 @@ def in_inputs(inputs, bit):
 
 
 def assert_no_harm(swarm, steps=30):
+    """A clean machine may be marked, and a marked one is not even accused. No wrong tile or slice counts."""
+    may_err = set() if swarm.hosts[0].peer.ctx.marked else {0}
+    recipes, true = {}, set()
+
+    def witness(host, effect):
+        job = getattr(effect, "job", None) if host.number else None
+        if isinstance(job, jobs.ClipSlice):
+            recipes[digest(evidence.combine_tiles(job.view, job.recipe, job.tiles).data)] = job.recipe
+        elif isinstance(job, jobs.RemakeTile) and evidence.remake(job.view, job.tile, job.bundle):
+            true.add(job.tile.outcome.digest)
+        elif isinstance(job, jobs.ClipTile):
+            true.add(host.engine.perform(job).outcome.digest)
+
+    swarm.observers.append(witness)
+    first = swarm.step + 2
     swarm.advance(steps, swarm.hosts)
-    assert not any(swarm.noted(event) for event in ("suspect", "accused", "suspended", "banned"))
+    events = "suspect", "accused", "suspended"
+    assert {note["peer"] for event in events for note in swarm.noted(event)} <= may_err
+    for block in swarm.checker.blocks:
+        for name in block.work.digests if block.work and block.step >= first else ():
+            assert true.issuperset(recipes[name].tiles)
 
 
-@pytest.mark.parametrize("rules", [{}, {"audit_rate": 1.0}], ids=["usual audits", "full audits"])
 @pytest.mark.parametrize(("job", "function"), [(jobs.ClipTile, "clip"), (jobs.ClipSlice, "combine_tiles")])
-def test_a_machine_that_spoils_one_sum_is_not_banned(monkeypatch, rules, job, function):
-    swarm = WatchedSwarm(8)
-    swarm.advance(2, swarm.hosts)
+def test_a_machine_that_spoils_one_sum_is_not_banned(monkeypatch, swarm, job, function):
     spoiled = spoil(monkeypatch, swarm, job, evidence, function, in_sum)
     assert_no_harm(swarm)
     assert spoiled
@@ -96,12 +128,13 @@ ROT = {
 
 
 @pytest.mark.parametrize("kinds", [(jobs.ClipTile,), (jobs.ClipSlice,), (jobs.RemakeTile, jobs.Check)])
-def test_bytes_that_go_bad_in_memory_bring_no_statement(swarm, kinds):
+def test_bytes_that_go_bad_in_memory_bring_no_ban(swarm, kinds):
     engine, swarm.strict = swarm.hosts[0].engine, False
     perform = engine.perform
     engine.perform = lambda job: perform(ROT[type(job)](job) if isinstance(job, kinds) else job)
     assert_no_harm(swarm)
-    assert {note["type"] for note in swarm.noted("mishandled")} == {"FaultyMachine"}
+    noticed = swarm.hosts[0].peer.ctx.marked or jobs.Check in kinds
+    assert {note["type"] for note in swarm.noted("mishandled")} == ({"FaultyMachine"} if noticed else set())
 
 
 def test_a_gradient_from_parameters_that_went_bad_is_not_signed(swarm):
@@ -123,9 +156,8 @@ def test_a_gradient_from_parameters_that_went_bad_is_not_signed(swarm):
 
 
 @pytest.fixture
-def rounds():
-    made = WatchedSwarm(8, options={"floats": 64, "local_steps": 4})
-    made.advance(2, made.hosts)
+def rounds(marked):
+    made = started(marked=marked, options={"floats": 64, "local_steps": 4})
     assert made.checker.view.run.task.has_rounds
     return made
 

@@ -100,6 +100,7 @@ def test_an_attester_is_not_sent_the_large_tile_that_it_clips_itself():
     assert all(block.work.share_of(peer) == 1 for block in swarm.checker.blocks for peer in range(12))
 
 
+@pytest.mark.usefixtures("no_second_chance")
 def test_a_wrong_tile_is_proved_where_its_carry_is_larger_than_an_input():
     skirmish = Skirmish("bad-tile", 32, steps=12).run_until_caught()
     codec = skirmish.checker.view.codec(4)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.parts.grid import hostile_odds
 from swarmgrad.protocol.rules.state.state import FIRST_SUSPENSION_BLOCKS
-from swarmgrad.protocol.rules.trials import cases, juries
+from swarmgrad.protocol.rules.trials import cases, juries, ladder
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Equivocation, Finding, Refuted
 from swarmgrad.protocol.types.statements import Attestation, Charge, read
@@ -44,10 +44,10 @@ def test_accusations_alone_ban_nobody(court):
 @pytest.mark.parametrize(
     ("gross", "finding", "news"),
     [
-        (True, Finding.GUILTY, [("banned", 1)]),
+        (True, Finding.GUILTY, [("suspended", 1)]),
         (True, Finding.UNCOMPUTABLE, [("suspended", 1), ("suspended", 0)]),
         (True, Finding.INNOCENT, [("banned", 0)]),
-        (False, Finding.GUILTY, [("banned", 1)]),
+        (False, Finding.GUILTY, [("suspended", 1)]),
         (False, Finding.UNCOMPUTABLE, [("suspended", 1)]),
         (False, Finding.INNOCENT, [("suspended", 0)]),
     ],
@@ -83,11 +83,11 @@ def test_calling_a_near_miss_gross_costs_only_the_right_to_accuse(inexact_court)
     assert miss(inexact_court, 0) == [("suspended", 0)] and not inexact_court.view.benched
 
 
-def test_a_wrong_tile_bans_its_attester_too(court):
+def test_a_wrong_tile_convicts_its_attester_too(court):
     tile = court.tile(1)[0]
     attestation = court.sign(2, Attestation(1, 0, 0, tile.digest))
     court.commit(accusation := court.accusation(0, tile, Charge.TILE, attestation=attestation))
-    assert decide(court, accusation, Finding.GUILTY) == [("banned", 1), ("banned", 2)]
+    assert decide(court, accusation, Finding.GUILTY) == [("suspended", 1), ("suspended", 2)]
 
 
 @pytest.mark.parametrize("accused_first", [True, False])
@@ -97,7 +97,7 @@ def test_an_attester_is_tried_although_the_owner_is_banned_for_something_else(co
     accusation = court.accusation(0, tile, Charge.TILE, attestation=attestation)
     for entry in (accusation, proof) if accused_first else (proof, accusation):
         court.commit(entry)
-    assert decide(court, accusation, Finding.GUILTY) == [("banned", 2)]
+    assert decide(court, accusation, Finding.GUILTY) == [("suspended", 2)]
 
 
 def test_nobody_can_be_made_a_false_accuser(court):
@@ -149,18 +149,24 @@ def test_two_verdicts_in_one_block_suspend_once(court):
     assert court.commit(*verdicts) == [("suspended", 1)]
 
 
-def test_a_small_gap_can_be_charged_exactly_when_a_tile_could_take_the_input(court):
-    decide(court, accuse(court, gross=False), Finding.UNCOMPUTABLE)
-    while 1 in court.view.benched:
-        refused(court, "has been punished", court.accusation(0, court.input(1)[0], gross=False))
-        court.wait(1)
-    assert decide(court, accuse(court, gross=False), Finding.UNCOMPUTABLE) == [("suspended", 1)]
+@pytest.mark.parametrize("finding", [Finding.GUILTY, Finding.UNCOMPUTABLE])
+def test_all_that_was_begun_before_a_mark_is_one_offence_and_the_next_bans(court, finding):
+    earlier = court.input(1, effort=1)[0], court.tile(1)[0]
+    decide(court, accuse(court, gross=False), finding)
+    court.wait(1)
+    refused(court, "has been punished", court.accusation(2, earlier[0]))
+    refused(court, "has been punished", court.accusation(2, earlier[1], Charge.TILE))
+    refused(court, "has been punished", court.accusation(2, court.input(1)[0]))
+    court.state.training.step += 1
+    assert 1 in court.view.benched
+    assert decide(court, accuse(court, 2, gross=False), finding) == [("banned", 1)]
 
 
-def test_a_suspension_pardons_no_gross_lie(court):
-    lie = court.input(1, effort=1)[0]
-    decide(court, accuse(court, gross=False), Finding.UNCOMPUTABLE)
-    court.commit(accusation := court.accusation(2, lie))
+def test_a_mark_outlasts_its_suspension_and_counts_in_every_role(court):
+    decide(court, accuse(court), Finding.GUILTY)
+    court.wait(ladder.SUSPENSION_STEPS)
+    assert not court.view.benched
+    court.commit(accusation := court.accusation(0, court.tile(1)[0], Charge.TILE))
     assert decide(court, accusation, Finding.GUILTY) == [("banned", 1)]
 
 
@@ -191,7 +197,7 @@ def test_a_verdict_needs_enough_drawn_jurors(large_court):
     spread = [*jury[:24], *jury[-12:]]
     for jurors in jury[:24], spread[:35], outsiders, [*spread[:35], outsiders[0]], [*jury[:36], outsiders[0]]:
         refused(court, "enough jurors", court.verdict(accusation, Finding.GUILTY, jurors))
-    assert court.commit(court.verdict(accusation, Finding.GUILTY, spread)) == [("banned", 1)]
+    assert court.commit(court.verdict(accusation, Finding.GUILTY, spread)) == [("suspended", 1)]
 
 
 def test_the_first_jurors_decide_alone_if_nearly_all_agree(large_court):
@@ -199,7 +205,7 @@ def test_the_first_jurors_decide_alone_if_nearly_all_agree(large_court):
     accusation = accuse(court)
     called = juries.called(court.state.trials.cases[accusation.digest])
     assert len(called) == juries.FIRST_JURORS
-    assert court.commit(court.verdict(accusation, Finding.GUILTY, called[-25:])) == [("banned", 1)]
+    assert court.commit(court.verdict(accusation, Finding.GUILTY, called[-25:])) == [("suspended", 1)]
 
 
 def test_the_whole_jury_is_called_if_the_first_cannot_decide(large_court):
@@ -216,7 +222,7 @@ def test_votes_from_two_juries_do_not_add_up(large_court):
     first, second = map(set, court.state.trials.cases[accusation.digest].panels)
     pooled = sorted(first - second)[:20] + sorted(second - first)[:20]
     refused(court, "enough jurors", court.verdict(accusation, Finding.GUILTY, pooled))
-    assert court.commit(court.verdict(accusation, Finding.GUILTY, first)) == [("banned", 1)]
+    assert court.commit(court.verdict(accusation, Finding.GUILTY, first)) == [("suspended", 1)]
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -227,13 +233,13 @@ def test_a_jury_convicts_while_a_third_are_down_and_the_hostile_cast_no_ballots(
     while case := court.state.trials.cases.get(accusation.digest):
         jurors = awake & juries.judges(case)
         court.commit(*[court.verdict(accusation, Finding.GUILTY, jurors)] * juries.decides(case, jurors))
-    assert court.state.membership.banned == {1}
+    assert court.state.trials.marks.keys() == {1}
 
 
 def test_a_small_swarm_convicts_with_over_a_third(court):
     accusation = accuse(court)
     refused(court, "enough jurors", court.verdict(accusation, Finding.GUILTY, range(2, 8)))
-    assert court.commit(court.verdict(accusation, Finding.GUILTY, range(2, 9))) == [("banned", 1)]
+    assert court.commit(court.verdict(accusation, Finding.GUILTY, range(2, 9))) == [("suspended", 1)]
 
 
 def test_ballots_count_only_for_their_case_their_finding_and_their_signers(court):
@@ -277,7 +283,7 @@ def test_sham_cases_neither_shield_a_liar_nor_delay_its_trial_for_long(large_cou
     assert decide(court, real, Finding.GUILTY) == []
     assert 1 in court.view.benched
     court.wait(4)
-    assert decide(court, real, Finding.GUILTY) == [("banned", 1)]
+    assert decide(court, real, Finding.GUILTY) == [("suspended", 1)]
     assert not court.state.trials.cases
 
 
@@ -308,7 +314,7 @@ def test_a_case_that_examiners_uphold_passes_the_line(large_court):
     refused(court, "another stage", replace(court.verdict(real, Finding.GUILTY), final=True))
     assert decide(court, real, Finding.GUILTY) == []
     assert court.view.benched == {1}
-    assert decide(court, real, Finding.GUILTY) == [("banned", 1)]
+    assert decide(court, real, Finding.GUILTY) == [("suspended", 1)]
 
 
 @pytest.mark.parametrize(("gross", "age"), [(False, 0), (True, juries.WIDENING_BLOCKS)])
@@ -344,7 +350,7 @@ def test_examiners_punish_nobody_and_acquit_nobody(large_court):
     while not court.state.trials.cases[real.digest].panels:
         court.wait(1)
     assert court.state.height < 170
-    assert ("banned", 1) in decide(court, real, Finding.GUILTY)
+    assert ("suspended", 1) in decide(court, real, Finding.GUILTY)
 
 
 def test_an_owner_whose_tile_examiners_find_wrong_loses_it_until_the_trial(large_court):

@@ -29,10 +29,14 @@ def test_a_step_needs_each_contributors_root_as_it_was_used(local_steps):
 
     true = confirmations.unpack(block.work.roots)
     assert extend(confirmations.pack(true)).state.training.step == 1
+    one, other, *_ = true
     for wrong, reason in [
-        (confirmations.pack({peer: root for peer, root in true.items() if peer}), "an unconfirmed gradient"),
-        (confirmations.pack(true | {3: bytes(32)}), "an unconfirmed gradient"),
-        (confirmations.pack(true | {3: true[4], 4: true[3]}), "an unconfirmed gradient"),
+        (
+            confirmations.pack({peer: root for peer, root in true.items() if peer != one}),
+            "an unconfirmed gradient",
+        ),
+        (confirmations.pack(true | {one: bytes(32)}), "an unconfirmed gradient"),
+        (confirmations.pack(true | {one: true[other], other: true[one]}), "an unconfirmed gradient"),
         (confirmations.pack(true | {7: bytes(32)}), "does not train"),
         (Roots(block.work.roots.authors, block.work.roots.roots[1:]), "malformed"),
     ]:

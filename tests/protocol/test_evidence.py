@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.jobs import Contribution
 from swarmgrad.protocol.rules.training import bounds, gradients
+from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.rules.trials import claims, evidence
 from swarmgrad.protocol.rules.trials.claims import check
 from swarmgrad.protocol.types.blocks import Equivocation, Finding, Phase, encode
@@ -220,7 +221,7 @@ def test_an_owner_is_not_blamed_for_a_liar_s_input(court):
 @pytest.mark.parametrize("exact", [True, False])
 def test_a_gradient_is_judged_against_its_signer_s_batch(court, inexact_court, exact):
     court = court if exact else inexact_court
-    expected = read(court.input(1)[0]).root if exact else court.audited(1)
+    expected = Answer(read(court.input(1)[0]).root) if exact else court.audited(1)
 
     def finding(signed, blob):
         return check(claims.Claim(court.view, Accusation(1, Charge.GRADIENT, signed), [blob], expected))
@@ -243,5 +244,5 @@ def test_an_exact_input_is_wrong_if_one_bit_is(court):
         data[place] ^= 1
         made = Contribution.of(codec, spec, [data, *true[1:]])
         lie = Accusation(1, Charge.GRADIENT, court.sign(1, made.statement(1, 0)))
-        guilty = check(claims.Claim(court.view, lie, expected=read(signed).root)) is Finding.GUILTY
+        guilty = check(claims.Claim(court.view, lie, expected=Answer(read(signed).root))) is Finding.GUILTY
         assert guilty == (codec.pieces(0, data) != codec.pieces(0, blob.data) or place < 8)

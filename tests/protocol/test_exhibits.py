@@ -20,7 +20,7 @@ LIAR, PEERS = 63, 64
 
 
 @pytest.fixture(autouse=True)
-def small_juries_in_one_layout(monkeypatch):
+def small_juries_in_one_layout(monkeypatch, no_second_chance):
     """As among a thousand peers, few are near a juror, and no new layout brings one near in time."""
     monkeypatch.setattr(juries, "JURY_SIZE", 5)
     monkeypatch.setattr(juries, "JURY_VOTES", 3)

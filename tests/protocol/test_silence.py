@@ -84,6 +84,7 @@ def test_a_step_without_tiles_is_given_up_as_soon_as_all_have_said_so():
     assert marks["commit"] - marks["tiles"] < 0.8
 
 
+@pytest.mark.usefixtures("no_second_chance")
 def test_the_exhibits_of_a_wrong_slice_are_searched_for_once():
     skirmish, answers = Skirmish("bad-slice", 120, steps=3, archive=True), Counter()
 

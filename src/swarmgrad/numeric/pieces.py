@@ -1,7 +1,7 @@
 """How a vector is cut into pieces, whose packed bytes are the same for any number of columns.
 
 Runs of `width` floats are dealt to the pieces in turn, so each piece is an even sample of the whole vector.
-A column is a range of pieces, and holds their runs in the vector's order. journal/pieces.md has the costs.
+A column is a range of pieces, and holds their runs in the vector's order. journal/roots.md has the costs.
 """
 
 from typing import NamedTuple, Self

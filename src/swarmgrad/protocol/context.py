@@ -139,6 +139,11 @@ class Context:
     def seated(self) -> bool:
         return self.me in self.view.grid.place
 
+    @property
+    def marked(self) -> bool:
+        """Another wrong result would ban me, so I compute each twice."""
+        return self.me in self.view.state.trials.marks
+
     def serves(self, peer: PeerId) -> bool:
         return (peer >= 0 and peer not in self.view.state.membership.banned) or peer in self.admitted
 

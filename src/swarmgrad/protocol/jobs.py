@@ -50,6 +50,8 @@ class Contribution:
     seconds: float
     root: bytes
     paths: list[bytes]
+    secret: bytes = b""
+    """As in `roots.Answer`."""
 
     @classmethod
     def of(cls, codec: Codec, spec: GradientSpec, packed: Sequence[Buffer], seconds: float = 0) -> Self:
@@ -74,6 +76,10 @@ class Unsteady:
 
     reason: str
 
+    @classmethod
+    def of_gradient(cls, step: int) -> Self:
+        return cls(f"two computations of one gradient of step {step} differed")
+
 
 @dataclass(frozen=True)
 class Contribute(Job[Contribution | Unfinished | Unsteady | Failure | None]):
@@ -84,6 +90,7 @@ class Contribute(Job[Contribution | Unfinished | Unsteady | Failure | None]):
     peer: PeerId
     effort: int
     wanted: Callable[[], bool] = lambda: True
+    twice: bool = False
 
 
 @dataclass(frozen=True)
@@ -102,14 +109,16 @@ class Recompute(Job[dict[int, Expected] | None]):
 
 
 @dataclass(frozen=True)
-class Repeat(Job[bytes | Unfinished | Unsteady | None]):
-    """Compute another peer's gradient, for its `Root`. None as for `Recompute`."""
+class Repeat(Job[roots.Answer | Unfinished | None]):
+    """Compute another peer's gradient. None as for `Recompute`."""
 
     queue = Queue.MODEL
     foreign = True
     deferrable = True
     spec: GradientSpec
     wanted: Callable[[], bool]
+    again: bool = False
+    """I doubt my first result, so the task's files are checked before this one."""
 
 
 @dataclass(frozen=True)
@@ -130,6 +139,22 @@ class Confirm(Job[Finding | Unsteady | None]):
     deferrable = True
     spec: GradientSpec
     claim: Claim
+
+
+@dataclass(frozen=True)
+class Retest(Job[bool | Unsteady | None]):
+    """Whether I find as its jury did in the case that I have lost. None as for `Recompute`.
+
+    If not, all that it takes stays on my disk, for the next start.
+    """
+
+    queue = Queue.MODEL
+    foreign = True
+    deferrable = True
+    spec: GradientSpec
+    claim: Claim
+    guilty: bool
+    """The jury has found against the accused."""
 
 
 @dataclass(frozen=True)
@@ -158,6 +183,7 @@ class ClipTile(Job[Clipping]):
     column: int
     inputs: list[Blob]
     carry: Blob | None = None
+    twice: bool = False
 
 
 @dataclass(frozen=True)
@@ -187,6 +213,7 @@ class ClipSlice(Job[Clipping]):
     view: View
     recipe: Recipe
     tiles: list[Blob]
+    twice: bool = False
 
 
 @dataclass(frozen=True)

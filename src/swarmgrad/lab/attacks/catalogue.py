@@ -39,6 +39,7 @@ SINGLE: dict[str, type[Attack]] = {
     "decoy": roles.Decoy,
     "bide": colluders.Bide,
     "frame": colluders.Frame,
+    "echo": colluders.Echo,
     "shirk": colluders.Shirk,
     "favour": colluders.Favour,
     "drop-inputs": steering.DropInputs,

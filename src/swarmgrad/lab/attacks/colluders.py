@@ -15,6 +15,7 @@ from swarmgrad.lab.attacks.roles import BadTile
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.jobs import ClipTile, Job, Repeat
 from swarmgrad.protocol.rules.training.attesters import Attesters
+from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.types.statements import Checked, Statement
 from swarmgrad.tasks.base import Vector
 
@@ -57,9 +58,22 @@ class Frame(Attack):
     """All allies sign the same false result for each honest author's gradient."""
 
     def result(self, job: Job[Any], result: Any) -> Any:
-        if isinstance(job, Repeat) and isinstance(result, bytes) and job.spec.peer not in self.allies:
-            return derive("framed", result)
+        if isinstance(job, Repeat) and isinstance(result, Answer) and job.spec.peer not in self.allies:
+            return Answer(derive("framed", result.root))
         return result
+
+
+class Echo(Attack):
+    """Signs the true roots without their tags, as a checker would that copies them to save electricity."""
+
+    covers: ClassVar[bool] = False
+
+    def statement(self, statement: Statement) -> Statement:
+        if not isinstance(statement, Checked):
+            return statement
+        self.lied |= any(result.tag for result in statement.results)
+        results = tuple(structs.replace(result, tag=bytes(len(result.tag))) for result in statement.results)
+        return structs.replace(statement, results=results)
 
 
 class Favour(Attack):
@@ -77,9 +91,12 @@ class Shirk(Attack):
     """Trains, and reports no result at all, not even its own."""
 
     punishable: ClassVar[bool] = False
+    one_in: Annotated[int, Meta(ge=1)] = 1
+    """Allies take turns, and each shirks at one step in so many."""
 
     def sends(self, send: Send) -> Iterable[Send]:
-        return [] if isinstance(statement_in(send.message), Checked) else [send]
+        told = statement_in(send.message)
+        return [] if isinstance(told, Checked) and (told.step + self.ctx.me) % self.one_in == 0 else [send]
 
 
-ALL = Bide, BideTile, Frame, Favour, Shirk
+ALL = Bide, BideTile, Frame, Echo, Favour, Shirk

@@ -171,6 +171,8 @@ class HostileEngine(Engine):
                 return finding
         if attack.covers and isinstance(job, jobs.Repeat) and job.spec.peer in attack.allies:
             return self._at_origin(job.spec, partial(self._vouch, attack, job))
+        if isinstance(job, jobs.Contribute):
+            job = replace(job, twice=False)
         result = super().perform(job)
         if isinstance(job, jobs.Contribute) and isinstance(result, jobs.Contribution):
             true = [blob.data for blob in result.inputs]
@@ -184,13 +186,12 @@ class HostileEngine(Engine):
             attack.lied = True
         return reported
 
-    def _vouch(self, attack: Attack, job: jobs.Repeat, parameters: Vector) -> bytes:
+    def _vouch(self, attack: Attack, job: jobs.Repeat, parameters: Vector) -> roots.Answer:
         """The round that an ally with my attack sends."""
         view, true = self.peer.ctx.view, np.array(self.gradient(parameters, job.spec))
         sent = attack.gradient(true.copy(), Scene(view, self, parameters, job.spec, attack.allies))
         attack.lied |= not np.array_equal(sent, true)
-        inputs = view.codec().encode(np.asarray(sent, np.float32), job.spec.rounding_key)
-        return roots.of_inputs(view.codec(), job.spec, inputs)[0]
+        return self._calculator.answer(np.asarray(sent, np.float32), job.spec)
 
 
 def _partisan_finding(claim: Claim, attack: Attack) -> Finding | None:

@@ -307,9 +307,12 @@ class Simulation:
         seconds = host.profile.disk_seconds if job.queue is jobs.Queue.DISK else 0.001
         cached = isinstance(job, jobs.Contribute) and host.engine and host.engine.prepared(job)
         gradient = False
-        if isinstance(job, jobs.Contribute | jobs.Recompute | jobs.Confirm | jobs.Repeat) and not cached:
+        if (
+            isinstance(job, jobs.Contribute | jobs.Recompute | jobs.Confirm | jobs.Repeat | jobs.Retest)
+            and not cached
+        ):
             gradient = True
-            effort = job.effort if isinstance(job, jobs.Contribute) else job.spec.effort
+            effort = job.effort << job.twice if isinstance(job, jobs.Contribute) else job.spec.effort
             seconds = host.profile.gradient_seconds * effort / FULL_EFFORT
         seconds *= self.random.uniform(0.9, 1.2)
         if isinstance(job, jobs.Contribute | jobs.Repeat) and self.run.task.has_rounds and not cached:

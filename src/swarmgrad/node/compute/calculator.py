@@ -1,4 +1,4 @@
-"""Asks the task for gradients, and never takes one failure or one odd result at its word."""
+"""Asks the task for gradients, packs them, and judges other members'."""
 
 import gc
 import math
@@ -12,11 +12,11 @@ import numpy as np
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import DiskError, Inexact, UserError, describe, has_lost_device, is_machines_fault
 from swarmgrad.node.compute.divergence import diverged, is_finite
-from swarmgrad.node.compute.repetition import agreed
-from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.codec import SMALLEST, Codec
 from swarmgrad.protocol.jobs import Contribution, Unsteady
 from swarmgrad.protocol.rules.training import gradients, roots
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
+from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.rules.trials import claims
 from swarmgrad.protocol.rules.trials.claims import Claim, Expected, Failure
 from swarmgrad.protocol.types.blocks import Finding
@@ -35,6 +35,7 @@ WIDEST_JUMP = 0.5
 """As a share of a slice. No kink has moved a gradient by a fifth of this, so wider gaps get no nudges."""
 LONG_FLOATS, HASHED_COLUMNS = 1 << 20, 30
 """A longer gradient is cut into columns even if only its root is needed, so that each fits in the cache."""
+SECRET_FLOATS = 4096
 LEAST_LENGTH = 0.003
 """As a share of the first radius."""
 
@@ -42,11 +43,6 @@ LEAST_LENGTH = 0.003
 class NoGradient(Exception):
     def __init__(self, failure: Failure) -> None:
         self.failure = failure
-
-
-class Unrepeatable(Exception):
-    def __init__(self, step: int) -> None:
-        self.unsteady = Unsteady(f"two computations of one gradient of step {step} differed")
 
 
 class Calculator:
@@ -71,22 +67,6 @@ class Calculator:
             self._blame_batch(parameters, spec, result)
         raise NoGradient(result)
 
-    def gradient_to_sign(self, parameters: Vector, spec: GradientSpec) -> Vector:
-        """One wrong bit is banned in an exact run, so there a second computation must give the same."""
-        gradient = self.gradient(parameters, spec)
-        if self._run.calibration.exact:
-            first = _bits(gradient)
-            del gradient  # A round returns an array of its own, and memory is planned for one.
-            try:
-                gradient = self.gradient(parameters, spec)
-            except NoGradient as error:
-                if error.failure.by_machine:
-                    raise
-                raise Unrepeatable(spec.step) from None
-            if _bits(gradient) != first:
-                raise Unrepeatable(spec.step)
-        return gradient
-
     def _blame_batch(self, parameters: Vector, spec: GradientSpec, failure: Failure) -> None:
         """If the batches that worked for the founder fail too, the machine or the model is at fault."""
         for seed in proven_batches(self._run.seed):
@@ -106,27 +86,56 @@ class Calculator:
         except NoGradient as error:
             return None if error.failure.by_machine else dict.fromkeys(wanted, error.failure)
         if self._run.calibration.exact:
-            return dict.fromkeys(wanted, self._root_of(gradient, spec))
+            return dict.fromkeys(wanted, self.answer(gradient, spec))
         codec = Codec(len(gradient), columns, self._run.precision)
         return {index: codec.take(index, gradient) for index in wanted}
 
-    def root(self, parameters: Vector, spec: GradientSpec) -> bytes | None:
-        """Empty if the batch has no gradient, and None if this machine failed."""
+    def repeat(self, parameters: Vector, spec: GradientSpec) -> Answer | None:
+        """None if this machine failed."""
         try:
-            gradient = self.gradient_to_sign(parameters, spec)
+            return self.answer(self.gradient(parameters, spec), spec)
         except NoGradient as error:
-            return None if error.failure.by_machine else b""
-        return agreed(partial(self._root_of, gradient, spec), bytes)
+            return None if error.failure.by_machine else Answer(b"")
 
-    def _root_of(self, gradient: Vector, spec: GradientSpec) -> bytes:
-        codec = Codec(
-            len(gradient), 1 if len(gradient) < LONG_FLOATS else HASHED_COLUMNS, self._run.precision
-        )
-        return roots.of_inputs(codec, spec, codec.encode(gradient, spec.rounding_key))[0]
+    def answer(self, gradient: Vector, spec: GradientSpec) -> Answer:
+        columns = 1 if len(gradient) < LONG_FLOATS else HASHED_COLUMNS
+        codec = Codec(len(gradient), columns, self._run.precision)
+        root, _ = roots.of_inputs(codec, spec, codec.encode(gradient, spec.rounding_key))
+        return Answer(root, _secret_of(gradient))
 
     def pack(self, gradient: Vector, spec: GradientSpec, codec: Codec) -> Contribution:
-        """The inputs to sign."""
-        return agreed(lambda: Contribution.of(codec, spec, codec.encode(gradient, spec.rounding_key)), _names)
+        made = Contribution.of(codec, spec, codec.encode(gradient, spec.rounding_key))
+        return replace(made, secret=_secret_of(gradient))
+
+    def second_thoughts(
+        self, parameters: Vector, made: Contribution, codec: Codec
+    ) -> Failure | Unsteady | None:
+        """Check my own inputs as another member would. None if they may be signed."""
+        spec, calibration = made.spec, self._run.calibration
+        try:
+            gradient = self.gradient(parameters, spec)
+        except NoGradient as error:
+            return error.failure if error.failure.by_machine else Unsteady.of_gradient(spec.step)
+        if calibration.exact:
+            return None if self.pack(gradient, spec, codec) == made else Unsteady.of_gradient(spec.step)
+        for column, blob in enumerate(made.inputs):
+            values = codec.take(column, gradient)
+            slack = claims.slack(values, calibration.suspend_gap)
+            if not codec.fits(column, values, slack, blob.data, spec.rounding_key):
+                if length(codec.gaps(column, values, blob.data)) > calibration.suspend_gap * length(values):
+                    return Unsteady.of_gradient(spec.step)
+                return Failure("two computations of this gradient were rounded too differently")
+        return None
+
+    def judge(self, parameters: Vector, claim: Claim) -> Finding | Unsteady | None:
+        """All that a juror does for a charge of a wrong gradient."""
+        spec, given = gradients.disputed(claim.accusation)
+        if (results := self.expect(parameters, spec, given.columns, [given.column])) is None:
+            return None
+        claim = replace(claim, expected=results[given.column])
+        return (
+            Finding.INNOCENT if claims.check(claim) is Finding.INNOCENT else self.confirm(parameters, claim)
+        )
 
     def confirm(self, parameters: Vector, claim: Claim) -> Finding | Unsteady | None:
         """Compute a gradient again whose input has failed `claims.check`, before anybody acts on that."""
@@ -134,7 +143,7 @@ class Calculator:
         if (results := self.expect(parameters, spec, given.columns, [given.column])) is None:
             return None
         if not self._agree(first, results[given.column]):
-            return Unrepeatable(spec.step).unsteady
+            return Unsteady.of_gradient(spec.step)
         if not isinstance(first, np.ndarray):
             return claims.check(claim)
         try:
@@ -197,12 +206,10 @@ class Calculator:
         return Finding.NEAR if rare is Finding.INNOCENT else Finding.GUILTY
 
 
-def _names(made: Contribution) -> bytes:
-    return b"".join([made.root, *made.paths, *(blob.digest for blob in made.inputs)])
-
-
-def _bits(gradient: Vector) -> bytes:
-    return digest(np.ascontiguousarray(gradient).view(np.uint8).data)
+def _secret_of(gradient: Vector) -> bytes:
+    """Only values that packing keeps count, so that a zero's sign cannot matter."""
+    sample = gradient[:: len(gradient) // SECRET_FLOATS | 1]
+    return digest(sample[np.abs(sample) >= SMALLEST].astype("<f4").tobytes())
 
 
 def _attempt(compute: Callable[[], Vector]) -> Vector | Failure:

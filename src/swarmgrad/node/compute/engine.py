@@ -15,11 +15,11 @@ from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid, UserError, is_machines_fault
 from swarmgrad.node.compute import bases, checkpoints
 from swarmgrad.node.compute.accuracy import AccuracyCheck
-from swarmgrad.node.compute.calculator import Calculator, NoGradient, Unrepeatable
+from swarmgrad.node.compute.calculator import Calculator, NoGradient
 from swarmgrad.node.compute.divergence import is_finite
 from swarmgrad.node.compute.figures import figures, to_export
 from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, History, commits, sound_blocks
-from swarmgrad.node.compute.repetition import FaultyMachine, agreed, require_whole
+from swarmgrad.node.compute.repetition import agreed, require_whole
 from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.compute.versions import Version, Versions
 from swarmgrad.node.storage.store import Store
@@ -33,6 +33,7 @@ from swarmgrad.protocol.rules.state.trust import witnesses
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
+from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.rules.trials import cases, claims, evidence
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, Finding, Outcome, Work, encode
@@ -44,6 +45,7 @@ from swarmgrad.tasks.base import DamagedData, HiddenState, Task, Vector
 from swarmgrad.tasks.founding.calibrate import self_test
 
 SNAPSHOT_BLOCKS = 32
+RETEST = "retest"
 REBUILDS = 8
 """Data that goes bad so many times within one call stops the peer."""
 R = TypeVar("R")
@@ -170,29 +172,39 @@ class Engine:
                 # Neither says anything of the task's accuracy, so the check is due again at the next step.
                 if not (isinstance(error, HiddenState) or is_machines_fault(error)):
                     raise
-        start = time.monotonic()
+        make = partial(self._make, job, spec, version.parameters)
+        made = self._while_wanted(job.wanted, spec, make, passes=1 + job.twice)
+        if not isinstance(made, jobs.Contribution):
+            return made
+        if _hash_of(version.parameters) != spec.state_hash:
+            return claims.Failure("the parameters in memory no longer match their hash")
+        self._last = made
+        return made
+
+    def _make(
+        self, job: jobs.Contribute, spec: GradientSpec, parameters: Vector
+    ) -> jobs.Contribution | jobs.Unsteady | claims.Failure:
+        codec, start = job.view.codec(), time.monotonic()
         try:
-            compute = partial(self.own_gradient, job.view, spec, version.parameters)
-            gradient = self._while_wanted(job.wanted, spec, compute)
+            gradient = self.own_gradient(job.view, spec, parameters)
         except NoGradient as error:
             if error.failure.refused:
                 # The record is sound. If such batches were skipped, the model would never learn their kind.
                 raise UserError(error.failure.reason) from error
             return error.failure
-        if isinstance(gradient, jobs.Unfinished | jobs.Unsteady):
-            return gradient
-        seconds = time.monotonic() - start
-        try:
-            packed = self._calculator.pack(gradient, spec, job.view.codec())
-        except FaultyMachine as error:
-            return jobs.Unsteady(str(error))
-        if _hash_of(version.parameters) != spec.state_hash:
-            return claims.Failure("the parameters in memory no longer match their hash")
-        self._last = replace(packed, seconds=seconds)
-        return self._last
+        seconds, made = time.monotonic() - start, self._calculator.pack(gradient, spec, codec)
+        del gradient  # A round returns an array of its own, and memory is planned for one.
+        if job.peer in job.view.state.trials.marks:
+            self._check_files()
+        doubt = self._calculator.second_thoughts(parameters, made, codec) if job.twice else None
+        return doubt or replace(made, seconds=seconds)
 
     def own_gradient(self, view: View, spec: GradientSpec, parameters: Vector) -> Vector:
-        return self._calculator.gradient_to_sign(parameters, spec)
+        return self._calculator.gradient(parameters, spec)
+
+    def _check_files(self) -> None:
+        """Two computations would agree on a damaged file. This pass over all of them mends it."""
+        self._on_sound_data(lambda task: task.check_files(), thorough=True)
 
     @perform.register
     def _pin(self, job: jobs.Pin) -> None:
@@ -205,22 +217,18 @@ class Engine:
         return self._at_origin(job.spec, lambda at: expect(at, job.spec, job.columns, job.wanted))
 
     @perform.register
-    def _repeat(self, job: jobs.Repeat) -> bytes | jobs.Unfinished | jobs.Unsteady | None:
-        root = partial(self._calculator.root, spec=job.spec)
-        return self._while_wanted(job.wanted, job.spec, lambda: self._at_origin(job.spec, root))
+    def _repeat(self, job: jobs.Repeat) -> Answer | jobs.Unfinished | None:
+        if job.again:
+            self._check_files()
+        repeat = partial(self._calculator.repeat, spec=job.spec)
+        return self._while_wanted(job.wanted, job.spec, lambda: self._at_origin(job.spec, repeat))
 
     def _while_wanted(
-        self, wanted: Callable[[], bool], spec: GradientSpec, work: Callable[[], R]
-    ) -> R | jobs.Unfinished | jobs.Unsteady:
-        """Compute what I will sign. A round ends early if it is no longer wanted before one of its steps."""
-        try:
-            return self._stepwise(wanted, spec, work) if self.run.task.has_rounds else work()
-        except Unrepeatable as error:
-            return error.unsteady
-
-    def _stepwise(
-        self, wanted: Callable[[], bool], spec: GradientSpec, work: Callable[[], R]
+        self, wanted: Callable[[], bool], spec: GradientSpec, work: Callable[[], R], passes: int = 1
     ) -> R | jobs.Unfinished:
+        """A round ends early if it is no longer wanted before one of its steps."""
+        if not self.run.task.has_rounds:
+            return work()
         task, steps = self.task, count()
 
         def go_on() -> None:
@@ -232,8 +240,8 @@ class Engine:
         try:
             return work()
         except Abandoned as stop:
-            both_passes = 2 * spec.effort * self.run.task.local_steps
-            return jobs.Unfinished(stop.args[0] * FULL_EFFORT / both_passes)
+            whole = passes * spec.effort * self.run.task.local_steps
+            return jobs.Unfinished(stop.args[0] * FULL_EFFORT / whole)
         finally:
             del task.between_steps
 
@@ -251,9 +259,25 @@ class Engine:
 
     @perform.register
     def _confirm(self, job: jobs.Confirm) -> Finding | jobs.Unsteady | None:
-        # An accusation or a verdict is rare, and worth a pass over the task's files.
-        self._on_sound_data(lambda task: task.check_files(), thorough=True)
+        self._check_files()
         return self._at_origin(job.spec, lambda at: self._calculator.confirm(at, job.claim))
+
+    @perform.register
+    def _retest(self, job: jobs.Retest) -> bool | jobs.Unsteady | None:
+        def agrees(parameters: Vector) -> bool | jobs.Unsteady | None:
+            finding = self._calculator.judge(parameters, job.claim)
+            if isinstance(finding, Finding) and (finding is not Finding.INNOCENT) == job.guilty:
+                self.store.delete_packs(RETEST, job.spec.step + 1)
+                return True
+            if not kept:
+                origin = Blob(job.spec.state_hash, parameters.tobytes())
+                self.store.write_pack(RETEST, job.spec.step, [origin, *job.claim.exhibits])
+            return False if isinstance(finding, Finding) else finding
+
+        self._check_files()
+        if kept := self.store.read(job.spec.state_hash) if self.store.packs(RETEST) else None:
+            return agrees(np.frombuffer(kept.data, np.float32).copy())
+        return self._at_origin(job.spec, agrees)
 
     def _at_origin(self, spec: GradientSpec, work: Callable[[Vector], R]) -> R | None:
         """Do some work on the parameters that a gradient started from, if I hold them."""
@@ -272,14 +296,18 @@ class Engine:
         parts, carry = evidence.split(view.codec(), bundle.data, len(job.inputs))
         place = view.opened, job.row, job.column
         clip = partial(evidence.clip, view.codec(), place, parts, view.reaches[job.column], carry)
-        clipped, outcome = self._clipped_twice(clip)
+        clipped, outcome = self._clipped(clip, twice=job.twice)
         inputs = [Blob(blob.digest, part) for blob, part in zip(job.inputs, parts, strict=True)]
-        require_whole([bundle, *inputs, *(Blob(blob.digest, carry or b"") for blob in carried)])
+        if job.twice:
+            require_whole([bundle, *inputs, *(Blob(blob.digest, carry or b"") for blob in carried)])
         tile = Blob(outcome.digest, clipped.data)
         return jobs.Clipping(tile, outcome, [bundle, *inputs], clipped.residue)
 
-    def _clipped_twice(self, clip: Callable[[], Clipped]) -> tuple[Clipped, Outcome]:
-        clipped, outcome = agreed(lambda: (made := clip(), evidence.outcome_of(made)), itemgetter(1))
+    def _clipped(self, clip: Callable[[], Clipped], *, twice: bool) -> tuple[Clipped, Outcome]:
+        def named() -> tuple[Clipped, Outcome]:
+            return (made := clip()), evidence.outcome_of(made)
+
+        clipped, outcome = agreed(named, itemgetter(1)) if twice else named()
         return self._stowed(clipped), outcome
 
     @perform.register
@@ -300,8 +328,9 @@ class Engine:
     @perform.register
     def _clip_slice(self, job: jobs.ClipSlice) -> jobs.Clipping:
         clip = partial(evidence.combine_tiles, job.view, job.recipe, job.tiles)
-        clipped, outcome = self._clipped_twice(clip)
-        require_whole(job.tiles)
+        clipped, outcome = self._clipped(clip, twice=job.twice)
+        if job.twice:
+            require_whole(job.tiles)
         return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [], clipped.residue)
 
     @perform.register
@@ -472,7 +501,7 @@ def _recut(made: jobs.Contribution, view: View) -> jobs.Contribution:
     if len(made.inputs) == view.grid.columns:
         return replace(made, seconds=0)
     packed = view.codec().recut(view.codec(len(made.inputs)), [blob.data for blob in made.inputs])
-    return jobs.Contribution.of(view.codec(), made.spec, packed)
+    return replace(jobs.Contribution.of(view.codec(), made.spec, packed), secret=made.secret)
 
 
 def _spec_of(job: jobs.Contribute, version: Version) -> GradientSpec:

@@ -1,4 +1,4 @@
-"""One wrong bit in signed work is a ban, so no single computation and no copy in memory is trusted."""
+"""For work that nobody else checks, or that would ban its signer if one bit were wrong."""
 
 from collections.abc import Callable, Hashable, Iterable
 from typing import TypeVar

@@ -64,7 +64,7 @@ def retry(ban: Ban, reader: Reader, view: View, model: Model | None) -> None:
         return
     else:
         try:
-            ban.finding = _judge_gradient(claim, given, reader, model)
+            ban.finding = _judge_gradient(claim, reader, model)
         except UserError as error:
             ban.obstacle = str(error)
             return
@@ -75,7 +75,7 @@ def retry(ban: Ban, reader: Reader, view: View, model: Model | None) -> None:
     )
 
 
-def _judge_gradient(claim: Claim, given: Input, reader: Reader, model: Model) -> Finding:
+def _judge_gradient(claim: Claim, reader: Reader, model: Model) -> Finding:
     """As a juror does. Raises `UserError` if this machine cannot be trusted to."""
     run, task = reader.run, reader.task
     if run.start_is_prunable:
@@ -87,13 +87,7 @@ def _judge_gradient(claim: Claim, given: Input, reader: Reader, model: Model) ->
         lambda at, seed: task.gradient(at, seed, 1.0),
         lambda at, spec: task.contribution(at, spec.batch_seed, spec.effort, spec.step),
     )
-    spec, _ = gradients.disputed(claim.accusation)
-    result = None
-    if results := calculator.expect(model.parameters, spec, given.columns, [given.column]):
-        claim = replace(claim, expected=results[given.column])
-        if claims.check(claim) is Finding.INNOCENT:
-            return Finding.INNOCENT
-        result = calculator.confirm(model.parameters, claim)
+    result = calculator.judge(model.parameters, claim)
     if result is None:
         raise UserError(describe(MemoryError()))
     if isinstance(result, Unsteady):

@@ -45,8 +45,8 @@ def quote(signed: Signed) -> Quote:
     return Quote(kind, signed.signer, signed.digest.hex(), signed.signature.hex(), _plain(statement))
 
 
-def _bans_in(store: Store, view: View, block: Block) -> Iterator[tuple[Ban, bool]]:
-    """Each offence, and whether one is enough for a ban."""
+def _bans_in(store: Store, view: View, block: Block) -> Iterator[Ban]:
+    """Each offence, whether or not it led to a ban."""
     for sentence in sentences(store, block):
         accusation, verdict = sentence.accusation, sentence.verdict
         for peer in sentence.culprits:
@@ -62,7 +62,7 @@ def _bans_in(store: Store, view: View, block: Block) -> Iterator[tuple[Ban, bool
                 exhibits=[digest.hex() for digest, _ in evidence.exhibits(view, accusation)],
                 signers=list(bitmap.unpack(verdict.certificate.signers)),
             )
-            yield ban, cases.proves_intent(view.run, accusation.charge, verdict.finding)
+            yield ban
     for entry in block.entries:
         if isinstance(entry, Equivocation):
             ban = Ban(
@@ -72,7 +72,7 @@ def _bans_in(store: Store, view: View, block: Block) -> Iterator[tuple[Ban, bool
                 reason=cases.EQUIVOCATION,
                 statements=[quote(entry.first), quote(entry.second)],
             )
-            yield ban, True
+            yield ban
 
 
 class BanFinder:
@@ -86,8 +86,7 @@ class BanFinder:
         banned_at = view.state.membership.banned_at
         for height in sorted(set(banned_at.values()) - self._read):
             for block in sound_blocks(store, height, height):
-                # An offence that bans only when it is repeated gives way to any other.
-                for ban, _ in sorted(_bans_in(store, view, block), key=lambda found: not found[1]):
+                for ban in _bans_in(store, view, block):
                     if banned_at.get(PeerId(ban.peer)) == height:
                         self.found.setdefault(ban.peer, ban)
                 self._read.add(height)

@@ -15,7 +15,7 @@ from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.muon import ITERATIONS
 from swarmgrad.numeric.specs import FITTED_BITS, Precision, TensorSpec
-from swarmgrad.protocol.rules.parts.lines import trainer_count, turns
+from swarmgrad.protocol.rules.parts.lines import FEWEST_TRAINERS, turns
 from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, MAX_LOCAL_STEPS, Rules, TaskSpec
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.founding.arithmetic import may_be_exact
@@ -36,7 +36,7 @@ FEWEST_ROUNDS = 20
 """These stay near what has been measured (journal/local-steps.md)."""
 FEWEST_TOKENS = 1024
 """In a trainer's batch. With half as many on more trainers, rounds fell far behind single steps."""
-MOST_TOKENS_GAIN, FEWEST_TRAINERS = 1.5, 3
+MOST_TOKENS_GAIN = 1.5
 """Trainers who take on the others' batches read at most so many times the tokens of all the members."""
 LEAST_GAIN = 3.0
 """Rounds need up to 1.5 times the gradients, so they are chosen only if each takes this much less time."""
@@ -97,9 +97,9 @@ class Forecast:
         options = self.task.options
         return options["batch"] * options["context"] if self.task.name in ("text", "hf") else None
 
-    @property
-    def trainers(self) -> int:
-        return trainer_count(self.peers, self.rules.trainers)
+    def trainers(self, steps: int = FEWEST_ROUNDS) -> int:
+        """A longer run has longer lines, and so fewer."""
+        return lines.trainers(self.rules, self.peers, steps)
 
     @property
     def joined(self) -> int:
@@ -115,7 +115,7 @@ class Forecast:
         return replace(
             self,
             expected=structs.replace(self.expected, gradient_seconds=seconds and seconds * joined),
-            rules=structs.replace(self.rules, trainers=most) if most < self.trainers else self.rules,
+            rules=structs.replace(self.rules, trainers=most) if most < self.trainers() else self.rules,
             task=structs.replace(self.task, options=options),
         )
 
@@ -140,8 +140,7 @@ class Forecast:
         own = (
             0 if self.expected.gradient_seconds else operations / OPERATIONS_PER_SECOND[self.expected.device]
         )
-        # An exact result is repeated before it is signed.
-        passes = 1 if self.task.arithmetic == "plain" else 2
+        passes = 2 if self.peers == 1 and self.task.arithmetic != "plain" else 1  # It is its own checker.
         return passes * length * ((self.gradient_seconds or 0) + own)
 
     def upload_bytes(self, length: int, steps: int, precision: Precision) -> int:
@@ -167,13 +166,13 @@ class Forecast:
     def step_seconds(self, length: int, steps: int, precision: Precision) -> float:
         """With rounds of this `length`. Others' work is checked during the exchange."""
         computing, exchange = self.computing_seconds(length), self._exchange_seconds(length, steps, precision)
-        repeats = turns(self.peers, self.trainers if length > 1 else self.peers, steps)
+        repeats = turns(self.peers, self.trainers(steps) if length > 1 else self.peers, steps)
         return max(computing + exchange, repeats * computing)
 
     def best_length(self, gradients: int) -> int:
         """For a run in which each peer computes so many. It is 1 unless rounds are clearly faster.
 
-        Longer rounds learn less from each gradient, so this is the shortest that hides the exchange.
+        Longer rounds learn less from each gradient, so this is the shortest whose exchange adds a tenth.
         """
         longest, rounds = min(LONGEST_CHOSEN_ROUND, gradients // FEWEST_ROUNDS), self.with_joined_batches()
         if self.task.dataset:
@@ -181,7 +180,7 @@ class Forecast:
         if (
             longest < 2
             or not self.gradient_seconds
-            or (self.joined > 1 and rounds.trainers < FEWEST_TRAINERS)
+            or (self.joined > 1 and rounds.trainers() < FEWEST_TRAINERS)
             or self.sending_seconds(1, gradients, Precision()) < LEAST_SENDING_SECONDS
         ):
             return 1

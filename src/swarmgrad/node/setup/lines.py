@@ -1,10 +1,10 @@
-"""What the lines of attesters cost a member of a calm swarm, in a run of single steps."""
+"""What the lines of checkers and attesters come to in a calm swarm."""
 
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules.parts import carries
 from swarmgrad.protocol.rules.parts.grid import column_count, committee_count, most_hostile
-from swarmgrad.protocol.rules.parts.lines import standards, step_odds
+from swarmgrad.protocol.rules.parts.lines import standards, step_odds, trainer_count
 from swarmgrad.protocol.types.run import Rules, Run
 
 LARGE_SWARM = 1000
@@ -27,6 +27,11 @@ def length(rules: Rules, peers: int, steps: int) -> int:
     """So many members get each tile's bundle, and so a member attests as many on average."""
     hostile = most_hostile(peers, rules.hostile_percent)
     return max(1, standards(peers, hostile, peers, step_odds(steps))[0].lead)
+
+
+def trainers(rules: Rules, peers: int, steps: int) -> int:
+    """In a step of rounds."""
+    return trainer_count(peers, most_hostile(peers, rules.hostile_percent), rules.trainers, step_odds(steps))
 
 
 def bundle_bytes(floats: int, precision: Precision, peers: int, owners: int = LARGE_SWARM) -> int:

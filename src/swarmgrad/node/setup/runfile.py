@@ -14,13 +14,13 @@ from msgspec import Meta, Struct, structs
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.settings import Network
+from swarmgrad.node.setup import lines
 from swarmgrad.node.setup.forecast import Expectation, Forecast, choose_length
 from swarmgrad.node.setup.founding import Charter, check_choices
 from swarmgrad.node.setup.overrides import PLAIN_MOMENTS, overridden
 from swarmgrad.numeric.rates import in_rounds
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules.parts.grid import most_hostile
-from swarmgrad.protocol.rules.parts.lines import trainer_count
 from swarmgrad.protocol.types.run import Rules, Run, TaskSpec
 from swarmgrad.tasks.builtin.hf_options import PLACES, HfOptions
 from swarmgrad.tasks.builtin.synthetic import SyntheticOptions
@@ -167,7 +167,7 @@ class RunFile:
             dataset = spec.dataset and regrouped(spec.dataset, shards, length * forecast.joined)
             spec = structs.replace(chosen.task, local_steps=length, dataset=dataset)
             rules, expected = chosen.rules, chosen.expected
-            _explain_rounds(length, chosen.trainers, forecast, report)
+            _explain_rounds(length, chosen.trainers(gradients // length), forecast, report)
         if document.task is not None:
             spec = structs.replace(
                 spec, counts_gradients=spec.has_rounds and LOCAL_STEPS not in document.task
@@ -221,8 +221,9 @@ class RunFile:
         if peers is None:
             # Invitations come later, and each member would add as many epochs again.
             raise UserError(f"{self.path}: epochs depend on how many train: give `peers` under [expect]")
-        peers = trainer_count(peers, rules.trainers) if spec.has_rounds else peers
-        steps = ceil(epochs * spec.dataset.batches / peers)
+        members, steps = peers, ceil(epochs * spec.dataset.batches / peers)
+        while spec.has_rounds and (fewer := lines.trainers(rules, members, steps)) < peers:
+            peers, steps = fewer, ceil(epochs * spec.dataset.batches / fewer)
         report(f"With {count(peers, 'peer')}, {epochs:g} epochs take {count(steps, 'step')}.")
         report("More peers would pass over the data more often in those steps.")
         return steps

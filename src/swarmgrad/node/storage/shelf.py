@@ -14,10 +14,9 @@ from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import UserError
 from swarmgrad.node.storage.files import disk_errors, write_whole
 from swarmgrad.protocol import jobs
-from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, MAX_SHARD_BYTES, TaskSpec
+from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, TaskSpec
 from swarmgrad.tasks.base import Machine, Task
-from swarmgrad.tasks.custom.files_watch import Stamp, stamp
-from swarmgrad.tasks.custom.page_cache import PageCache
+from swarmgrad.tasks.custom.files import Stamp, stamp
 from swarmgrad.tasks.registry import load_task
 
 BLOCK_BYTES = 4096
@@ -72,7 +71,6 @@ class Shelf:
         self._loans: dict[bytes, Stamp | None] = {}
         """Files whose paths the task has, as they were then."""
         self._fresh_loans: set[bytes] = set()
-        self._cache = PageCache()
         self._spoilt = False
         self.fetched_bytes = 0
 
@@ -151,14 +149,10 @@ class Shelf:
     def loans_were_sound(self, thorough: bool = False) -> bool:
         """Whether every file that the task has had the path of is unharmed. If not, it must be built anew.
 
-        Those lent since the last call are hashed again, and those that have come from the disk since. So is
-        one other in turn, or if `thorough` all.
+        Those lent since the last call are hashed again. So is one other in turn, or if `thorough` all.
         """
         with self._lock:
-            paths = {self._folder / name.hex(): name for name in self._loans}
-            self._cache.keep_only(paths)
-            read = (name for path, name in paths.items() if self._cache.arrivals(path, MAX_SHARD_BYTES))
-            hashed = {*self._fresh_loans, *read, *list(self._loans)[: None if thorough else 1]}
+            hashed = {*self._fresh_loans, *list(self._loans)[: None if thorough else 1]}
             for name in hashed & self._loans.keys():
                 self._spoilt |= self._load(name) is None
                 self._loans[name] = self._loans.pop(name)

@@ -34,7 +34,7 @@ class Court:
         self._near_misses: dict[PeerId, int] = {}
         """The step of the last that I have seen of each peer."""
         self.exhibits = Exhibits(ctx, fetcher)
-        self.health = Health(ctx, on_change)
+        self.health = Health(ctx, self.exhibits, on_change)
         self.juror = Juror(ctx, self.exhibits, self.health, on_change)
 
     def examine(
@@ -57,7 +57,7 @@ class Court:
                     # What is wrong only for want of a member could be right by the time of its trial.
                     return
                 ctx.note("suspect", peer=accusation.statement.signer, charge=accusation.charge.name.lower())
-                made = replace(accusation, gross=finding is Finding.GUILTY)
+                made = replace(accusation, gross=finding is Finding.GUILTY and bool(blobs))
                 # Jurors will come for the exhibits, and a case without them counts against me.
                 for blob in blobs:
                     ctx.blobs.hold(blob, ctx.view.height + 2)

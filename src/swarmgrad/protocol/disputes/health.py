@@ -1,51 +1,80 @@
 """Whether this machine can be trusted with gradients. One that cannot only votes and aggregates."""
 
 from collections.abc import Callable
+from functools import partial
 
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.rules.trials import cases
+from swarmgrad.protocol.disputes.exhibits import Exhibits
+from swarmgrad.protocol.jobs import Retest, Unsteady
+from swarmgrad.protocol.rules.state.state import Case, Mark
+from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.rules.trials import cases, juries
+from swarmgrad.protocol.rules.trials.claims import Claim
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.statements import Fitness
 
 UNSTEADY = "Check the task for unseeded randomness, and this machine's memory and device, and then restart"
-FIRST_OFFENCE = (
-    "a jury has got another gradient than this machine. "
-    "Use the founder's library versions and the cpu device, and then restart"
+DIFFERS = (
+    "a jury has got another result than this machine for a gradient of step {step}, and so would again. "
+    "Use the founder's files, settings and library versions and the cpu device, and then restart"
 )
-LAST_OFFENCE = (
-    "juries have twice got other gradients than this machine, and a third time would ban it. "
-    "Join again from another machine or device"
-)
+EXHIBIT_STEPS = 8
+"""How long I look for the bytes behind my conviction."""
 
 
 class Health:
-    def __init__(self, ctx: Context, on_change: Callable[[], None]) -> None:
-        self._ctx, self._on_change = ctx, on_change
-        self.fit = True
-        self._earlier: int | None = None
-        """How many offences I had when this process first took part."""
+    def __init__(self, ctx: Context, exhibits: Exhibits, on_change: Callable[[], None]) -> None:
+        self._ctx, self._exhibits, self._on_change = ctx, exhibits, on_change
+        self._sound, self._testing = True, False
+        self._mark: Mark | None = None
+        self._has_begun = False
+
+    @property
+    def fit(self) -> bool:
+        return self._sound and not self._testing
 
     def on_unsteady(self, reason: str) -> None:
         self._give_up(f"{reason}. {UNSTEADY}")
 
     def begin(self) -> None:
-        """Call as a height begins. A jury that has found against me shows that my machine differs."""
-        offences = cases.offences(self._ctx.view.state, self._ctx.me)
-        if self._earlier is None:
-            self._earlier = offences
-        if offences + 1 >= cases.BANNING_OFFENCE:
-            self._give_up(LAST_OFFENCE)
-        elif offences > self._earlier:
-            self._give_up(FIRST_OFFENCE)
+        """Call as an exchange begins."""
+        mark = self._ctx.view.state.trials.marks.get(self._ctx.me)
+        if mark and mark.case and mark != self._mark and self._sound:
+            self._retest(mark.case, restarted=not self._has_begun)
+        self._mark, self._has_begun = mark, True
+
+    def _retest(self, case: Case, *, restarted: bool) -> None:
+        """To compute twice is no help to a machine that always errs alike, so I try my own case first."""
+        ctx, accusation, search = self._ctx, cases.accusation_of(case), self._ctx.forever.child()
+        self._testing = True
+
+        def judged(agrees: bool | Unsteady | None) -> None:
+            self._testing = False
+            if isinstance(agrees, Unsteady):
+                self.on_unsteady(agrees.reason)
+            elif not (restarted if agrees is None else agrees):
+                self._give_up(DIFFERS.format(step=case.step))
+            self._on_change()
+
+        def obtained(blobs: list[Blob] | None) -> None:
+            search.close()
+            if blobs is None:
+                return judged(None)
+            spec, claim = gradients.disputed(accusation)[0], Claim(ctx.view, accusation, blobs)
+            return ctx.forever.run(Retest(spec, claim, ctx.me in case.accused), judged)
+
+        search.after(EXHIBIT_STEPS * ctx.step_seconds + 10, partial(obtained, None))
+        self._exhibits.collect(case, search, obtained, (case.accuser, *juries.called(case)))
 
     def _give_up(self, reason: str) -> None:
-        if self.fit:
-            self.fit = False
+        if self._sound:
+            self._sound = False
             self._ctx.note("unfit", reason=reason)
             self._on_change()
 
     def report(self) -> list[Signed]:
         """What the ledger has yet to learn."""
         ctx = self._ctx
-        is_news = self.fit == (ctx.me in ctx.view.state.trials.unfit)
-        return [ctx.sign(Fitness(ctx.view.height, self.fit))] if is_news else []
+        is_news = self._sound == (ctx.me in ctx.view.state.trials.unfit)
+        return [ctx.sign(Fitness(ctx.view.height, self._sound))] if is_news else []

@@ -6,6 +6,7 @@ from swarmgrad.protocol.context import Scope
 from swarmgrad.protocol.disputes.health import Health
 from swarmgrad.protocol.jobs import Check, Confirm, Unsteady
 from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.rules.trials.claims import Claim
 from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.statements import Charge
@@ -34,6 +35,9 @@ def weigh(
     def checked(result: Finding | Unsteady) -> None:
         if seconded or result is Finding.INNOCENT or claim.accusation.charge is not Charge.GRADIENT:
             return confirmed(result)
-        return scope.run(Confirm(gradients.disputed(claim.accusation)[0], claim), confirmed)
+        spec, given = gradients.disputed(claim.accusation)
+        if isinstance(claim.expected, Answer) and given.root != claim.expected.root == claim.accusation.root:
+            return confirmed(result)  # A fault of mine would not have given the root that the accuser names.
+        return scope.run(Confirm(spec, claim), confirmed)
 
     scope.run(Check(claim), checked)

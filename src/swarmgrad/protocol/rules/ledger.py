@@ -19,7 +19,7 @@ from swarmgrad.protocol.rules.state.leaders import FAVOURED_ROUNDS
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import LedgerEvent, Membership, State, Training, Trials
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import confirmations, dealings, efforts, pledging
+from swarmgrad.protocol.rules.training import confirmations, dealings, efforts, pledging, silence
 from swarmgrad.protocol.rules.trials import cases, fitness
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import (
@@ -265,6 +265,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     state.training.credit = credit.after(before.credit, members, work, before.efforts)
     state.training.pledges = state.training.pledges.ended(1 if work.pledging else -1)
     dealings.renew(view, state)
+    silence.note(view, state, work, roots)
     return [news for author in roots for news in membership.count_confirmed(state, author, work)]
 
 

@@ -55,6 +55,7 @@ from swarmgrad.protocol.types.statements import (
     Tile,
     Toss,
     plan_digest,
+    read_as,
 )
 
 StepMessage = Abstain | Ask | Inspect | Offer | Part | Push | WantTile | WantInputs | Show
@@ -98,10 +99,17 @@ class Cell:
         self._owned = {tile: TileOwner(stage, *tile, contributor.deposits) for tile in tiles}
         self.coin = Coin(stage)
         self._reports = Reports(stage, self.coin)
-        self.checker = Checker(stage, self._reports, repeats, court.health, on_change)
+        self.checker = Checker(stage, self._reports, repeats, court.health, self._roots_of, on_change)
         self.referee, self.proofs = Referee(stage, self._reports, on_change), Proofs(stage, self._reports)
         self._hurried: set[tuple[int, int]] = set()
         self._timed = self._report_timed = self._sampled = self._halfway = False
+
+    def _roots_of(self, author: PeerId) -> set[bytes]:
+        if author in self.stage.view.pledged:
+            return {self._reports.pledge(author)}
+        tiles = (held.tile for column in self.columns.values() for held in column.ready_tiles)
+        inputs = (read_as(given, Input) for tile in tiles for given in tile.inputs if given.signer == author)
+        return {given.root for given in inputs if given.step == self.stage.step}
 
     @property
     def worked(self) -> float:
@@ -362,7 +370,7 @@ class Cell:
             if not self._report_timed:
                 self._report_timed = True
                 stage.time("report", min(stage.elapsed, stage.ctx.step_seconds))
-        if not self._sampled and 4 * sum(len(c.ready) for c in columns) > len(columns) * stage.grid.rows:
+        if not self._sampled and 4 * sum(len(c.ready) for c in columns) > len(columns) * stage.view.busy_rows:
             # Half of the tiles may never come, and these show better than any guess how long one takes.
             self._sampled = True
             self._arm_fallback(0)

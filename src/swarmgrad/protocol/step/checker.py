@@ -4,13 +4,14 @@ The block waits for these checks and the tiles do not. So a silent checker costs
 its work, but has no say in whose gradients count.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from itertools import islice
 
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.health import Health
 from swarmgrad.protocol.jobs import Contribution
+from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.step.repeats import Repeats
 from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.step.rota import Rota
@@ -24,8 +25,18 @@ class Checker:
     """A gradient cannot be interrupted and would hold up my next step, so I begin none on a guess."""
 
     def __init__(
-        self, stage: Stage, reports: Reports, repeats: Repeats, health: Health, on_change: Callable[[], None]
+        self,
+        stage: Stage,
+        reports: Reports,
+        repeats: Repeats,
+        health: Health,
+        claimed: Callable[[PeerId], Collection[bytes]],
+        on_change: Callable[[], None],
     ) -> None:
+        """`claimed` gives the roots under which I have seen an author's inputs."""
+        self._reports, self._claimed = reports, claimed
+        self._looked_at: set[tuple[PeerId, PeerId]] = set()
+        """The authors and checkers whose tags I have tested."""
         self._stage, self._spec, self._repeats, self._health = stage, reports.spec, repeats, health
         repeats.on_change = on_change
         self.showing = Showing(stage)
@@ -77,6 +88,8 @@ class Checker:
             self._word = self._sent
             if not stage.view.run.calibration.exact:
                 self.showing.offer(own)
+            else:
+                self._repeats.answers[own.spec] = Answer(own.root, own.secret)
         if ctx.gradient_seconds or ctx.me not in stage.view.dues.idle or not self._health.fit:
             then()
         else:
@@ -110,7 +123,9 @@ class Checker:
                 repeats.repeat(spec)
             elif shown := self.showing.get(spec):
                 repeats.compare(spec, shown)
-        if not self._health.fit:
+        if self._health.fit:
+            self._test_tags()
+        else:
             repeats.keep_only(())
         if (then := self._after_a_gradient) and (self._done or not repeats.jobs):
             self._after_a_gradient = None
@@ -123,11 +138,28 @@ class Checker:
             self._holding = True
             stage.scope.after(stage.elapsed / 8, self._report)
 
+    def _test_tags(self) -> None:
+        """A leader's proofs show me a share of the reports on each gradient that I have computed."""
+        for spec, true in self._repeats.answers.items():
+            backers = self._reports.backers(spec.peer, true.root) if true.root else {}
+            for checker, word in backers.items():
+                if (spec.peer, checker) not in self._looked_at and spec == self._spec(spec.peer):
+                    self._looked_at.add((spec.peer, checker))
+                    self._repeats.expose(*word, true)
+
     def _note(self, author: PeerId, root: bytes) -> None:
-        self._unsent.append(Result(author, self._spec(author).effort, self._spec(author).draw, root))
+        answer = self._repeats.answers.get(spec := self._spec(author))
+        tag = answer.tag(me) if answer and author != (me := self._stage.ctx.me) else b""
+        self._unsent.append(Result(author, spec.effort, spec.draw, root, tag))
 
     def _report(self) -> None:
         stage, self._holding = self._stage, False
+        for result in [result for result in self._unsent if result.tag]:
+            if self._repeats.doubts(spec := self._spec(result.author), self._claimed(result.author)):
+                self._unsent.remove(result)
+                self._done.discard(result.author)
+                self._duties.append(result.author)
+                self._repeats.repeat(spec)
         while results := tuple(self._unsent[:MAX_RESULTS]):
             del self._unsent[:MAX_RESULTS]
             self._sent += 1

@@ -229,7 +229,7 @@ class Column:
     @property
     def moving_on(self) -> bool:
         """Most of the tiles are here, or half are and would do for a step. Scarce inputs must always do."""
-        surplus = 2 * len(self.ready) - self._stage.grid.rows
+        surplus = 2 * len(self.ready) - self._stage.view.busy_rows
         ample = surplus > 0 and not self._stage.view.inputs_are_scarce
         return ample or (surplus >= 0 and self.has_contributors) or self._last_call
 
@@ -241,12 +241,12 @@ class Column:
 
     def review(self) -> None:
         """Report once the wait is over. A leader gives up on too few tiles, so with those I wait on."""
-        rows, gather = self._stage.grid.rows, self._gather
+        rows, gather = self._stage.view.busy_rows, self._gather
         if self.reported or not (gather.closed or gather.awaited.isdisjoint(self._parts)):
             return
         enough = self.has_contributors and 3 * len(self.ready) > rows
         most = len(self.ready) >= MOST * rows and not self._stage.view.inputs_are_scarce
-        complete = len(self._lost.union(self.ready)) == rows
+        complete = len(self._lost.union(self.ready)) == self._stage.grid.rows
         if most or complete or (enough and 3 * self._held_back <= rows):
             self.report()
         elif enough and not self._last_call:
@@ -442,7 +442,8 @@ class Column:
             self._compute()
             self._on_change()
 
-        stage.scope.run(ClipSlice(stage.view, recipe, self._blobs(recipe)), claim)
+        twice = ctx.marked or len(stage.grid.column_voters[self.index]) == 1
+        stage.scope.run(ClipSlice(stage.view, recipe, self._blobs(recipe), twice), claim)
 
     def _blobs(self, recipe: Recipe) -> list[Blob]:
         return [blob for digest in recipe.parts if (blob := self._stage.ctx.blobs.held(digest))]

@@ -62,7 +62,7 @@ class Planner:
         stage.signatures.verify(signed, holdings)
         self._holdings[peer, column] = tiles
         self._reporters.add((peer, column))
-        if len(tiles) >= MOST * stage.grid.rows and not holdings.lacks_residue:
+        if len(tiles) >= MOST * stage.view.busy_rows and not holdings.lacks_residue:
             self._alike[column][holdings.tiles] += 1
         self._reports[column] += known is None
         if holdings.lacks_residue:
@@ -186,12 +186,16 @@ class Planner:
 
         Where inputs are scarce, a plan often just comes too early, and the next leader can make a fuller one.
         """
-        stage, grid = self._stage, self._stage.grid
+        stage = self._stage
         early = stage.view.inputs_are_scarce and stage.round < REDRAW_ROUND
         return any(
             (result := settled.get(key))
             and bitmap.count(result.contributors) < stage.view.min_contributors
-            and (early or bitmap.count(result.rows) >= MOST * grid.rows or self._has_heard_all(column))
+            and (
+                early
+                or bitmap.count(result.rows) >= MOST * self._stage.view.busy_rows
+                or self._has_heard_all(column)
+            )
             for column, (settled, key) in enumerate(zip(self._settled, keys, strict=True))
         )
 

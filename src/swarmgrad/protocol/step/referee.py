@@ -4,13 +4,16 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.consensus.stage import Stage
-from swarmgrad.protocol.rules.training import confirmations
+from swarmgrad.protocol.rules.training import confirmations, gradients, silence
 from swarmgrad.protocol.step.gather import JITTER_SECONDS
 from swarmgrad.protocol.step.registrar import Registrar
 from swarmgrad.protocol.step.reports import Reports, Word
 from swarmgrad.protocol.step.stand_ins import StandIns
+from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import MAX_REFUTED, Refuted, Signed, SliceResult
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Query, Strays, read_as
@@ -23,6 +26,7 @@ class Ruling(NamedTuple):
     roots: dict[PeerId, bytes] | None
     """Of all the confirmed gradients. None if a refuted one is pledged or used, which calls for a veto."""
     refuted: Refuted | None
+    silent: bytes
 
 
 class Referee:
@@ -81,17 +85,12 @@ class Referee:
             return None
         confirmed = ((author, self._reports.confirmed(author)) for author in sorted(self._stage.view.authors))
         roots = {author: root for author, root in confirmed if root}
-        stage, wrong = self._stage, dict(self._wrong(roots))
-        accusations = tuple(
-            stage.ctx.sign(
-                Accusation(stage.height, Charge.GRADIENT, signed, False, suspect=place, overruled=True)
-            )
-            for signed, place in list(wrong.values())[:MAX_REFUTED]
-        )
-        kept = all(self._reports.confirms(a, self._reports.pledge(a)) for a in stage.view.pledged)
-        return Ruling(
-            roots if kept and self._used <= roots.items() else None, Refuted(accusations) if wrong else None
-        )
+        wrong = dict(self._wrong(roots))
+        accusations = tuple(self._accuse(word, roots) for word in list(wrong.values())[:MAX_REFUTED])
+        silent = silence.owing(self._stage.view, roots) - self._reports.checking - self._words().keys()
+        refuted = Refuted(accusations) if wrong else None
+        kept = all(self._reports.confirms(a, self._reports.pledge(a)) for a in self._stage.view.pledged)
+        return Ruling(roots if kept and self._used <= roots.items() else None, refuted, bitmap.pack(silent))
 
     def _lingers(self) -> bool:
         """A gradient that came too late can be owed only if it is confirmed, so its checks get a moment."""
@@ -104,6 +103,13 @@ class Referee:
             self._lingering = True
             self._stage.scope.after(min(self._stage.ctx.gradient_seconds / 3, self._stage.elapsed / 6), end)
         return self._lingering and not all(self._is_settled(*told) for told in self._words().items())
+
+    def _accuse(self, word: Word, roots: dict[PeerId, bytes]) -> Signed:
+        stage = self._stage
+        made = Accusation(
+            stage.height, Charge.GRADIENT, word.signed, False, suspect=word.place, overruled=True
+        )
+        return stage.ctx.sign(replace(made, root=roots.get(gradients.disputed(made)[0].peer, b"")))
 
     def _wrong(self, roots: dict[PeerId, bytes]) -> Iterator[tuple[PeerId, Word]]:
         """Authors come first, since a step needs them out."""

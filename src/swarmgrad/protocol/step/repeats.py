@@ -8,7 +8,8 @@ from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.jobs import Recompute, Repeat, Unfinished, Unsteady
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
-from swarmgrad.protocol.rules.trials.claims import Expected
+from swarmgrad.protocol.rules.training.roots import Answer
+from swarmgrad.protocol.rules.trials.claims import Expected, is_echo
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Finding, Signed, Work
 from swarmgrad.protocol.types.statements import Accusation, Charge, Input, read_as
@@ -22,6 +23,10 @@ class Repeats:
         self._ctx, self._court, self._lacks_batch = ctx, court, lacks_batch
         self.roots: dict[GradientSpec, bytes] = {}
         """Empty for a batch that has no gradient, or for inputs that are too far from mine."""
+        self.answers: dict[GradientSpec, Answer] = {}
+        """Of an exact task, from the first computation on."""
+        self._repeated: set[GradientSpec] = set()
+        """Those that I have begun to compute a second time."""
         self.jobs: dict[GradientSpec, Scope] = {}
         self.on_change: Callable[[], None] = lambda: None
         self._failed: set[GradientSpec] = set()
@@ -39,8 +44,8 @@ class Repeats:
             self._ctx.unheard = frozenset(peer for peer in others if seen[peer] < view.state.height - 1)
         if self._draw != (draw := self._ctx.view.state.training.draw):
             self._draw = draw
-            self.roots.clear()
             self._failed.clear()
+            self.roots, self.answers, self._repeated = {}, {}, set()
             self.keep_only(())
 
     def is_stuck(self, spec: GradientSpec) -> bool:
@@ -52,22 +57,38 @@ class Repeats:
             self.jobs.pop(spec).close()
 
     def repeat(self, spec: GradientSpec) -> None:
-        """For an exact task. I never see the author's root, so I cannot copy it."""
+        """For an exact task. The job never sees the author's root, so it cannot copy that."""
         ctx, start = self._ctx, self._ctx.now
         scope = self.jobs[spec] = ctx.forever.child()
         timing = ctx.me not in ctx.view.authors
 
-        def repeated(result: bytes | Unfinished | Unsteady | None) -> None:
-            if isinstance(result, Unsteady):
-                self._court.health.on_unsteady(result.reason)
+        def repeated(result: Answer | Unfinished | None) -> None:
+            if isinstance(result, Answer) and scope.open and self.answers.setdefault(spec, result) != result:
+                self._court.health.on_unsteady(Unsteady.of_gradient(spec.step).reason)
                 result = None
-            share = result.share if isinstance(result, Unfinished) else bool(result)
+            share = result.share if isinstance(result, Unfinished) else bool(result and result.root)
             if share and timing:
                 ctx.pace.record("gradient", (ctx.now - max(start, self._free_at)) / share / spec.effort)
             self._free_at = ctx.now
-            self._end(spec, scope, result if isinstance(result, bytes) else None)
+            self._end(spec, scope, result.root if isinstance(result, Answer) else None)
 
-        scope.run(Repeat(spec, lambda: scope.open), repeated, even_if_closed=True)
+        scope.run(Repeat(spec, lambda: scope.open, spec in self._repeated), repeated, even_if_closed=True)
+
+    def doubts(self, spec: GradientSpec, claimed: Collection[bytes]) -> bool:
+        """Call before I sign a root. I forget it if I am marked or its author has `claimed` only others."""
+        if spec in self._repeated or spec not in self.answers:
+            return False
+        if not (self._ctx.marked or (claimed and self.answers[spec].root not in claimed)):
+            return False
+        self._repeated.add(spec)
+        del self.roots[spec]
+        return True
+
+    def expose(self, report: Signed, place: int, true: Answer) -> None:
+        """Accuse a checker that has signed my root without computing it."""
+        if is_echo(report, place, true):
+            accusation = Accusation(self._ctx.view.height, Charge.GRADIENT, report, suspect=place)
+            self._court.examine(accusation, [], expected=true)
 
     def compare(self, spec: GradientSpec, shown: Shown) -> None:
         """For any other task. The author's root is my result if each input is close to my own values."""

@@ -164,7 +164,7 @@ class TileOwner:
                 self._send(signed, result)
 
         blobs = [blob for _, blob in inputs]
-        stage.scope.run(ClipTile(stage.view, self._row, self._column, blobs, carry), publish)
+        stage.scope.run(ClipTile(stage.view, self._row, self._column, blobs, carry, ctx.marked), publish)
 
     def _send(self, tile: Signed, result: Clipping) -> None:
         stage, self._tile = self._stage, tile

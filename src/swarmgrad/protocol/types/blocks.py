@@ -140,6 +140,8 @@ class Work(Record, frozen=True):
     """Of the gradients that their lines have confirmed."""
     pledging: bool = False
     """Its leader finds that pledges would save time."""
+    silent: Bitmap = b""
+    """In a run of rounds, those who owed the leader a result and gave none."""
 
     @property
     def digests(self) -> tuple[bytes, ...]:

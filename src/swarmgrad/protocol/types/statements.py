@@ -43,6 +43,7 @@ BlsKey = Annotated[bytes, Meta(min_length=96, max_length=96)]
 FINGERPRINT_BYTES = 16
 Fingerprint = Annotated[bytes, Meta(min_length=FINGERPRINT_BYTES, max_length=FINGERPRINT_BYTES)]
 DRAW_BYTES = 16
+TAG_BYTES = 8
 Draw = Annotated[bytes, Meta(min_length=DRAW_BYTES, max_length=DRAW_BYTES + BATCH_NUMBER_BYTES)]
 MAX_PATH_BYTES = 2 * DIGEST_BYTES * pieces.MOST.bit_length()
 MAX_RESULTS = 24
@@ -187,6 +188,8 @@ class Result(Record, frozen=True):
     draw: Draw
     root: Root
     """Empty if I cannot confirm any."""
+    tag: Annotated[bytes, Meta(max_length=TAG_BYTES)] = b""
+    """In an exact task, it shows that I have not copied the root."""
 
 
 class Checked(Statement, frozen=True):
@@ -339,6 +342,8 @@ class Accusation(Statement, frozen=True):
     """Against a `Checked`, the place of the wrong result."""
     overruled: bool = False
     """I have only read a line's reports. It belongs in a `Refuted`, and can cost me nothing."""
+    root: Root = b""
+    """The true one, if I know it. A juror that gets the same need not compute the gradient again."""
 
 
 class Presence(Statement, frozen=True):

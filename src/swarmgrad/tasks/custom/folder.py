@@ -15,7 +15,7 @@ from typing import IO
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import DiskError, UserError
 from swarmgrad.tasks.base import DamagedData
-from swarmgrad.tasks.custom.files_watch import PIECE_BYTES, FilesWatch
+from swarmgrad.tasks.custom.files import PIECE_BYTES, Files
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, even_pieces
 from swarmgrad.tasks.sources import Source
 from swarmgrad.tasks.unpacking import Joined
@@ -103,9 +103,9 @@ class Folder:
         try:
             yield
         finally:
-            self._watch = FilesWatch(self.path)
+            self._files = Files(self.path)
             for path, digests in self._founders.items():
-                if self._watch.digests.get(path) != digests:
+                if self._files.digests.get(path) != digests:
                     raise self._damaged(path, ONLY_ADD)
             self._founders.clear()
 
@@ -119,13 +119,11 @@ class Folder:
             self.check()
 
     def check(self, *, thorough: bool = False) -> None:
-        if path := self._watch.harmed(thorough=thorough):
+        if path := self._files.harmed(thorough=thorough):
             raise self._damaged(path)
 
     def _damaged(self, path: Path, *remedy: str) -> DamagedData:
         return DamagedData(f"{str(path.relative_to(self.path))!r} in the script's data folder", *remedy)
 
     def holds(self, path: Path) -> bool:
-        """Whether this file, which Python is opening, is one of the run's."""
-        self._watch.opening(path)
-        return path in self._watch.digests
+        return path in self._files.digests

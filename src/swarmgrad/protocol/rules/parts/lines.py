@@ -5,10 +5,9 @@ a random order. It counts once, in some front part of that line, those who got t
 the others by the *lead*. journal/lines.md has the arithmetic.
 """
 
-from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from fractions import Fraction
-from functools import cache
+from functools import cache, partial
 from itertools import chain, islice
 from math import ceil, prod
 from typing import NamedTuple
@@ -19,10 +18,8 @@ from swarmgrad.protocol.types.run import PeerId
 
 RUN_ODDS = Fraction(2, 10_000)
 """The chance that a wrong gradient ever counts in a whole run. Tiles and slices each have as much again."""
-SMALL_SWARM, TRAINING_ONE_IN = 10, 4
-"""In a run of rounds everybody trains up to this size, and a share of a large swarm."""
-ROW_SHARE = 0.75
-"""At least so many of the rows get a trainer, since a slice needs tiles from about half of them."""
+FEWEST_TRAINERS = 3
+"""A step of rounds has as many trainers as can be checked in one turn, but takes more turns to have these."""
 NEWCOMER_SHARE = 4
 """Members on probation train out of turn, in up to one place of so many, since they need rounds to pass."""
 
@@ -140,21 +137,25 @@ def draw_ring(peers: Iterable[PeerId], draw: bytes) -> list[PeerId]:
     return sorted(peers, key=lambda peer: derive("ring", draw, peer))
 
 
-def trainer_count(seats: int, limit: int, rows: int = 0) -> int:
-    """How many train in a step of a run of rounds."""
-    return max(ceil(ROW_SHARE * rows), min(limit, seats, max(seats // TRAINING_ONE_IN, SMALL_SWARM)))
+@cache
+def trainer_count(checkers: int, hostile: int, limit: int, odds: Fraction) -> int:
+    """How many train in a step of a run of rounds, on the ledger and in every forecast."""
+    most = max(min(limit, checkers), 1)
+    busiest = partial(_turns, checkers, hostile, odds)
+    allowed = busiest(min(FEWEST_TRAINERS, most))
+    return max(count for count in range(1, most + 1) if busiest(count) <= allowed)
+
+
+def _turns(checkers: int, hostile: int, odds: Fraction, authors: int) -> int:
+    return ceil(authors * (1 + standards(checkers, hostile, authors, odds)[0].lead) / max(checkers, 1))
 
 
 def draw_trainers(willing: Sequence[PeerId], count: int, rows: Mapping[PeerId, int]) -> list[PeerId]:
-    """One from each of equal arcs of the ring: the first, unless too few rows would then have a trainer."""
-    count = min(count, len(willing))
-    arcs = [willing[arc * len(willing) // count : (arc + 1) * len(willing) // count] for arc in range(count)]
-    chosen, taken = [arc[0] for arc in arcs], Counter[int]()
-    if len({rows[peer] for peer in chosen}) < ROW_SHARE * len(set(rows.values())):
-        for number, arc in enumerate(arcs):
-            chosen[number] = min(arc, key=lambda peer: taken[rows[peer]])
-            taken[rows[chosen[number]]] += 1
-    return chosen
+    """At equal distances in the ring, so that their lines do not meet, and in as many rows as that allows."""
+    size, count = len(willing), min(count, len(willing))
+    firsts = range(size // count if count else 1)
+    choices = ([willing[first + arc * size // count] for arc in range(count)] for first in firsts)
+    return max(choices, key=lambda chosen: len({rows[peer] for peer in chosen}))
 
 
 def choose_trainers(
@@ -170,5 +171,4 @@ def choose_trainers(
 
 def turns(peers: int, authors: int, steps: int) -> int:
     """How many gradients or rounds the busiest member of a calm swarm computes in a step."""
-    confirming, _ = standards(peers, most_hostile(peers), authors, step_odds(steps))
-    return ceil(authors * (1 + confirming.lead) / peers)
+    return _turns(peers, most_hostile(peers), step_odds(steps), authors)

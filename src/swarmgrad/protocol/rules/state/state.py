@@ -1,7 +1,7 @@
 """All that the committed blocks imply. Every peer derives the same state from the same ledger."""
 
 import copy
-from typing import Annotated, Literal, Self
+from typing import Annotated, Literal, NamedTuple, Self
 
 from msgspec import Struct
 
@@ -75,6 +75,26 @@ class Case(Struct, frozen=True):
     def upheld(self) -> bool:
         standing = self.refuted or self.redraws < HEARING_REDRAWS
         return standing and self.hearing in (Finding.UNCOMPUTABLE, Finding.GUILTY)
+
+
+class Mark(Struct, frozen=True):
+    """A member's conviction, which stays with it for good."""
+
+    height: int
+    step: int
+    """The one that was being decided then."""
+    case: Case | None = None
+    """If it was about a gradient, which the member then repeats to test its machine."""
+
+
+class Silence(NamedTuple):
+    """A member's record of missed rounds."""
+
+    strikes: int
+    until: int
+    """The last step whose lines it is out of."""
+    since: int
+    """The block that put it out."""
 
 
 class Suspension(Struct, frozen=True):
@@ -209,6 +229,9 @@ class Training(_Part, kw_only=True):
     key: Key | None = None
     """Of the coin."""
     next_key: Key | None = None
+    silences: dict[PeerId, Silence] = {}
+    reserves: set[PeerId] = set()
+    """Those who stand at the end of this step's lines for that."""
     speeds: Speeds = Speeds()
     turnout: float = 0.0
     """How many inputs a slice has lately had."""
@@ -238,8 +261,7 @@ class Trials(_Part, kw_only=True):
     suspensions: dict[Role, dict[PeerId, Suspension]] = {}
     cases: Annotated[dict[bytes, Case], ORDERED] = {}
     """The oldest first. No rule may depend on the order of another dictionary, which a snapshot loses."""
-    judged: dict[PeerId, int] = {}
-    """For each peer, the height up to which offences short of a ban can cost it nothing more."""
+    marks: dict[PeerId, Mark] = {}
     near_misses: dict[PeerId, tuple[int, ...]] = {}
     """For each peer, the recent steps whose gradients a jury has found `NEAR`."""
     convicted: dict[PeerId, tuple[int, int, int]] = {}
@@ -298,8 +320,8 @@ class State(_Part, kw_only=True):
             peer for peer, term in self.trials.suspensions.get(role, {}).items() if term.until > self.tries
         }
 
-    def suspend(self, peer: PeerId, role: Role) -> None:
+    def suspend(self, peer: PeerId, role: Role, first: int = FIRST_SUSPENSION_BLOCKS) -> None:
         terms = self.trials.suspensions.get(role, {})
         count = terms[peer].count + 1 if peer in terms else 1
-        until = self.tries + (FIRST_SUSPENSION_BLOCKS << min(count - 1, 30))
+        until = self.tries + (first << min(count - 1, 30))
         self.trials.suspensions[role] = terms | {peer: Suspension(until, count)}

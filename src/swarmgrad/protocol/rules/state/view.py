@@ -239,11 +239,20 @@ class View:
     @cached_property
     def places(self) -> int:
         """How many compute a gradient for this step, if as many can."""
-        layout = self.state.membership.layout
         if not self.run.task.has_rounds:
             return len(self.grid.place)
-        seats, rows = len(layout.seats + layout.probationers), len(layout.seats) // layout.columns
-        return trainer_count(seats, self.run.rules.trainers, rows)
+        present = len(self.grid.voters - self.terms.unfit - self._reserves)
+        count = trainer_count(present, self.hostile, self.run.rules.trainers, self.odds)
+        # So few all train, and newcomers need rounds to pass their probation.
+        return (
+            min(count + len(self.grid.place) - len(self.grid.voters), self.run.rules.trainers)
+            if count >= present
+            else count
+        )
+
+    @cached_property
+    def _reserves(self) -> frozenset[PeerId]:
+        return self.terms.away | self.state.training.reserves
 
     @cached_property
     def lines(self) -> Lines:
@@ -253,11 +262,18 @@ class View:
         know the draw by then, could clear a line by evicting its members.
         """
         earlier = self.state.training.cast.checkers if self.state.training.cast else frozenset()
-        away, checkers = self.terms.away - earlier, self.grid.voters - self.terms.unfit | earlier
+        away, checkers = self._reserves - earlier, self.grid.voters - self.terms.unfit | earlier
         present = max(len(checkers - away), min(len(checkers), 2))
         ring = draw_ring(earlier.union(self.grid.place, self.pledged), self.state.training.draw)
         needed = standards(present, self.hostile, self.places, self.odds)
-        return Lines(ring, checkers, *needed, reserves=away)
+        return Lines(ring, checkers, *needed, reserves=self._reserves)
+
+    @cached_property
+    def busy_rows(self) -> int:
+        """How many tiles a column can expect."""
+        if not self.run.task.has_rounds:
+            return self.grid.rows
+        return len({self.grid.place[peer][0] for peer in self.authors}) or 1
 
     @cached_property
     def pledged(self) -> dict[PeerId, Signed]:
@@ -306,7 +322,7 @@ class View:
         vacant = self.places - len(kept - self.terms.away)
         if 3 * vacant <= self.places or self.state.training.terms:
             return kept
-        return kept | choose_trainers(self.lines, able - kept, self.terms.away, vacant, rows)
+        return kept | choose_trainers(self.lines, able - kept, self._reserves, vacant, rows)
 
     def is_checked(self, peer: PeerId) -> bool:
         return peer in self.authors or peer in self.pledged

@@ -1,13 +1,27 @@
 """One Merkle root names a gradient or a round on any grid, and each of its inputs opens under that root."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.numeric.codec import KEY_BYTES, Codec
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Input
+from swarmgrad.protocol.types.statements import TAG_BYTES, Input
+
+
+class Answer(NamedTuple):
+    """What computing a gradient of an exact task gives."""
+
+    root: bytes
+    """Empty if its batch has no gradient."""
+    secret: bytes = b""
+    """A digest of unrounded values, which nobody sends."""
+
+    def tag(self, checker: PeerId) -> bytes:
+        """Only a checker that has done the work can give its own, so none can copy another's result."""
+        return derive("tag", self.secret, checker)[:TAG_BYTES]
 
 
 def _leaves(codec: Codec, column: int, packed: Buffer) -> list[bytes]:

@@ -8,10 +8,10 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.parts.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.state.state import Case, LedgerEvent, State, Suspension
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.trials import evidence, fitness, juries
+from swarmgrad.protocol.rules.trials import evidence, juries, ladder
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Refuted, Signed, Verdict, require
-from swarmgrad.protocol.types.run import PeerId, Run
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Recipe, Tile, read, read_as
 
 LIMITATION_BLOCKS = 32
@@ -22,11 +22,6 @@ TERM_BLOCKS = 8
 """A term: how long one panel has for its verdict."""
 TERMS = 4
 """A case gets so many panels. Blocks that only redraw the grid are not counted in a term."""
-BANNING_OFFENCE = 3
-"""An offence that an honest machine could commit costs a suspension, until it is the peer's third.
-
-An honest peer stops computing gradients for good at its second, and so never comes to that.
-"""
 FREE_MISSES, MISS_STEPS = 3, 256
 """So many near misses in so many steps cost nothing. An accuser can search all of a peer's work for one."""
 
@@ -70,8 +65,7 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
         require(state.trials.recent_columns[subject.height][0] == subject.columns, "another grid")
     if case.charge is Charge.GRADIENT and not view.run.calibration.exact:
         read_as(accusation.statement, Input)  # A report has no bytes to compare.
-    grave = case.gross and proves_intent(view.run, case.charge, Finding.GUILTY)
-    require(grave or not _punished(state, target, _dated(case)), "this statement has been punished")
+    require(not _is_covered(state, case), "this statement has been punished")
     require(case.gross or not _has_missed(state, target, case.step), "this near miss has been counted")
     state.trials.cases[signed.digest] = case
     return [LedgerEvent("accused", target, _NAMES[case.charge], case)]
@@ -158,8 +152,11 @@ def fits_hash(entry: Entry, state: State, state_hash: bytes | None) -> bool:
     return not isinstance(made, Accusation) or _is_at(evidence.subject_of(made), known)
 
 
-def _punished(state: State, peer: PeerId, height: int) -> bool:
-    return height <= state.trials.judged.get(peer, 0)
+def _is_covered(state: State, case: Case) -> bool:
+    if state.trials.marks.keys().isdisjoint(case.accused):
+        return state.membership.banned.issuperset(case.accused)
+    deed = evidence.subject_of(accusation_of(case))
+    return all(ladder.is_covered(state, peer, deed) for peer in case.accused)
 
 
 def _has_missed(state: State, peer: PeerId, step: int) -> bool:
@@ -179,18 +176,10 @@ def justifies_veto(entries: Iterable[Entry]) -> bool:
     return any(isinstance(entry, Refuted) for entry in entries)
 
 
-def _ban(state: State, peer: PeerId, reason: str, case: Case | None) -> list[LedgerEvent]:
-    if peer in state.membership.banned:
-        return []
-    state.membership.banned.add(peer)
-    state.membership.banned_at[peer] = state.height
-    return [LedgerEvent("banned", peer, reason, case)]
-
-
 def equivocate(view: View, state: State, proof: Equivocation) -> list[LedgerEvent]:
     require(proof.first.signer not in state.membership.banned, "banned already")
     require(len(view.grid.voters - state.membership.banned) > 1, "the last voter cannot be banned")
-    return _ban(state, evidence.check_equivocation(view, proof), EQUIVOCATION, None)
+    return ladder.ban(state, evidence.check_equivocation(view, proof), EQUIVOCATION, None)
 
 
 def grounds_for_ban(charge: Charge, finding: Finding, *, gross: bool) -> str:
@@ -200,11 +189,6 @@ def grounds_for_ban(charge: Charge, finding: Finding, *, gross: bool) -> str:
     if finding is Finding.UNCOMPUTABLE:
         return "a gradient for a batch that has none"
     return "false accusation" if gross else ""
-
-
-def proves_intent(run: Run, charge: Charge, finding: Finding) -> bool:
-    """Whether no sound machine could have done what a jury has found, so that one offence is a ban."""
-    return charge is not Charge.GRADIENT or (run.calibration.exact and finding is not Finding.UNCOMPUTABLE)
 
 
 def rule(view: View, state: State, verdict: Verdict) -> list[LedgerEvent]:
@@ -229,41 +213,20 @@ def rule(view: View, state: State, verdict: Verdict) -> list[LedgerEvent]:
         state.trials.juror_debt -= case.sitting
     grounds = "" if excused else grounds_for_ban(case.charge, verdict.finding, gross=case.gross)
     accusation, finding = accusation_of(case), verdict.finding
-    dated = evidence.subject_of(accusation).height
     news: list[LedgerEvent] = []
-    if grounds:
-        culprits, dated = (
-            ((case.accuser,), accusation.height) if finding is Finding.INNOCENT else (case.accused, dated)
-        )
-        spared = case.charge is Charge.GRADIENT and fitness.too_many_convicted(view.run.rules, state)
-        for peer in culprits:
-            if proves_intent(view.run, case.charge, finding) and not spared:
-                news += _ban(state, peer, grounds, case)
-            else:
-                news += _count_offence(state, peer, dated, grounds, case)
-            fitness.note_conviction(state, peer)
+    false = finding is Finding.INNOCENT
+    if grounds and false and not evidence.has_exhibits(view, case.charge):
+        # No honest peer calls an exact gradient gross, however its machine errs.
+        news += ladder.ban(state, case.accuser, grounds, case)
+    elif grounds:
+        deed = accusation if false else evidence.subject_of(accusation)
+        for peer in (case.accuser,) if false else case.accused:
+            news += ladder.convict(view, state, peer, deed, grounds, case)
     # Without a price for overstating, a pair of allies could keep juries at work with one bad batch.
     lost = finding is Finding.INNOCENT or (finding is not Finding.GUILTY and case.gross)
     if lost and not case.refuted and case.accuser not in state.membership.banned:
         news += _discredit(state, case, "jurors did not find what it charged")
     return news
-
-
-def offences(state: State, peer: PeerId) -> int:
-    term = state.trials.suspensions.get("contributor", {}).get(peer)
-    return term.count if term else 0
-
-
-def _count_offence(state: State, peer: PeerId, height: int, grounds: str, case: Case) -> list[LedgerEvent]:
-    """`height` dates the offence. All that a peer signed before it could learn of one counts as that one."""
-    if _punished(state, peer, height):
-        return []
-    if offences(state, peer) + 1 >= BANNING_OFFENCE:
-        return _ban(state, peer, grounds, case)
-    state.suspend(peer, "contributor")
-    # No tile takes its inputs until then. Trying them would let two allies keep a jury at work for nothing.
-    state.trials.judged[peer] = state.beats + state.trials.suspensions["contributor"][peer].until
-    return [LedgerEvent("suspended", peer, f"contributor: {grounds}", case)]
 
 
 def _discredit(state: State, case: Case, reason: str) -> list[LedgerEvent]:
@@ -276,15 +239,9 @@ def _expire(view: View, state: State, case: Case) -> list[LedgerEvent]:
     return _discredit(state, case, "its case expired") if evidence.has_exhibits(view, case.charge) else []
 
 
-def _is_settled(run: Run, state: State, case: Case) -> bool:
+def _is_settled(state: State, case: Case) -> bool:
     """Another case has brought all that this one asks for."""
-    peer = case.accused[0]
-    if not case.gross and _has_missed(state, peer, case.step):
-        return True
-    grave = (case.gross or case.refuted) and proves_intent(run, case.charge, Finding.GUILTY)
-    if peer in state.membership.banned or grave or peer not in state.trials.judged:
-        return state.membership.banned.issuperset(case.accused)
-    return _punished(state, peer, _dated(case))
+    return _is_covered(state, case) or (not case.gross and _has_missed(state, case.accused[0], case.step))
 
 
 def summon(view: View, state: State, *, redraw: bool, idle: bool, beat: bool = False) -> list[LedgerEvent]:
@@ -300,7 +257,7 @@ def summon(view: View, state: State, *, redraw: bool, idle: bool, beat: bool = F
     state.trials.idle_blocks = state.trials.idle_blocks + 1 if idle else 0
     voters = sorted(view.grid.voters - state.membership.banned) if state.trials.cases else []
     for key, case in list(state.trials.cases.items()):
-        if _is_settled(view.run, state, case):
+        if _is_settled(state, case):
             del state.trials.cases[key]
         elif case.panels and not beat:
             aged = replace(case, redraws=case.redraws + 1) if redraw else replace(case, age=case.age + 1)
@@ -318,7 +275,7 @@ def summon(view: View, state: State, *, redraw: bool, idle: bool, beat: bool = F
 
 
 def behind_bans(news: Iterable[LedgerEvent]) -> list[Case]:
-    """Each case once, although a wrong tile also bans its attester."""
+    """Each case once, although a wrong tile can ban its attester too."""
     banning = {item.case.accusation: item.case for item in news if item.event == "banned" and item.case}
     return list(banning.values())
 

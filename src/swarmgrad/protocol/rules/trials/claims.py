@@ -9,9 +9,10 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.numeric.codec import Floats
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.rules.trials import evidence
-from swarmgrad.protocol.types.blocks import Finding
-from swarmgrad.protocol.types.statements import Accusation, Charge
+from swarmgrad.protocol.types.blocks import Finding, Signed
+from swarmgrad.protocol.types.statements import Accusation, Charge, Checked, read
 
 ACCUSER_MARGIN = 2
 """Where machines round differently, an honest peer accuses only on this many times the gap that convicts."""
@@ -33,8 +34,8 @@ class Failure:
     """Plain PyTorch would have trained on it, but others could not have repeated that."""
 
 
-Expected = bytes | Floats | Failure
-"""A checker's own result for one input: its root if the task is exact, and otherwise its values."""
+Expected = Answer | Floats | Failure
+"""A checker's own result for one input: an `Answer` if the task is exact, and otherwise its values."""
 
 
 @dataclass(frozen=True)
@@ -63,11 +64,19 @@ def check(claim: Claim) -> Finding:
         raise ValueError("a gradient can only be checked against a recomputation")
     elif isinstance(expected, Failure):
         return Finding.UNCOMPUTABLE
-    elif isinstance(expected, bytes):
-        right = expected == gradients.disputed(accusation)[1].root
+    elif isinstance(expected, Answer):
+        echo = is_echo(accusation.statement, accusation.suspect, expected)
+        right = expected.root == gradients.disputed(accusation)[1].root and not echo
     else:
         right = _is_close(claim, expected)
     return Finding.INNOCENT if right else Finding.GUILTY
+
+
+def is_echo(report: Signed, place: int, true: Answer) -> bool:
+    """Whether a checker has signed a result without its own tag."""
+    told = read(report)
+    result = told.results[place] if isinstance(told, Checked) else None
+    return result is not None and result.author != report.signer and result.tag != true.tag(report.signer)
 
 
 def _is_close(claim: Claim, values: Floats) -> bool:

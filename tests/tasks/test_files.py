@@ -1,23 +1,17 @@
-"""Damage to a script's files, which here are read by C's stdio and through memory maps."""
+"""Damage to a script's files."""
 
-import ctypes
 import os
-import sys
 import time
 
 import numpy as np
 import pytest
 
-from swarmgrad.tasks.custom import files_watch
-from swarmgrad.tasks.custom.files_watch import PIECE_BYTES, FilesWatch
+from swarmgrad.node.storage import shelf as shelves
+from swarmgrad.tasks.custom import files
+from swarmgrad.tasks.custom.files import PIECE_BYTES, Files
+from swarmgrad.tasks.shards import write_data
 
 FILES = 400
-
-
-def open_natively(path):
-    libc = ctypes.CDLL(None)
-    libc.fopen.restype = ctypes.c_void_p
-    libc.fclose(ctypes.c_void_p(libc.fopen(bytes(path), b"rb")))
 
 
 def overwrite_and_hide(path):
@@ -59,58 +53,51 @@ def disk(monkeypatch):
     class Disk:
         read, rotten = [], set()
 
-    def digest(*piece, real=files_watch._digest):
+    def digest(*piece, real=files._digest):
         Disk.read.append(piece)
         return b"rot" if piece in Disk.rotten else real(*piece)
 
-    monkeypatch.setattr(files_watch, "_digest", digest)
+    monkeypatch.setattr(files, "_digest", digest)
     return Disk
 
 
-@pytest.mark.parametrize("platform", [sys.platform, "without inotify"])
 @pytest.mark.parametrize("harm", HARM)
-def test_any_change_is_noticed_at_once(root, monkeypatch, harm, platform):
-    monkeypatch.setattr(sys, "platform", platform)
-    watch = FilesWatch(root)
+def test_any_change_is_noticed_within_a_few_looks(root, harm):
+    watch = Files(root)
     assert not watch.harmed()
     HARM[harm](root / "small/7")
-    assert watch.harmed() and watch.harmed()
+    assert (watch.harmed() or watch.harmed()) and watch.harmed()
 
 
 def test_a_write_through_a_memory_map_is_noticed_at_once(root):
-    mapped, watch = np.memmap(root / "large"), FilesWatch(root)
+    mapped, watch = np.memmap(root / "large"), Files(root)
     assert mapped.sum() and not watch.harmed()
     mapped[-1] = 0
     assert watch.harmed() == root / "large"
 
 
-@pytest.mark.skipif(sys.platform != "linux", reason="only inotify tells of native readers")
-@pytest.mark.parametrize("others", [0, 20_000], ids=["alone", "beyond the kernel's queue"])
-def test_a_small_file_is_hashed_after_native_code_has_opened_it(root, disk, others):
-    watch = FilesWatch(root)
-    last, _ = watch._patrol[-1]
-    disk.rotten.add((last, 0))
-    assert last.parent.name == "small" and not watch.harmed()
-    for number in range(others):
-        open_natively(root / f"small/{number % 2}")
-    open_natively(last)
-    assert watch.harmed() == last
-
-
 def test_a_check_reads_a_bounded_part_and_in_time_all(root, disk):
-    watch = FilesWatch(root)
+    watch = Files(root)
     everything = set(disk.read)
     seen = set()
-    for _ in range(18):
+    for _ in everything:
         disk.read.clear()
-        open_natively(root / "large")
-        assert not watch.harmed() and len(disk.read) <= 65
-        assert sum(path.name == "large" for path, _ in disk.read) <= 1
+        assert not watch.harmed() and len(disk.read) == 1
         seen.update(disk.read)
     assert seen == everything
 
 
 def test_a_thorough_check_finds_rot_anywhere(root, disk):
-    watch = FilesWatch(root)
+    watch = Files(root)
     disk.rotten.add((root / "large", 3))
     assert watch.harmed(thorough=True) == root / "large"
+
+
+def test_a_thorough_check_finds_rot_in_a_shard_that_a_task_keeps_mapped(tmp_path, monkeypatch):
+    monkeypatch.setattr(shelves, "stamp", lambda _: None)  # A failing disk changes no file's times.
+    names, _ = write_data([bytes([number]) * 9000 for number in range(20)], tmp_path)
+    shelf = shelves.Shelf(tmp_path)
+    mapped = [np.memmap(shelf.path(name)) for name in names]
+    assert shelf.loans_were_sound(thorough=True)
+    mapped[7][-1] ^= 1
+    assert not shelf.loans_were_sound(thorough=True)

@@ -1,0 +1,54 @@
+"""Ledger rules that keep the lately silent out of the lines of rounds, where a stand-in doubles a step.
+
+Only a leader can tell who was silent, and it may lie. So few are out at once, and a line's lead allows for
+all the hostile among the rest. journal/one-turn.md has the reasons.
+"""
+
+from collections.abc import Iterable
+from itertools import islice
+
+from swarmgrad.protocol.rules.state.state import Silence, State
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Work, require
+from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
+
+STRIKE = 3
+"""A miss counts so much, and each duty that is done takes off one. So the lies of 15% of leaders fade."""
+FIRST_STEPS, GROWTH, LONGEST_STEPS = 8, 16, 1024
+"""The time out grows with each miss in a row."""
+NOTICE_BLOCKS = 12
+"""An honest leader comes within so many. Until then the hostile may know the draw, and could pick a line."""
+
+
+def owing(view: View, confirmed: Iterable[PeerId]) -> set[PeerId]:
+    """The trainers, and the fronts of confirmed rounds' lines. Nobody counts on one with a shrunk batch."""
+    if not view.run.task.has_rounds:
+        return set()
+    lines, authors = view.lines, view.authors
+    fronts = (islice(lines.line(author), lines.standard(author).lead) for author in confirmed)
+    return {peer for peer in authors.union(*fronts) & lines.regulars if view.effort(peer) == FULL_EFFORT}
+
+
+def note(view: View, state: State, work: Work, confirmed: Iterable[PeerId]) -> None:
+    """Call once the step is counted."""
+    training, owed, named = state.training, owing(view, confirmed), set(bitmap.unpack(work.silent))
+    require(named <= owed and not work.silent.endswith(b"\0"), "a silent member that owed nothing")
+    records, step = training.silences, training.step
+    for peer in records.keys() - view.grid.voters:
+        del records[peer]
+    room = view.hostile - sum(step < record.until for record in records.values())
+    for peer in sorted(owed, key=view.lines.place.__getitem__):
+        strikes, until, since = records.pop(peer, Silence(0, 0, 0))
+        if step >= until:
+            strikes += STRIKE if peer in named else -1
+            if peer in named and room > 0:
+                steps = FIRST_STEPS * GROWTH ** min(strikes // STRIKE - 1, 8)
+                room, until, since = room - 1, step + min(steps, LONGEST_STEPS), state.height
+        if strikes > 0:
+            records[peer] = Silence(strikes, until, since)
+    known = state.height - (0 if view.lines.overruling.is_certain else NOTICE_BLOCKS)
+    out = {peer: record for peer, record in records.items() if step < record.until}
+    training.reserves = {peer for peer, record in out.items() if record.since <= known}
+    for peer in out.keys() - training.reserves:
+        records[peer] = out[peer]._replace(until=out[peer].until + 1)

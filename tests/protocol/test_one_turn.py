@@ -1,0 +1,58 @@
+"""A step of rounds takes one round's time, even with members that drop their checks."""
+
+from collections import Counter
+from dataclasses import replace as with_fields
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.schedules import ENDLESS
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.setup import lines as planning
+from swarmgrad.protocol.rules.parts.lines import capture
+from swarmgrad.protocol.rules.training import silence
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Work
+
+ROUNDS = {"floats": 64, "local_steps": 2}
+
+
+@pytest.mark.parametrize(
+    ("peers", "limit", "count"), [(7, 32, 3), (16, 32, 5), (32, 32, 6), (100, 32, 9), (300, 8, 8)]
+)
+def test_init_and_the_ledger_choose_as_many_trainers_as_one_turn_holds(peers, limit, count):
+    view = WatchedSwarm(peers, options=ROUNDS, rules={"trainers": limit}).checker.view
+    lines, lead = view.lines, view.lines.confirming.lead
+    duties = Counter(peer for author in view.authors for peer in (author, *list(lines.line(author))[:lead]))
+    assert set(duties.values()) == {1} and len(view.authors) == count
+    assert len(view.authors) == planning.trainers(view.run.rules, peers, ENDLESS)
+
+
+def test_steps_take_one_turn_again_once_the_silent_are_out():
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack="shirk", options=ROUNDS)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 5
+    assert swarm.run_until(lambda: swarm.checker.view.state.training.reserves == {12, 13}, 200)
+    assert swarm.advance(4) < 4 * 1.4 * 5
+
+
+def after_step(view, named):
+    """As if a block had committed a step in which all of the step's rounds were confirmed."""
+    state = view.state.draft()
+    state.height, state.training.step = state.height + 1, state.training.step + 1
+    silence.note(view, state, replace(Work((), (), b""), silent=bitmap.pack(named)), view.authors)
+    return with_fields(view, state=state)
+
+
+def test_a_leader_can_put_few_out_and_none_in_time_for_a_draw_that_it_knows():
+    view = WatchedSwarm(100, options=ROUNDS).checker.view
+    owing = silence.owing(view, view.authors)
+    with pytest.raises(Invalid, match="owed nothing"):
+        after_step(view, [100])
+    view = after_step(view, owing)
+    for _ in range(silence.NOTICE_BLOCKS):
+        assert not view.state.training.reserves
+        view = after_step(view, silence.owing(view, view.authors))
+    assert len(view.state.training.reserves) == view.hostile == 15 and len(view.lines.regulars) == 85
+    assert capture(84, 14, view.lines.confirming.lead) * len(view.authors) <= view.odds
