@@ -270,6 +270,7 @@ def test_unused_invitations_do_not_let_leavers_take_the_quorum_with_them():
     assert roll.size(swarm.checker.view.state) == 4
 
 
+@pytest.mark.usefixtures("no_second_chance")
 def test_newcomers_ban_a_liar_while_most_founders_sleep():
     swarm = WatchedSwarm(7)
     swarm.advance(2)

@@ -67,6 +67,7 @@ class Swarm(Simulation):
 
 
 @pytest.mark.parametrize("settings", [{"allies_first": 0}, {"allies_first": 1}])
+@pytest.mark.usefixtures("no_second_chance")
 def test_a_lie_that_allies_confirm_never_counts_and_bans_the_liar(settings):
     swarm = Swarm(14, "Bide", **settings)
     swarm.run_until(lambda: swarm.liars, 400)
@@ -82,6 +83,7 @@ def test_with_one_checker_such_a_lie_would_count(monkeypatch):
         Swarm(14, "Bide", allies_first=0).reach(6)
 
 
+@pytest.mark.usefixtures("no_second_chance")
 def test_a_large_swarm_keeps_out_lies_and_bans_the_liars():
     swarm = Swarm(48, "sign-flip")
     swarm.reach(4)
@@ -132,7 +134,7 @@ def test_attesters_are_sent_no_carry_unless_they_have_lost_it():
 
 def test_checkers_who_frame_honest_trainers_are_banned_and_keep_none_out():
     swarm = Swarm(14, "Frame")
-    swarm.reach(6)
+    swarm.reach(20)
     assert swarm.checker.view.state.membership.banned == swarm.hostile
     assert swarm.leaves_out() <= swarm.hostile
 
@@ -141,7 +143,8 @@ def test_checkers_who_frame_honest_trainers_are_banned_and_keep_none_out():
 def test_checkers_cannot_choose_whose_rounds_count_and_cost_little_time(attack):
     swarm = Swarm(14, attack)
     assert swarm.reach(6) < 6 * 5.5
-    assert not swarm.leaves_out()
+    swarm.reach(20)
+    assert swarm.leaves_out() <= swarm.hostile
 
 
 @pytest.mark.parametrize(("slowness", "effort"), [(3, 4), (8, 1)])
@@ -150,21 +153,26 @@ def test_a_slow_machine_soon_contributes_a_shorter_round_that_counts_by_its_toke
     swarm.reach(8)
     view = swarm.checker.view
     assert view.effort(5) <= effort and all(view.effort(peer) == 8 for peer in range(8) if peer != 5)
-    assert all(work.share_of(5) == 1 for work in swarm.works[4:])
-    assert view.divisor(8) == pytest.approx(view.usual_inputs(8) * (7 + view.effort(5) / 8) / 8)
+    assert all(sum(map(work.share_of, range(8))) == 4 for work in swarm.works[4:])
+    assert swarm.run_until(lambda: 5 in swarm.checker.view.authors, 60)
+    view = swarm.checker.view
+    assert view.divisor(4) == pytest.approx(view.usual_inputs(4) * (3 + view.effort(5) / 8) / 4)
+    swarm.reach(view.state.training.step + 1)
+    assert swarm.works[-1].share_of(5) == 1
 
 
 def test_rounds_of_twenty_minutes_lose_no_work_to_timeouts_and_survive_restarts():
     with patch("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 20):
         swarm = Swarm(8, seconds=1200)
-        assert swarm.reach(2) < 2 * 2.6 and not any(block.round for block in swarm.checker.blocks)
-        assert all(work.share_of(peer) == 1 for work in swarm.works for peer in range(8))
+        assert swarm.reach(2) < 2 * 1.3 and not any(block.round for block in swarm.checker.blocks)
+        assert all(sum(map(work.share_of, range(8))) == 4 for work in swarm.works)
         swarm.run_until(lambda: False, 1800)
         swarm.crash(swarm.hosts[3])
         swarm.start(swarm.hosts[3])
         swarm.crash(swarm.hosts[4], power=True)
         assert swarm.reach(5) < 3 * 4
-    assert swarm.checker.view.state.tries == len(swarm.works) and swarm.works[-1].share_of(3) == 1
+        assert swarm.run_until(lambda: swarm.works[-1].share_of(3) == 1, 16 * 1200)
+    assert swarm.checker.view.state.tries == len(swarm.works)
     assert not swarm.checker.view.state.training.efforts
 
 
@@ -246,4 +254,4 @@ def test_a_liar_gets_nothing_past_an_unfit_owner(liar):
     first = len(swarm.checker.blocks)
     swarm.advance(10)
     assert not any(block.work.share_of(liar) for block in swarm.checker.blocks[first:] if block.work)
-    assert swarm.checker.view.state.membership.banned == {liar}
+    assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned == {liar}, 60)

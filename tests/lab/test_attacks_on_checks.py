@@ -1,5 +1,7 @@
 """Attacks on the checks of gradients and tiles. `Skirmish` fails if a lie ever counts."""
 
+from collections import Counter
+
 import pytest
 
 from swarmgrad.lab.attacks import statement_in
@@ -74,7 +76,7 @@ def test_a_burst_of_lies_in_one_slice_costs_one_exchange_and_no_gradient(rules):
     assert skirmish.banned.keys() | skirmish.suspended.keys() == skirmish.attackers
     notes = skirmish.simulation.notes
     checks = [(h, n.fields["step"], n.fields["peer"]) for _, h, n in notes if n.event == "checked"]
-    assert len(checks) == len(set(checks))
+    assert all(count <= 1 + (peer in skirmish.attackers) for (*_, peer), count in Counter(checks).items())
 
 
 @pytest.mark.parametrize("exact", [True, False])

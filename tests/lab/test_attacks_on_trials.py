@@ -12,6 +12,7 @@ from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 
 
 @pytest.mark.parametrize("seed", range(3))
+@pytest.mark.usefixtures("no_second_chance")
 def test_a_sham_case_lets_no_liar_back_in_before_its_trial(seed):
     skirmish, opened = (
         Skirmish("swarmgrad.lab.attacks.trials:Bodyguard", 20, 200, seed, gradient_seconds=1),

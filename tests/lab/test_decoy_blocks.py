@@ -135,6 +135,7 @@ def test_a_residue_of_another_size_crashes_nobody(attacked):
     endure(attacked(SliceAsResidue, 7), 2)
 
 
+@pytest.mark.usefixtures("no_second_chance")
 def test_other_bytes_for_the_true_model_do_not_void_the_proofs_of_the_next_step(attacked):
     swarm = attacked(SameModel, 20)
     endure(swarm, 2)

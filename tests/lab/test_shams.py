@@ -25,6 +25,7 @@ def test_a_jury_recomputes_nothing_until_it_has_the_exhibit(monkeypatch):
     assert any(note.event == "accused" for *_, note in skirmish.simulation.notes) and not attempts
 
 
+@pytest.mark.usefixtures("no_second_chance")
 def test_an_exhibit_that_comes_after_the_jury_has_hung_still_convicts(monkeypatch):
     collect, held_back = Exhibits.collect, []
     monkeypatch.setattr(Exhibits, "collect", lambda *arguments: held_back.append(arguments))

@@ -25,10 +25,10 @@ def test_a_kink_within_rounding_is_crossed_from_either_side(distance, expected):
     assert max(map(moved_by, nudged(parameters, 101))) == expected
 
 
-def test_a_bias_of_a_tenth_of_the_noise_is_suspended():
+def test_a_bias_of_a_tenth_of_the_noise_is_banned():
     pytest.importorskip("torch")
     skirmish = Skirmish("drift", 7, steps=14, settings={"share": 0.1}, task="text", task_options=RELU).run()
-    assert not skirmish.banned and skirmish.suspended.keys() == {6}
+    assert skirmish.banned.keys() == skirmish.suspended.keys() == {6}
 
 
 @pytest.mark.parametrize("first_seed", [0, 1])

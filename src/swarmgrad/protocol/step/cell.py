@@ -370,7 +370,8 @@ class Cell:
             if not self._report_timed:
                 self._report_timed = True
                 stage.time("report", min(stage.elapsed, stage.ctx.step_seconds))
-        if not self._sampled and 4 * sum(len(c.ready) for c in columns) > len(columns) * stage.view.busy_rows:
+        expected = map(stage.view.dues.busy_rows, self.columns)
+        if not self._sampled and 4 * sum(len(c.ready) for c in columns) > sum(expected):
             # Half of the tiles may never come, and these show better than any guess how long one takes.
             self._sampled = True
             self._arm_fallback(0)

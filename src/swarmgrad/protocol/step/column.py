@@ -229,7 +229,7 @@ class Column:
     @property
     def moving_on(self) -> bool:
         """Most of the tiles are here, or half are and would do for a step. Scarce inputs must always do."""
-        surplus = 2 * len(self.ready) - self._stage.view.busy_rows
+        surplus = 2 * len(self.ready) - self._stage.view.dues.busy_rows(self.index)
         ample = surplus > 0 and not self._stage.view.inputs_are_scarce
         return ample or (surplus >= 0 and self.has_contributors) or self._last_call
 
@@ -241,7 +241,7 @@ class Column:
 
     def review(self) -> None:
         """Report once the wait is over. A leader gives up on too few tiles, so with those I wait on."""
-        rows, gather = self._stage.view.busy_rows, self._gather
+        rows, gather = self._stage.view.dues.busy_rows(self.index), self._gather
         if self.reported or not (gather.closed or gather.awaited.isdisjoint(self._parts)):
             return
         enough = self.has_contributors and 3 * len(self.ready) > rows

@@ -62,7 +62,7 @@ class Planner:
         stage.signatures.verify(signed, holdings)
         self._holdings[peer, column] = tiles
         self._reporters.add((peer, column))
-        if len(tiles) >= MOST * stage.view.busy_rows and not holdings.lacks_residue:
+        if len(tiles) >= MOST * stage.view.dues.busy_rows(column) and not holdings.lacks_residue:
             self._alike[column][holdings.tiles] += 1
         self._reports[column] += known is None
         if holdings.lacks_residue:
@@ -117,13 +117,8 @@ class Planner:
             return min(max(MIN_ROW_SHARE, view.share_of_inputs), MOST)
         return MIN_ROW_SHARE
 
-    def _rows(self, column: int) -> int:
-        """Those that can have a tile. Trainers who outlast a layout may fall into few rows of the next."""
-        dues = self._stage.view.dues
-        return sum(bool(dues.senders(row, column)) for row in range(dues.rows)) if dues.idle else dues.rows
-
     def _viable(self, column: int) -> bool:
-        covered, rows = len(self._tiles(column)), self._rows(column)
+        covered, rows = len(self._tiles(column)), self._stage.view.dues.busy_rows(column)
         # Once a round has failed, no more tiles are likely, and a third may have enough contributors.
         failed = self._stage.setbacks > 0
         enough_rows = 3 * covered > rows if failed else covered >= self._row_share(column) * rows
@@ -179,7 +174,7 @@ class Planner:
         column = self._stuck
         if not self._has_heard_all(column):
             return False
-        return 3 * len({row for row, _ in +self._holders[column]}) <= self._rows(column)
+        return 3 * len({row for row, _ in +self._holders[column]}) <= self._stage.view.dues.busy_rows(column)
 
     def is_thin(self, keys: list[bytes]) -> bool:
         """A slice has too few contributors, and few tiles can still come. Tiles are made only once.
@@ -193,7 +188,7 @@ class Planner:
             and bitmap.count(result.contributors) < stage.view.min_contributors
             and (
                 early
-                or bitmap.count(result.rows) >= MOST * self._stage.view.busy_rows
+                or bitmap.count(result.rows) >= MOST * self._stage.view.dues.busy_rows(column)
                 or self._has_heard_all(column)
             )
             for column, (settled, key) in enumerate(zip(self._settled, keys, strict=True))

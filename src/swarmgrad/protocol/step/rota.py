@@ -22,11 +22,12 @@ class Rota:
         shrunk = {
             peer: view.effort(peer) for peer in view.state.training.efforts if view.effort(peer) < FULL_EFFORT
         }
+        shrunk |= dict.fromkeys(view.state.trials.marks, 0)
         few = SLOW_ONE_IN * len(shrunk.keys() & self._lines.checkers) <= len(self._lines.checkers)
         self._slow = shrunk if few or self._lines.confirming.is_certain else {}
 
     def counts_on(self, peer: PeerId, author: PeerId) -> bool:
-        """Not on one that has had to shrink its own batch below the author's."""
+        """Not on one that computes everything twice, or has had to shrink its own batch below the author's."""
         slower = peer in self._slow and self._slow[peer] < self._view.effort(author)
         return not slower and self._is_there(peer)
 

@@ -185,6 +185,10 @@ class Dues:
             senders -= {peer for peer in idle if not self.debt(peer, column)}
         return senders
 
+    def busy_rows(self, column: int) -> int:
+        """How many can have a tile. In a run of rounds, the trainers may sit in few."""
+        return sum(bool(self.senders(row, column)) for row in range(self.rows)) if self.idle else self.rows
+
     @cached_property
     def _moved(self) -> dict[tuple[int, int], set[PeerId]]:
         """For a row and a column, the guests that it takes in and those of its own that go elsewhere."""

@@ -244,11 +244,8 @@ class View:
         present = len(self.grid.voters - self.terms.unfit - self._reserves)
         count = trainer_count(present, self.hostile, self.run.rules.trainers, self.odds)
         # So few all train, and newcomers need rounds to pass their probation.
-        return (
-            min(count + len(self.grid.place) - len(self.grid.voters), self.run.rules.trainers)
-            if count >= present
-            else count
-        )
+        newcomers = len(self.grid.place) - len(self.grid.voters) if count >= present else 0
+        return min(count + newcomers, self.run.rules.trainers)
 
     @cached_property
     def _reserves(self) -> frozenset[PeerId]:
@@ -267,13 +264,6 @@ class View:
         ring = draw_ring(earlier.union(self.grid.place, self.pledged), self.state.training.draw)
         needed = standards(present, self.hostile, self.places, self.odds)
         return Lines(ring, checkers, *needed, reserves=self._reserves)
-
-    @cached_property
-    def busy_rows(self) -> int:
-        """How many tiles a column can expect."""
-        if not self.run.task.has_rounds:
-            return self.grid.rows
-        return len({self.grid.place[peer][0] for peer in self.authors}) or 1
 
     @cached_property
     def pledged(self) -> dict[PeerId, Signed]:
