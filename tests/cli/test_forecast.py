@@ -44,9 +44,9 @@ def test_rounds_are_for_large_models_on_slow_links():
 
 
 def test_a_round_is_no_longer_than_pays_and_a_run_has_twenty():
-    hidden_by_checks = forecast(100_000_000, peers=16, gradient_seconds=1)
-    length = hidden_by_checks.best_length(7000)
-    assert 10 < length < 23 and hidden_by_checks.step_seconds(length, 300, Precision(2, 2, 2)) < 4.4 * length
+    slow = forecast(100_000_000, peers=16, gradient_seconds=10)
+    length = slow.best_length(7000)
+    assert 30 < length < 64 and slow.step_seconds(length, 300, Precision(2, 2, 2)) < 11.1 * length
     assert forecast(100_000_000, gradient_seconds=0.01).best_length(500) == 25
 
 
@@ -64,7 +64,7 @@ def test_single_steps_are_foretold_with_their_lines(peers):
 
 
 def test_long_lines_make_rounds_pay_sooner():
-    few, many = (forecast(10_000_000, peers=peers, gradient_seconds=2) for peers in (8, 100))
+    few, many = (forecast(10_000_000, peers=peers, gradient_seconds=4) for peers in (8, 100))
     assert few.best_length(7000) == 1 < many.best_length(7000)
 
 
@@ -143,7 +143,7 @@ def test_the_file_can_insist_on_single_steps(tmp_path, line):
     assert (chosen.task.local_steps, chosen.steps, chosen.optimizer.name) == (1, 400, "adamw")
 
 
-@pytest.mark.parametrize(("batch", "limit", "said"), [(32, 32, "10 will train"), (16, 6, "6 will train")])
+@pytest.mark.parametrize(("batch", "limit", "said"), [(32, 32, "5 will train"), (8, 3, "3 will train")])
 def test_small_batches_are_joined_and_the_other_members_check(tmp_path, batch, limit, said):
     lines, text = [], f"steps = 400\n{SLOW}{TEXT.replace('64', str(batch))}"
     chosen = charter(tmp_path, text, report=lines.append)

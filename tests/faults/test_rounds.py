@@ -132,10 +132,10 @@ def test_attesters_are_sent_no_carry_unless_they_have_lost_it():
     assert all(bitmap.count(result.rows) == 4 for result in swarm.works[-1].slices)
 
 
-def test_checkers_who_frame_honest_trainers_are_banned_and_keep_none_out():
+def test_checkers_who_frame_honest_trainers_are_convicted_and_keep_none_out():
     swarm = Swarm(14, "Frame")
     swarm.reach(20)
-    assert swarm.checker.view.state.membership.banned == swarm.hostile
+    assert swarm.checker.view.state.trials.convicted.keys() == swarm.hostile
     assert swarm.leaves_out() <= swarm.hostile
 
 
@@ -153,10 +153,10 @@ def test_a_slow_machine_soon_contributes_a_shorter_round_that_counts_by_its_toke
     swarm.reach(8)
     view = swarm.checker.view
     assert view.effort(5) <= effort and all(view.effort(peer) == 8 for peer in range(8) if peer != 5)
-    assert all(sum(map(work.share_of, range(8))) == 4 for work in swarm.works[4:])
-    assert swarm.run_until(lambda: 5 in swarm.checker.view.authors, 60)
+    assert all(sum(map(work.share_of, range(8))) == 3 for work in swarm.works[4:])
+    assert swarm.run_until(lambda: 5 in swarm.checker.view.authors, 20)
     view = swarm.checker.view
-    assert view.divisor(4) == pytest.approx(view.usual_inputs(4) * (3 + view.effort(5) / 8) / 4)
+    assert view.divisor(3) == pytest.approx(view.usual_inputs(3) * (2 + view.effort(5) / 8) / 3)
     swarm.reach(view.state.training.step + 1)
     assert swarm.works[-1].share_of(5) == 1
 
@@ -254,4 +254,4 @@ def test_a_liar_gets_nothing_past_an_unfit_owner(liar):
     first = len(swarm.checker.blocks)
     swarm.advance(10)
     assert not any(block.work.share_of(liar) for block in swarm.checker.blocks[first:] if block.work)
-    assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned == {liar}, 60)
+    assert liar in swarm.checker.view.state.trials.marks and not swarm.noted("banned")

@@ -1,5 +1,7 @@
 """What a case costs the swarm if its exhibit does not exist, or comes late."""
 
+import pytest
+
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.disputes import juror

@@ -33,7 +33,7 @@ def test_steps_take_one_turn_again_once_the_silent_are_out():
     swarm = WatchedSwarm(14, hostile=[12, 13], attack="shirk", options=ROUNDS)
     for host in swarm.hosts:
         host.profile.gradient_seconds = 5
-    assert swarm.run_until(lambda: swarm.checker.view.state.training.reserves == {12, 13}, 200)
+    assert swarm.run_until(lambda: swarm.checker.view.state.training.excluded == {12, 13}, 200)
     assert swarm.advance(4) < 4 * 1.4 * 5
 
 
@@ -52,7 +52,7 @@ def test_a_leader_can_put_few_out_and_none_in_time_for_a_draw_that_it_knows():
         after_step(view, [100])
     view = after_step(view, owing)
     for _ in range(silence.NOTICE_BLOCKS):
-        assert not view.state.training.reserves
+        assert not view.state.training.excluded
         view = after_step(view, silence.owing(view, view.authors))
-    assert len(view.state.training.reserves) == view.hostile == 15 and len(view.lines.regulars) == 85
+    assert len(view.state.training.excluded) == view.hostile == 15 and len(view.lines.regulars) == 85
     assert capture(84, 14, view.lines.confirming.lead) * len(view.authors) <= view.odds

@@ -4,11 +4,9 @@ from collections.abc import Iterator
 from itertools import islice
 
 from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.rules.parts.lines import SLOW_ONE_IN
 from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
-
-SLOW_ONE_IN = 4
-"""With more slow members than this, a line that passed over them would hardly ever gain its lead."""
 
 
 class Rota:
@@ -27,7 +25,7 @@ class Rota:
         self._slow = shrunk if few or self._lines.confirming.is_certain else {}
 
     def counts_on(self, peer: PeerId, author: PeerId) -> bool:
-        """Not on one that computes everything twice, or has had to shrink its own batch below the author's."""
+        """Not on one that computes twice, or has had to shrink its own batch below the author's."""
         slower = peer in self._slow and self._slow[peer] < self._view.effort(author)
         return not slower and self._is_there(peer)
 

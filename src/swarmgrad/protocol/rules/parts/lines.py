@@ -20,6 +20,8 @@ RUN_ODDS = Fraction(2, 10_000)
 """The chance that a wrong gradient ever counts in a whole run. Tiles and slices each have as much again."""
 FEWEST_TRAINERS = 3
 """A step of rounds has as many trainers as can be checked in one turn, but takes more turns to have these."""
+SLOW_ONE_IN = 4
+"""With more slow members than this, a line that passed over them would hardly ever gain its lead."""
 NEWCOMER_SHARE = 4
 """Members on probation train out of turn, in up to one place of so many, since they need rounds to pass."""
 
@@ -164,9 +166,13 @@ def choose_trainers(
     """Those who are `away` train if too few others can, since they may be running to keep up a quorum."""
     present = [peer for peer in lines.ring if peer in able and peer not in away]
     chosen = [peer for peer in present if peer not in lines.checkers][: count // NEWCOMER_SHARE]
-    chosen += draw_trainers([peer for peer in present if peer not in chosen], count - len(chosen), rows)
+    regulars, others = [peer for peer in present if peer in lines.regulars], set(present) - lines.regulars
+    for peer in draw_trainers(regulars, count - len(chosen), rows):
+        # One that checks nothing takes the place of the member after it, who then heads its line.
+        before = next(lines.before(peer), peer)
+        chosen.append(before if before in others and before not in chosen else peer)
     reserves = (peer for peer in lines.ring if peer in able and peer in away)
-    return frozenset(islice(chain(chosen, reserves), count))
+    return frozenset(islice(dict.fromkeys(chain(chosen, present, reserves)), count))
 
 
 def turns(peers: int, authors: int, steps: int) -> int:

@@ -230,8 +230,10 @@ class Training(_Part, kw_only=True):
     """Of the coin."""
     next_key: Key | None = None
     silences: dict[PeerId, Silence] = {}
-    reserves: set[PeerId] = set()
-    """Those who stand at the end of this step's lines for that."""
+    excluded: set[PeerId] = set()
+    """Those who therefore neither train nor stand near the front of a line at this step."""
+    slow: set[PeerId] = set()
+    """In a run of rounds, those who train but stand at the end of every line."""
     speeds: Speeds = Speeds()
     turnout: float = 0.0
     """How many inputs a slice has lately had."""

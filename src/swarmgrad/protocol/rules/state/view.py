@@ -249,7 +249,7 @@ class View:
 
     @cached_property
     def _reserves(self) -> frozenset[PeerId]:
-        return self.terms.away | self.state.training.reserves
+        return self.terms.away | self.state.training.excluded | self.state.training.slow
 
     @cached_property
     def lines(self) -> Lines:
@@ -312,7 +312,8 @@ class View:
         vacant = self.places - len(kept - self.terms.away)
         if 3 * vacant <= self.places or self.state.training.terms:
             return kept
-        return kept | choose_trainers(self.lines, able - kept, self._reserves, vacant, rows)
+        absent = self.terms.away | self.state.training.excluded
+        return kept | choose_trainers(self.lines, able - kept, absent, vacant, rows)
 
     def is_checked(self, peer: PeerId) -> bool:
         return peer in self.authors or peer in self.pledged

@@ -1,4 +1,4 @@
-"""Ledger rules that keep the lately silent out of the lines of rounds, where a stand-in doubles a step.
+"""Ledger rules that keep the slow and the silent out of the lines of rounds, where a stand-in doubles a step.
 
 Only a leader can tell who was silent, and it may lie. So few are out at once, and a line's lead allows for
 all the hostile among the rest. journal/one-turn.md has the reasons.
@@ -7,6 +7,7 @@ all the hostile among the rest. journal/one-turn.md has the reasons.
 from collections.abc import Iterable
 from itertools import islice
 
+from swarmgrad.protocol.rules.parts.lines import SLOW_ONE_IN
 from swarmgrad.protocol.rules.state.state import Silence, State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types import bitmap
@@ -22,18 +23,20 @@ NOTICE_BLOCKS = 12
 
 
 def owing(view: View, confirmed: Iterable[PeerId]) -> set[PeerId]:
-    """The trainers, and the fronts of confirmed rounds' lines. Nobody counts on one with a shrunk batch."""
+    """The trainers, and the fronts of confirmed rounds' lines."""
     if not view.run.task.has_rounds:
         return set()
     lines, authors = view.lines, view.authors
     fronts = (islice(lines.line(author), lines.standard(author).lead) for author in confirmed)
-    return {peer for peer in authors.union(*fronts) & lines.regulars if view.effort(peer) == FULL_EFFORT}
+    return set(authors.union(*fronts) & lines.regulars)
 
 
 def note(view: View, state: State, work: Work, confirmed: Iterable[PeerId]) -> None:
     """Call once the step is counted."""
     training, owed, named = state.training, owing(view, confirmed), set(bitmap.unpack(work.silent))
     require(named <= owed and not work.silent.endswith(b"\0"), "a silent member that owed nothing")
+    if not view.run.task.has_rounds:
+        return
     records, step = training.silences, training.step
     for peer in records.keys() - view.grid.voters:
         del records[peer]
@@ -48,7 +51,9 @@ def note(view: View, state: State, work: Work, confirmed: Iterable[PeerId]) -> N
         if strikes > 0:
             records[peer] = Silence(strikes, until, since)
     known = state.height - (0 if view.lines.overruling.is_certain else NOTICE_BLOCKS)
-    out = {peer: record for peer, record in records.items() if step < record.until}
-    training.reserves = {peer for peer, record in out.items() if record.since <= known}
-    for peer in out.keys() - training.reserves:
+    slow = {p for p in view.lines.checkers if state.effort_of(p)[0] < FULL_EFFORT or p in state.trials.marks}
+    training.slow = slow if SLOW_ONE_IN * len(slow) <= len(view.lines.checkers) else set()
+    out = {p: record for p, record in records.items() if step < record.until and p not in training.slow}
+    training.excluded = {peer for peer, record in out.items() if record.since <= known}
+    for peer in out.keys() - training.excluded:
         records[peer] = out[peer]._replace(until=out[peer].until + 1)
