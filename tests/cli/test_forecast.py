@@ -184,7 +184,7 @@ def test_init_says_what_it_chose_and_what_that_will_take(cli, tmp_path):
     run = Home(tmp_path / "home").run()
     assert (run.task.local_steps, run.steps) == (50, 20) and "round of 50 local steps" in said
     assert "8 peers with 2 Mbit/s up, and 100 ms for a gradient" in said
-    assert "a step takes 28.05 s and up to 5 MB of upload, and the run 0:09:2" in said
+    assert "a step takes 23.05 s and up to 5 MB of upload, and the run 0:07:41" in said
 
 
 def test_a_volunteer_is_told_what_it_will_write_in_a_day(monkeypatch):

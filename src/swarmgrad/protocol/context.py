@@ -116,6 +116,8 @@ class Context:
         """The height at which each link came up."""
         self.down: set[PeerId] = set()
         """Peers whose link was seen to fail. Nobody waits for them."""
+        self.marked = False
+        """Another wrong result would ban me, so I compute each twice."""
         self.unheard: frozenset[PeerId] = frozenset()
         """Those who have neither got a gradient confirmed nor been seen to vote, in the last step."""
         self.heard: dict[PeerId, int] = {}
@@ -138,11 +140,6 @@ class Context:
     @property
     def seated(self) -> bool:
         return self.me in self.view.grid.place
-
-    @property
-    def marked(self) -> bool:
-        """Another wrong result would ban me, so I compute each twice."""
-        return self.me in self.view.state.trials.marks
 
     def serves(self, peer: PeerId) -> bool:
         return (peer >= 0 and peer not in self.view.state.membership.banned) or peer in self.admitted

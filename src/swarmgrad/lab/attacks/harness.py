@@ -57,7 +57,7 @@ class HostilePeer(Peer):
         self.ctx.sign = self._sign_instead  # type: ignore[method-assign]
         # An attack that wants a second version to prove nothing says so, with `sign_as_twin`.
         self.ctx.nonce_for = lambda statement: self.ctx.nonce  # type: ignore[method-assign]
-        # An honest peer stops computing once a jury has found against it.
+        # An honest peer computes twice, or not at all, once a jury has found against it.
         self._court.health.begin = lambda: None  # type: ignore[method-assign]
         # It also exits once it is banned or refused.
         obey = self.ctx.turn
@@ -171,8 +171,6 @@ class HostileEngine(Engine):
                 return finding
         if attack.covers and isinstance(job, jobs.Repeat) and job.spec.peer in attack.allies:
             return self._at_origin(job.spec, partial(self._vouch, attack, job))
-        if isinstance(job, jobs.Contribute):
-            job = replace(job, twice=False)
         result = super().perform(job)
         if isinstance(job, jobs.Contribute) and isinstance(result, jobs.Contribution):
             true = [blob.data for blob in result.inputs]

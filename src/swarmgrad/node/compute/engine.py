@@ -194,7 +194,7 @@ class Engine:
             return error.failure
         seconds, made = time.monotonic() - start, self._calculator.pack(gradient, spec, codec)
         del gradient  # A round returns an array of its own, and memory is planned for one.
-        if job.peer in job.view.state.trials.marks:
+        if job.twice and job.peer in job.view.state.trials.marks:
             self._check_files()
         doubt = self._calculator.second_thoughts(parameters, made, codec) if job.twice else None
         return doubt or replace(made, seconds=seconds)

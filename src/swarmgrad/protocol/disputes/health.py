@@ -42,7 +42,7 @@ class Health:
         mark = self._ctx.view.state.trials.marks.get(self._ctx.me)
         if mark and mark.case and mark != self._mark and self._sound:
             self._retest(mark.case, restarted=not self._has_begun)
-        self._mark, self._has_begun = mark, True
+        self._mark, self._has_begun, self._ctx.marked = mark, True, mark is not None
 
     def _retest(self, case: Case, *, restarted: bool) -> None:
         """To compute twice is no help to a machine that always errs alike, so I try my own case first."""

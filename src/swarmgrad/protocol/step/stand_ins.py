@@ -43,13 +43,20 @@ class StandIns:
             self._due = due
             self._stage.scope.after(due - ctx.now, self._on_change)
 
+    def _enough_have_reported(self) -> bool:
+        """Rounds have so few checkers that those of one short round could be a third of them."""
+        view, words = self._stage.view, self._reports.words
+        if view.run.task.has_rounds and 2 * sum(bool(words[a]) for a in view.authors) <= len(view.authors):
+            return False
+        return 3 * len(self._reports.checking & self._expected) >= len(self._expected)
+
     def review(self, unsettled: Callable[[], Mapping[PeerId, bytes]], *, awaited: bool) -> None:
         """`unsettled` gives the authors with their roots. Those are `awaited` once the slices are ready."""
         self._follow_coins()
         stage, coin = self._stage, self._reports.coin
         leads = (way.standard.lead for way in coin.drawn.values())
         turns = max(leads, default=1 + stage.view.lines.confirming.lead)
-        if not self._turn and 3 * len(self._reports.checking & self._expected) >= len(self._expected):
+        if not self._turn and self._enough_have_reported():
             usual = elapsed = stage.elapsed - coin.drawn_at
             if coin.drawn:
                 # Some reports are of earlier coins, and a leader that is new has only now got them.
