@@ -10,6 +10,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.rules.trials import evidence
+from swarmgrad.protocol.step.rota import Rota
 
 
 @pytest.fixture(params=[False, True], ids=["clean", "marked"])
@@ -156,8 +157,8 @@ def test_a_gradient_from_parameters_that_went_bad_is_not_signed(swarm):
 
 
 @pytest.fixture
-def rounds(marked):
-    made = started(marked=marked, options={"floats": 64, "local_steps": 4})
+def rounds():
+    made = started(marked=False, options={"floats": 64, "local_steps": 4})
     assert made.checker.view.run.task.has_rounds
     return made
 
@@ -174,3 +175,11 @@ def test_a_checker_that_cannot_repeat_a_round_vouches_for_nothing(rounds):
     engine.gradient = lambda parameters, spec: sound(parameters, spec) + (spec.peer != 0) * next(noise)
     assert_no_harm(rounds, 12)
     assert rounds.checker.view.state.trials.unfit == {0}
+
+
+def test_a_marked_checker_that_is_needed_signs_no_root_that_it_has_got_only_once(monkeypatch):
+    swarm = started(marked=True)
+    monkeypatch.setattr(Rota, "counts_on", lambda *_: True)
+    spoiled = spoil(monkeypatch, swarm, jobs.Repeat, Codec, "encode", in_inputs)
+    assert_no_harm(swarm, 12)
+    assert spoiled and swarm.checker.view.state.trials.unfit == {0}

@@ -66,8 +66,6 @@ class Frame(Attack):
 class Echo(Attack):
     """Signs the true roots without their tags, as a checker would that copies them to save electricity."""
 
-    covers: ClassVar[bool] = False
-
     def statement(self, statement: Statement) -> Statement:
         if not isinstance(statement, Checked):
             return statement

@@ -110,11 +110,13 @@ class HostilePeer(Peer):
         return kept
 
     def _check_allies(self, cell: Cell) -> None:
-        """Wherever I stand in their lines."""
+        """Wherever I stand in their lines. Nobody counts on a marked member, but I go on checking."""
         if cell.coin.expected:
             return
         checker, allies = cell.checker, self._allies & self.ctx.view.authors - {self.ctx.me}
         near = set(islice(self.ctx.view.lines.before(self.ctx.me), self.ctx.view.lines.reach))
+        if self.ctx.me in self.ctx.view.state.trials.marks:
+            allies |= set(sorted(near & self.ctx.view.authors - allies)[:1])
         checker._duties[:0] = sorted((allies & near).difference(checker._duties, checker._done))
 
     def _harms_ally(self, message: Message) -> bool:
