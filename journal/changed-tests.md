@@ -366,3 +366,20 @@ These await a second reader.
 | `test_old_disks.py`: a lost disk loads its model | The layout is one block old | A beat now follows it at once |
 | `test_waiting.py`: inputs that a quarter drop | It reads the block in which they drop, not the last one | After a redraw no gradient is computed, so the last has none to compare with |
 | Hooks on `hand_over`, `handing_over` and `calls_for_handover` | The same hooks on beats | Names only |
+
+## Pieces, the ladder and rounds in one turn
+
+All of these await a second reader.
+
+| Test | Old | New | Why |
+|---|---|---|---|
+| `faults/test_flaky.py` | A flaky machine signs nothing wrong, and one that always differs is banned from an exact task | It may be marked once, and nothing wrong of its own counts. No machine is banned in either kind of task, through four restarts | Work is computed once |
+| `faults/test_flipped_bits.py` | Nobody is accused | The same for a marked machine. A clean one may be marked. Every committed tile and slice must also be one that a sound host gets | The same |
+| `tasks/test_disk_rot.py`, `test_files_watch.py` | Rot is found before its result is used | `tasks/test_files.py`: a thorough look finds it, and `test_flaky.py`: a rotten file bans nobody. **Weaker:** the first wrong result is signed, and refuted | The watchers are gone |
+| `test_exhibits.py`, and nine tests with `no_second_chance` | One conviction bans | The same limits and assertions, with every member marked beforehand | They test what follows a ban |
+| `protocol/test_cases.py`, `test_wobble.py` | A ban at the first or third offence | A mark, and a ban at the second | The ladder |
+| `test_a_burst_of_lies_in_one_slice...` | No check is made twice | None of an honest author | A checker that sees another root computes again |
+| `faults/test_rounds.py` | Everybody trains in each step, framers and a machine that differs are banned | Every drawn honest trainer counts, over 20 steps in place of 6, and a step takes 1.3 turns in place of 2.6. They are convicted, and that machine stops itself | Fewer trainers, and the ladder |
+| `protocol/test_rounds.py` | Trainers fill 70% of the rows | Half of as many rows as they could | No wait counts empty rows |
+| `test_an_owner_gains_little...` | The mean of 50 draws | Of 500, with the same limit | One draw in a thousand is 50 times the usual, so 2 to 5% of seeds failed with either cut |
+| `test_a_short_vector_is_still_spread...` | Over any number of columns | Over up to 15 | A run's width cannot follow the grid |

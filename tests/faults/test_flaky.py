@@ -244,3 +244,15 @@ def test_admissions_between_convictions_do_not_lower_their_count():
         lie(swarm, host)
         assert swarm.run_until(lambda: host.number in swarm.checker.view.state.trials.convicted, 120)  # noqa: B023
     assert fitness.too_many_convicted(swarm.run.rules, swarm.checker.view.state)
+
+
+def test_a_file_that_rots_again_and_again_bans_nobody(exact):
+    """Only a thorough look finds the damage, and mends it."""
+    swarm, rotten = started(8), []
+    victim = swarm.hosts[0]
+    victim.engine._data_was_sound = lambda thorough: not (thorough and rotten and rotten.pop())
+    alter(victim, lambda gradient, spec: -gradient if rotten and spec.peer == 0 else gradient)
+    for _ in range(2):
+        rotten.append(True)
+        swarm.advance(20, swarm.hosts)
+        assert not rotten and marks(swarm).keys() == {0}

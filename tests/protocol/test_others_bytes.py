@@ -17,6 +17,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import admission
+from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.types import messages as wire
 from swarmgrad.protocol.types.blocks import Finding, Signed, encode
@@ -83,7 +84,7 @@ def test_a_copy_of_its_signature_does_not_hide_a_wrong_input():
 
     assert swarm.run_until(lambda: swarm.hosts[0].peer._cell, 10)
     stage, liar = swarm.hosts[0].peer._cell.stage, max(swarm.hosts[0].peer.ctx.view.authors)
-    reports = Reports(stage)
+    reports = Reports(stage, Coin(stage))
     spec = reports.spec(liar)
     given = spec.statement(stage.height, 0, stage.grid.columns, b"a" * 32)
     wrong = stage.view.domain.sign(swarm.hosts[liar].identity, liar, bytes(8), given)

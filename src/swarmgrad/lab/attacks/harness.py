@@ -90,8 +90,11 @@ class HostilePeer(Peer):
             return effects
         if self._height and self._hooked_height != self.ctx.view.height:
             self._hooked_height = self.ctx.view.height
-            if attack.vouches and self.ctx.me in self.ctx.view.lines.checkers:
-                self._check_allies(self._height._cell)
+            if attack.vouches:
+                self._check(self._height._cell, self._allies)
+            if self.ctx.seated and self.ctx.me in self.ctx.view.state.trials.marks:
+                # Nobody counts on a marked member's checks, but an attacker goes on making them.
+                self._check(self._height._cell, frozenset(islice(self.ctx.view.lines.before(self.ctx.me), 1)))
             attack.state_hash = self._height.stage.model.state_hash
             attack.on_height()
             effects += super().handle(fx.Tick(), now)
@@ -109,15 +112,13 @@ class HostilePeer(Peer):
         self._extra.clear()
         return kept
 
-    def _check_allies(self, cell: Cell) -> None:
-        """Wherever I stand in their lines. Nobody counts on a marked member, but I go on checking."""
-        if cell.coin.expected:
+    def _check(self, cell: Cell, authors: frozenset[PeerId]) -> None:
+        """Wherever I stand in their lines."""
+        if cell.coin.expected or self.ctx.me not in self.ctx.view.lines.checkers:
             return
-        checker, allies = cell.checker, self._allies & self.ctx.view.authors - {self.ctx.me}
+        checker, authors = cell.checker, authors & self.ctx.view.authors - {self.ctx.me}
         near = set(islice(self.ctx.view.lines.before(self.ctx.me), self.ctx.view.lines.reach))
-        if self.ctx.me in self.ctx.view.state.trials.marks:
-            allies |= set(sorted(near & self.ctx.view.authors - allies)[:1])
-        checker._duties[:0] = sorted((allies & near).difference(checker._duties, checker._done))
+        checker._duties[:0] = sorted((authors & near).difference(checker._duties, checker._done))
 
     def _harms_ally(self, message: Message) -> bool:
         if isinstance(message, Submit):
