@@ -38,7 +38,7 @@ def charter(folder, text, **options):
 
 def test_rounds_are_for_large_models_on_slow_links():
     assert forecast(1_300_000_000, peers=1800).best_length(7000) == 64
-    assert forecast(1_300_000_000, "private", peers=1800).best_length(7000) == 1
+    assert forecast(1_300_000_000, "private", peers=1800, gradient_seconds=50).best_length(7000) == 1
     assert forecast(1_300_000_000, peers=1800, device="cpu").best_length(7000) == 1
     assert forecast(300_000, gradient_seconds=0.001).best_length(7000) == 1
 
@@ -64,7 +64,7 @@ def test_single_steps_are_foretold_with_their_lines(peers):
 
 
 def test_long_lines_make_rounds_pay_sooner():
-    few, many = (forecast(10_000_000, peers=peers, gradient_seconds=4) for peers in (8, 100))
+    few, many = (forecast(10_000_000, peers=peers, gradient_seconds=8) for peers in (8, 100))
     assert few.best_length(7000) == 1 < many.best_length(7000)
 
 
