@@ -1,6 +1,6 @@
 # The signed state
 
-Seals and their checker are built. The rest of this page is a design, in the order in which to build it.
+Seals and parts 1 to 4 are built. Parts 5 to 7 are a design, in the order in which to build it.
 
 ## The problem
 
@@ -58,8 +58,8 @@ which is up to 31 blocks old, and need not be of the same block in two folders. 
 | `Training` | `step`, the hashes, `checkpoint`, `radii`, `efforts` to `returned`, `missed`, `resting`, `lapses`, and later `settings` | `batches`, `efforts`, `confirmations`, `resting`, and `_do_work` in a module of its own |
 | `Trials` | `suspensions` to `idle_blocks`, `recent_columns` | `cases`, `juries`, `fitness` |
 
-Any part may read the others. Three writes cross today: a ban, the rest of a challenged owner, and the suspension of a probationer. The first two should be `LedgerEvent`s that `ledger`
-hands to the owner after each entry, and the third a field of `Membership`. Keep `height`, `tip` and `first_step` at the top, where the checker finds them.
+Any part may read the others. Two writes cross, each through one call: a ban by `roll.ban`, and the suspension of a probationer by `State.suspend`. A third went with the challenges.
+Events that `ledger` hands to the owner were planned, and would only have been longer. `height`, `tip` and `first_step` stay at the top, where the checker finds them. The longer paths added 302 lines to `protocol`, nearly all by wrapping.
 
 Store a hand as its shards, each with a mask of the batches that are left, if the state's size starts to matter. Hashing the parts separately gains nothing, since each changes in every block.
 
@@ -122,6 +122,9 @@ A release thus runs two sets of rules, its own and the last, and only for a roll
 The first test should change one constant. A change of the arithmetic needs no more, since the checkpoint is whole at its base.
 
 ## 7. A successor inherits the state
+
+`Origin` still copies fields by hand, and has gained credit, marks and convictions. To inherit by default needs heights that go on across runs: most fields hold one,
+and a mark that kept its old height would excuse every offence until the new ledger had reached it.
 
 `Origin` shrinks to the earlier run's id, its lineage, and the digest of the state after the block of its last step, which that block's seal vouches for. The state travels with the first checkpoint.
 `genesis` is `upgrade`, and then one function that resets what belongs to a ledger: heights, the beacon, open cases, debts and carries. A new field is then inherited unless somebody decides otherwise.

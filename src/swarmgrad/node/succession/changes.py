@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from swarmgrad.plugins import helpers_in
+from swarmgrad.protocol.rules.state.state import Trials
 from swarmgrad.protocol.types.run import Run, name_peers
 
 _LOOSENESS = {
@@ -58,6 +59,13 @@ def changed_settings(old: Run, new: Run) -> Iterator[str]:
             yield f"{words} grows from {was:.3g} to {becomes:.3g}"
     if old.inviter != new.inviter:
         yield "it has another organizer"
+
+
+def changed_marks(new: Run, own: Trials) -> Iterator[str]:
+    if origin := new.origin:
+        convicted = {peer for peer, _ in own.convicted.items() ^ set(origin.convicted)}
+        if peers := convicted | (own.marks.keys() ^ set(origin.marked)):
+            yield f"its record of convictions differs from this peer's for {name_peers(peers)}"
 
 
 def changed_roll(new: Run, members: int, banned: int) -> Iterator[str]:

@@ -19,7 +19,7 @@ from swarmgrad.node.storage.files import write_durably
 from swarmgrad.node.storage.rescue import rescue_if_damaged
 from swarmgrad.node.storage.shelf import Shelf, is_right
 from swarmgrad.node.storage.store import DATABASE
-from swarmgrad.node.succession.changes import changed_roll, changed_settings, starting_point
+from swarmgrad.node.succession.changes import changed_marks, changed_roll, changed_settings, starting_point
 from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, predecessor
 from swarmgrad.node.succession.last_steps import catch_up
 from swarmgrad.node.succession.room import make_room
@@ -148,6 +148,8 @@ def _origin(
         ancestors=tuple(run.origin.lineage.items()) if run.origin else (),
         admitted=run.admitted + len(state.membership.invitations),
         credit=state.training.credit,
+        marked=tuple(sorted(state.trials.marks)),
+        convicted=tuple(sorted(state.trials.convicted.items())),
     )
 
 
@@ -218,6 +220,7 @@ def follow(
     )
     told = [starting_point(run, checked=bool(model)), *changed_settings(reader.run, run)]
     told += changed_roll(run, len(state.membership.members), len(state.membership.banned))
+    told += changed_marks(run, state.trials)
     told += given_up(left_at, saved)
     if is_source := home.run().is_source(home.identity().key):
         told.append("this peer's copy of all the earlier data may be pruned once the new run has trained")

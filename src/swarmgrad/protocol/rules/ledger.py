@@ -17,7 +17,7 @@ from swarmgrad.protocol.rules.parts.grid import Layout
 from swarmgrad.protocol.rules.state import batches, clock, roll
 from swarmgrad.protocol.rules.state.leaders import FAVOURED_ROUNDS
 from swarmgrad.protocol.rules.state.seals import seal_of
-from swarmgrad.protocol.rules.state.state import LedgerEvent, Membership, State, Training, Trials
+from swarmgrad.protocol.rules.state.state import LedgerEvent, Mark, Membership, State, Training, Trials
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import confirmations, dealings, efforts, pledging, silence
 from swarmgrad.protocol.rules.trials import cases, fitness
@@ -94,7 +94,10 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
             unused_invitations=invited,
             layout=Layout((), (), 1, 0, 0),
         ),
-        trials=Trials(),
+        trials=Trials(
+            marks={peer: Mark(0, run.start) for peer in origin.marked if 0 <= peer < founders},
+            convicted={p: when for p, when in origin.convicted if 0 <= p < founders and when[0] <= run.start},
+        ),
     )
     state.membership.layout = membership.first_layout(run, state)
     batches.deal(run, state)

@@ -231,6 +231,10 @@ class Origin(Struct, frozen=True, forbid_unknown_fields=True):
     """How many invitations were used in all those runs."""
     credit: bytes = b""
     """Each member's work in them."""
+    marked: tuple[PeerId, ...] = ()
+    """Members whose next conviction is a ban."""
+    convicted: tuple[tuple[PeerId, tuple[int, int, int]], ...] = ()
+    """As in the ledger's state, where it limits the bans for a task that fails honest members."""
 
     @property
     def lineage(self) -> dict[bytes, int]:

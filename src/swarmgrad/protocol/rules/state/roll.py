@@ -105,6 +105,11 @@ def is_indispensable(rules: Rules, state: State, peer: PeerId) -> bool:
     return short and counted > others and peer not in _outsiders(state)
 
 
+def ban(state: State, peer: PeerId) -> None:
+    state.membership.banned.add(peer)
+    state.membership.banned_at[peer] = state.height
+
+
 def mark_away(state: State, peer: PeerId, *, for_good: bool = False) -> None:
     state.membership.away.add(peer)
     state.membership.away_since[peer] = state.clock

@@ -3,6 +3,7 @@
 Members compute their work once, so one wrong result may be a fault. A marked member computes all twice.
 """
 
+from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import Case, LedgerEvent, Mark, State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.trials import fitness
@@ -41,6 +42,5 @@ def ban(state: State, peer: PeerId, reason: str, case: Case | None) -> list[Ledg
     if peer in state.membership.banned:
         return []
     state.trials.marks.pop(peer, None)
-    state.membership.banned.add(peer)
-    state.membership.banned_at[peer] = state.height
+    roll.ban(state, peer)
     return [LedgerEvent("banned", peer, reason, case)]
