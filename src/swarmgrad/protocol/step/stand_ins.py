@@ -12,6 +12,8 @@ from swarmgrad.protocol.step.rota import Rota
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import MAX_CALLS, Call
 
+FLOWING = 20
+"""Reports are still coming in if one in so many has since my last look."""
 LATE_SLACK = 1.2
 """A needless stand-in is still busy as the next step begins, and would miss its block of pledges."""
 
@@ -28,7 +30,7 @@ class StandIns:
         self._asked: dict[PeerId, set[PeerId]] = {}
         """By author."""
         self._expected: set[PeerId] = set()
-        self._coins = -1
+        self._coins, self._heard = -1, 0
 
     def _follow_coins(self) -> None:
         """Each brings new duties, so the clock starts again."""
@@ -61,9 +63,9 @@ class StandIns:
             if coin.drawn:
                 # Some reports are of earlier coins, and a leader that is new has only now got them.
                 own = turns * stage.ctx.gradient_seconds or usual
-                usual = LATE_SLACK * min(
-                    max(usual, own / LATE_SLACK), own * LATE_SLACK if stage.round or stage.is_long else inf
-                )
+                first = max(stage.height, stage.view.state.training.pledges.lots[-1].height + 1)
+                longest = own * LATE_SLACK if stage.round or stage.view.height > first else inf
+                usual = LATE_SLACK * min(max(usual, own / LATE_SLACK), longest)
             elif stage.round or stage.view.height > stage.height:
                 # The reports have only now been passed on to me, so I go by my own machine.
                 usual = min(usual, max(turns * stage.ctx.gradient_seconds, stage.marks.get("tiles", usual)))
@@ -75,6 +77,19 @@ class StandIns:
         if stage.ctx.now + TIMER_SLACK_SECONDS >= self._due and self._calls < MAX_CALLS:
             self._call(unsettled())
 
+    def _is_premature(self) -> bool:
+        """While reports still pour in, a call would heap long lines' work on the few who are done."""
+        heard, before, expected = (
+            len(self._reports.checking & self._expected),
+            self._heard,
+            len(self._expected),
+        )
+        self._heard, long = heard, not self._stage.view.lines.confirming.is_certain
+        if waiting := long and 4 * heard < 3 * expected and FLOWING * (heard - before) >= expected:
+            self._due = inf
+            self._wait(self._turn / 2)
+        return waiting
+
     def _call(self, unsettled: Mapping[PeerId, bytes]) -> None:
         stage, reports, rota, load = (
             self._stage,
@@ -82,7 +97,7 @@ class StandIns:
             Rota(self._stage, self._reports.coin),
             Counter[PeerId](),
         )
-        if not unsettled:
+        if not unsettled or self._is_premature():
             return
         self._late = self._expected - reports.checking
         for author in unsettled:
@@ -104,6 +119,9 @@ class StandIns:
         side, (lines, standard) = backers - {author}, reports.ways(author, root)[0]
         if len(dissenters) > len(side):
             side, standard = set(dissenters), lines.overruling
+            if not standard.is_certain:
+                # Each of its allies that I ask undoes one dissenter, which would take one call after another.
+                standard = standard._replace(lead=min(standard.lead * 3 // 2, standard.certain))
         # Where any will do, those with the least to do go first.
         line = (
             sorted(lines.line(author), key=load.__getitem__)
