@@ -15,7 +15,10 @@ from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.muon import ITERATIONS
 from swarmgrad.numeric.specs import FITTED_BITS, Precision, TensorSpec
+from swarmgrad.protocol.rules.parts.grid import most_hostile
 from swarmgrad.protocol.rules.parts.lines import FEWEST_TRAINERS, turns
+from swarmgrad.protocol.rules.parts.pledges import Account
+from swarmgrad.protocol.step.registrar import PLEDGE_ROUND_TRIPS
 from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, MAX_LOCAL_STEPS, Rules, TaskSpec
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.founding.arithmetic import may_be_exact
@@ -167,7 +170,11 @@ class Forecast:
         """With rounds of this `length`. Others' work is checked during the exchange."""
         computing, exchange = self.computing_seconds(length), self._exchange_seconds(length, steps, precision)
         repeats = turns(self.peers, self.trainers(steps) if length > 1 else self.peers, steps)
-        return max(computing + exchange, repeats * computing)
+        checking = repeats * computing
+        if length == 1 and self.task.arithmetic != "plain":
+            late = 1 + Account().lead(self.peers, most_hostile(self.peers, self.rules.hostile_percent))
+            checking = min(checking, late * computing + PLEDGE_ROUND_TRIPS * ROUND_TRIP_SECONDS[self.network])
+        return max(computing + exchange, checking)
 
     def best_length(self, gradients: int) -> int:
         """For a run in which each peer computes so many. It is 1 unless rounds are clearly faster.
