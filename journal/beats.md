@@ -1,7 +1,7 @@
 # Beats: seats that follow the clock
 
 This builds "Blocks during a step" of [the lifecycle](lifecycle.md). Before it, 60 simulated members who slept half of each day took 3 of 37 steps of rounds, and then stood for 42 hours.
-Today's figures are in [Results](../docs/results.md).
+Today's figures are in [Results](../docs/results.md#sleep).
 
 ## What lasts how long
 
@@ -34,7 +34,7 @@ the age of an accusation and the renewal of layouts. Steps alone would not do, s
 
 ## A step with 180 leaders
 
-We had taken beats for harmless, since they change nothing. But every trick that cost a hostile leader its one turn in a step can now be played every two minutes. These were found by reading, and `tests/faults/test_beats.py` plays them.
+We had taken beats for harmless, since they change nothing. But every trick that cost a hostile leader its one turn in a step can now be played every two minutes. These were found by reading. `tests/faults/test_beats.py` plays the first five, and checks that no line moves.
 
 | A hostile leader | Would | So |
 |---|---|---|
@@ -47,8 +47,14 @@ We had taken beats for harmless, since they change nothing. But every trick that
 
 Honest sleepers did harm too. A checker's report went only to the leader of the moment, and was lost when its signer slept. Recent leaders now pass on the reports of those who have gone, and the next in line stands in as soon as a beat shows the gap.
 
+## A quarter vanishes
+
+With steps of 10 s, one seed of three had a gap of 7.0 steps, in which called stand-ins vanished in turn. We guessed at lost reports, but to pass them on two beats sooner gave only 6.7.
+Each new leader took the whole wait so far for the time of a check, and so called ever more rarely. It now goes by its own machine, which gave 3.6.
+
 ## What remains
 
+- That gap should be at most 2 steps. A dead stand-in still costs a whole call.
 - A third of the voters that vanish within three minutes pause the run. The first trial on real peers met this: with 14 members and a day of 15 minutes, two of six voters were killed within two minutes.
 - A layout that cannot wait for the exchange loses the reports of those who have gone, since they name the old opening.
 - The leader that holds a finished step may pass it on with a beat, if it dislikes the draw that its own beacon gives. That costs it no turn.
