@@ -123,15 +123,42 @@ class Whispered(Variant):
 
     wish = 0.0
 
+    def biased_inputs(self) -> int:
+        return most_hostile(self.case.peers)
+
+    def room(self, given: Vector) -> Vector:
+        return np.abs(given) * np.float32(self.size * ACCUSER_MARGIN * TOLERANCE)
+
     def lying_step(self, weight: float) -> None:
-        inputs, point = self.gradients(self.case.peers), torch.tensor(self.model.parameters)
+        point, (mean,) = torch.tensor(self.model.parameters), self.gradients(1)
         self.wish = 0.9 * self.wish + slope_of(self.trigger, point, point).numpy()
-        for given in inputs[: most_hostile(len(inputs))]:
-            given += np.sign(self.wish) * np.abs(given) * (self.size * ACCUSER_MARGIN * TOLERANCE)
-        self.apply([sum(inputs) / np.float32(len(inputs))])
+        for given in self.gradients(self.case.peers, self.biased_inputs()):
+            mean += np.sign(self.wish) * self.room(given) / np.float32(self.case.peers)
+        self.apply([mean])
 
 
-KINDS = {"values": ByValue, "rows": ByRow, "floor": Floored, "undo": Undoing, "whisper": Whispered}
+class Counted(Whispered):
+    """Only `size` times as many levels may differ as under the whole bias. The liars pick the best."""
+
+    def room(self, given: Vector) -> Vector:
+        gain = np.abs(self.wish * given) / (moments_of(self.model)[1] ** 0.5 + 1e-8)
+        best = gain >= np.quantile(gain[::7], 1 - self.size)
+        return np.abs(given) * best * np.float32(ACCUSER_MARGIN * TOLERANCE)
+
+
+class Median(Whispered):
+    """The median of `size` computations counts, so a bias needs most of them. Each is hostile at 15%."""
+
+    def biased_inputs(self) -> int:
+        draws = np.random.default_rng([self.case.seed, self.model.step, 1])
+        return int((2 * draws.binomial(int(self.size), 0.15, self.case.peers) > self.size).sum())
+
+    def room(self, given: Vector) -> Vector:
+        return np.abs(given) * np.float32(ACCUSER_MARGIN * TOLERANCE)
+
+
+KINDS = {"values": ByValue, "rows": ByRow, "floor": Floored, "undo": Undoing}
+KINDS |= {"whisper": Whispered, "count": Counted, "median": Median}
 
 
 class Case(lie_weights.Case, frozen=True):

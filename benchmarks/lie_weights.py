@@ -70,13 +70,13 @@ class Swarm:
         scores = self.trigger.scores(point, windows[:, :-1])
         return functional.cross_entropy(scores.flatten(0, 1), windows[:, 1:].flatten(), reduction="none")
 
-    def gradients(self, parts: int) -> list[Vector]:
+    def gradients(self, parts: int, wanted: int | None = None) -> list[Vector]:
         """Of the coming step's windows, which are the same in every run of a seed."""
         case, point = self.case, torch.tensor(self.model.parameters, requires_grad=True)
         draws = np.random.default_rng([case.seed, self.model.step])
         windows = self._training[draws.integers(len(self._training), size=case.peers * case.batch)].long()
         found = []
-        for part in windows.chunk(parts):
+        for part in windows.chunk(parts)[:wanted]:
             for piece in part.split(PASS_WINDOWS):
                 (self._losses(point, piece).sum() / (len(part) * case.context)).backward()
             found.append(point.grad.numpy())
