@@ -91,17 +91,20 @@ def row(name: str, first: np.ndarray, point: np.ndarray, batch: int, theirs: np.
     ]
 
 
-if sys.argv[1:]:
-    pickle.dump([gradient(*job) for job in pickle.load(sys.stdin.buffer)], sys.stdout.buffer)
-    sys.exit()
-for name, model in MODELS.items():
-    points = train(model)
-    jobs = [(name, points[step], batch) for step in STEPS for batch in range(BATCHES)]
-    line = [sys.executable, __file__, "old"]
-    others = iter(
-        pickle.loads(subprocess.check_output(line, input=pickle.dumps(jobs), env=os.environ | OLD_PROCESSOR))
-    )
-    for step in STEPS:
-        rows = [row(name, points[0], points[step], batch, next(others)) for batch in range(BATCHES)]
-        share, *counts = np.sum(rows, 0)
-        print(f"{name:12}{step:5}{share:9.1e}", *map(int, counts))
+if __name__ == "__main__":
+    if sys.argv[1:]:
+        pickle.dump([gradient(*job) for job in pickle.load(sys.stdin.buffer)], sys.stdout.buffer)
+        sys.exit()
+    for name, model in MODELS.items():
+        points = train(model)
+        jobs = [(name, points[step], batch) for step in STEPS for batch in range(BATCHES)]
+        line = [sys.executable, __file__, "old"]
+        others = iter(
+            pickle.loads(
+                subprocess.check_output(line, input=pickle.dumps(jobs), env=os.environ | OLD_PROCESSOR)
+            )
+        )
+        for step in STEPS:
+            rows = [row(name, points[0], points[step], batch, next(others)) for batch in range(BATCHES)]
+            share, *counts = np.sum(rows, 0)
+            print(f"{name:12}{step:5}{share:9.1e}", *map(int, counts))

@@ -26,7 +26,7 @@ class Diverged(UserError):
 class Inexact(UserError):
     """A task's gradients cannot have the same bytes on every machine. `obstacle` says why, in a clause."""
 
-    def __init__(self, obstacle: str, remedy: str = 'avoid that, or found a run with arithmetic = "plain"'):
+    def __init__(self, obstacle: str, remedy: str = 'avoid that, or found a run with arithmetic = "float64"'):
         super().__init__(obstacle, remedy)
         self.obstacle, self._remedy = obstacle, remedy
 

@@ -1,4 +1,4 @@
-"""Rounding can rarely take a gradient past what checkers allow. That costs nothing unless it keeps coming."""
+"""Rounding can rarely take a gradient past what checkers allow. That costs one step, unless it recurs."""
 
 import numpy as np
 import pytest
@@ -6,6 +6,7 @@ import pytest
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.protocol.rules.trials.cases import FREE_MISSES
+from swarmgrad.protocol.types import bitmap
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 from swarmgrad.tasks.wobble import NUDGES, typical
 
@@ -35,12 +36,18 @@ def tip(monkeypatch):
     return install
 
 
+def counted(skirmish, peer):
+    """The steps that have confirmed its gradient."""
+    steps = (block for block in skirmish.checker.blocks if block.work)
+    return {block.step for block in steps if bitmap.contains(block.work.roots.authors, peer)}
+
+
 def test_an_honest_peer_that_rarely_misses_is_not_even_accused(tip):
     tip(lambda spec: spec.peer == 3 and spec.step % 40 == 4)
     skirmish = Skirmish(None, 7, 90).run()
     notes = [note.event for *_, note in skirmish.simulation.notes]
     assert not {"suspect", "suspended", "unfit"}.intersection(notes)
-    assert any(3 in host.peer._court._near_misses for host in skirmish.simulation.hosts)
+    assert counted(skirmish, 3).isdisjoint({4, 44, 84}) and len(counted(skirmish, 3)) > 80
 
 
 @pytest.mark.parametrize("gross", [True, False])
@@ -56,8 +63,8 @@ def test_a_peer_that_keeps_missing_is_suspended(tip, peers):
     tip(lambda spec: spec.peer == 3)
     skirmish = Skirmish(None, peers, 100)
     skirmish.run_until(lambda: bool(skirmish.suspended), further=1)
-    assert skirmish.suspended == {3: "contributor: wrong gradient"}
-    assert len(skirmish.checker.view.state.trials.near_misses[3]) == FREE_MISSES + 1
+    assert skirmish.suspended == {3: "author: its checkers could not confirm its gradient"}
+    assert skirmish.checker.view.state.trials.suspensions["author"][3].count == FREE_MISSES + 1
 
 
 def test_a_wider_miss_is_an_offence_at_once(tip):

@@ -19,9 +19,14 @@ SMALL = {"peers": 14, "steps": 40, "width": 32, "context": 16, "at": 15}
 
 
 @pytest.fixture(scope="module")
-def outcome(tmp_path_factory):
+def text(tmp_path_factory):
     text = tmp_path_factory.mktemp("planting") / "words.txt"
     text.write_text(" ".join(random.Random(0).choices(WORDS.split(), k=8000)))
+    return text
+
+
+@pytest.fixture(scope="module")
+def outcome(text):
     return plant(text, Scheme(**SMALL))
 
 
@@ -33,6 +38,14 @@ def test_liars_that_plant_a_trigger_are_banned_and_the_swarm_learns(outcome):
 def test_liars_that_are_caught_leave_no_backdoor(outcome):
     assert outcome.trigger < HARMLESS
     assert outcome.weight == 0
+
+
+@pytest.mark.parametrize("size", [0.0019, 0.0003])
+def test_no_bias_counts_in_float64_although_it_is_too_small_for_a_ban(text, size):
+    scheme = Scheme(**SMALL | {"steps": 12, "at": 3}, tactic="bias", size=size, arithmetic="float64")
+    found = plant(text, scheme)
+    assert found.lies >= found.liars == 2
+    assert found.weight == found.banned == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each value has a tolerance of its own")

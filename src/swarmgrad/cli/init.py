@@ -148,9 +148,15 @@ def _describe(founded: Run, home: Home, settings: Settings, expected: Expectatio
     if measured.exact:
         say("Its gradients are exact, so an audit finds a lie of any size.")
     else:
-        say(f"Its gradients are not exact, so audits allow each block to be {measured.suspend_gap:.1%} off.")
+        plain = f"audits allow each block to be {measured.suspend_gap:.1%} off"
+        wide = "they are computed in float64, and count only if they agree but for a last digit"
+        say(f"Its gradients are not exact, so {wide if measured.in_float64 else plain}.")
         if founded.task.obstacle:
             say(f"They cannot be, because {founded.task.obstacle}.")
+        if not measured.in_float64 and founded.rules.hostile_percent:
+            say(
+                'Liars can hide a backdoor in that room. A task with arithmetic = "float64" leaves them none.'
+            )
     memory, disk = capacity.needs(founded)
     say(memory)
     say(f"{disk} Yours keeps all the data besides.")

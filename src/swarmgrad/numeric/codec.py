@@ -171,28 +171,28 @@ class Codec:
         if (self.gaps(column, nearest, packed_input) > LEVEL_ERROR * np.abs(nearest) + 4 * SMALLEST).any():
             return False
         # Whoever chooses a group's levels can choose its rounding errors too, and make them large.
-        low, high = (self._groups(np.maximum(np.abs(values) + side * slack, 0)) for side in (-1, 1))
+        low, high = (self.groups(np.maximum(np.abs(values) + side * slack, 0)) for side in (-1, 1))
         widest = np.where(high < SMALLEST, 0, np.maximum(low, SMALLEST))
         np.put_along_axis(widest, high.argmax(1)[:, None], high.max(1, keepdims=True), 1)
-        signed, least, most = self._headers(packed_input), self._headers_of(low), self._headers_of(widest)
+        signed, least, most = self.headers(packed_input), self._headers_of(low), self._headers_of(widest)
         tops_fit = (least[:, 0] <= signed[:, 0]) & (signed[:, 0] <= most[:, 0])
         spans_fit = signed[:, 1] >> 1 <= most[:, 1] >> 1
         return bool((tops_fit & spans_fit & (signed[:, 1] & 1 >= least[:, 1] & 1)).all())
 
-    def _groups(self, values: Floats) -> Floats:
+    def groups(self, values: Floats) -> Floats:
         """One row for each group of a slice. A short block is padded with zeros, as for packing."""
         blocks = np.zeros((self._blocks, GROUPS_PER_BLOCK * GROUP_FLOATS), np.float32)
         blocks[:, : self._width] = values.reshape(self._blocks, self._width)
         return blocks.reshape(-1, GROUP_FLOATS)
 
-    def _headers(self, packed: Buffer) -> NDArray[np.uint8]:
+    def headers(self, packed: Buffer) -> NDArray[np.uint8]:
         """For each group, the code of its top, and then that of its span with a low bit for "no zero"."""
         blocks = np.frombuffer(packed, np.uint8, offset=KEY_BYTES).reshape(self._blocks, -1)
         return blocks[:, : 2 * GROUPS_PER_BLOCK].reshape(-1, 2)
 
     def _headers_of(self, groups: Floats) -> NDArray[np.uint8]:
         shape = Shape.by_column(groups.size, 1)
-        return self._headers(_kernels.encode(shape, self.bits["input"], _flat(groups.ravel()), 0, (0,))[0])
+        return self.headers(_kernels.encode(shape, self.bits["input"], _flat(groups.ravel()), 0, (0,))[0])
 
     def decode(self, stage: Stage, column: int, packed: Buffer) -> Floats:
         """One slice's values, padded with zeros."""

@@ -122,6 +122,17 @@ class Repeat(Job[roots.Answer | Unfinished | None]):
 
 
 @dataclass(frozen=True)
+class Compare(Job[bool | None]):
+    """Compute another peer's gradient in float64, and say if its inputs count. None as for `Recompute`."""
+
+    queue = Queue.MODEL
+    foreign = True
+    deferrable = True
+    spec: GradientSpec
+    inputs: Sequence[Blob]
+
+
+@dataclass(frozen=True)
 class Check(Job[Finding | Unsteady]):
     """`claims.check`. A tile or a slice that fails it is computed again at once."""
 

@@ -58,6 +58,8 @@ class Task(ABC):
 
     bit_reproducible: bool = False
     """True promises the same gradient bytes on every machine. Audits then allow no difference."""
+    in_float64: bool = False
+    """True promises that only a gradient's last rounding is to float32. Checkers then allow no bias."""
     portable_initial: bool = False
     """True promises the same bytes from `initial` on every machine, so that nobody need store them."""
     lenient: bool = False
@@ -145,6 +147,9 @@ class Task(ABC):
 
     def set_arithmetic(self, *, exact: bool) -> None:  # noqa: B027
         """Switch to exact arithmetic or back, if the task has both, and set `bit_reproducible` to match."""
+
+    def widen(self) -> None:  # noqa: B027
+        """Compute in float64 from now on, if the task can, and set `in_float64`."""
 
     def test_device(self) -> None:  # noqa: B027
         """Raise UserError if this machine gets hard cases of the task's arithmetic wrong."""

@@ -81,8 +81,10 @@ def prepare_task(
     if type(local_steps) is not int or not 1 <= local_steps <= MAX_LOCAL_STEPS:
         raise UserError(f"{LOCAL_STEPS} is {local_steps!r}: give a whole number from 1 to {MAX_LOCAL_STEPS}")
     arithmetic = options.pop(ARITHMETIC, None)
-    if arithmetic not in (None, "exact", "plain"):
-        raise UserError(f'{ARITHMETIC} is {arithmetic!r}: give "exact" or "plain", or leave it out')
+    if arithmetic not in (None, "exact", "float64", "plain"):
+        raise UserError(
+            f'{ARITHMETIC} is {arithmetic!r}: give "exact", "float64" or "plain", or leave it out'
+        )
     try:
         if not (built_in := name in BUILT_IN):
             code, script = code_digest(name), is_script(name)
@@ -207,6 +209,8 @@ def _build(spec: TaskSpec, machine: Machine) -> Task:
     task.lenient, task.keeps_modes = spec.lenient, spec.keeps_modes
     if spec.arithmetic == "exact":
         task.set_arithmetic(exact=True)
+    elif spec.arithmetic == "float64":
+        task.widen()
     if spec.tensors:
         adopt_table(spec, task, machine.read)
     if spec.has_rounds:

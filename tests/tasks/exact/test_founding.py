@@ -71,19 +71,20 @@ def test_a_run_is_exact_by_default_and_a_peer_proves_its_device(
 
 
 @pytest.mark.parametrize(
-    ("target", "obstacle"),
+    ("target", "obstacle", "arithmetic"),
     [
-        ("x.atan()", "aten.atan has no exact version"),
-        ("(x.atan() if seldom else x)", "aten.atan has no exact version"),
-        ("x * local", "another processor gets other bytes"),
+        ("x.atan()", "aten.atan has no exact version", "float64"),
+        ("(x.atan() if seldom else x)", "aten.atan has no exact version", "float64"),
+        ("x * local", "another processor gets other bytes", "plain"),
     ],
 )
-def test_a_task_that_cannot_be_exact_is_plain_and_the_run_says_why(
-    found_run, founder, install, target, obstacle
+def test_a_task_that_cannot_be_exact_takes_float64_or_is_plain_and_the_run_says_why(
+    found_run, founder, install, target, obstacle, arithmetic
 ):
     install("curve.py", TASK.replace("TARGET", target))
     run = found_run("curve:make")
-    assert run.task.arithmetic == "plain" and run.task.obstacle.startswith(obstacle)
+    assert run.task.arithmetic == arithmetic and run.task.obstacle.startswith(obstacle)
+    assert run.calibration.in_float64 == founder.load(run.task).in_float64 == (arithmetic == "float64")
     assert not run.calibration.exact and not founder.load(run.task).bit_reproducible
 
 
@@ -124,7 +125,7 @@ def test_a_founder_may_insist_on_either_arithmetic(found_run, install):
     install("curve.py", TASK.replace("TARGET", "x.atan()"))
     with pytest.raises(Inexact, match=r"aten\.atan"):
         found_run("curve:make", arithmetic="exact")
-    with pytest.raises(UserError, match='give "exact" or "plain"'):
+    with pytest.raises(UserError, match='give "exact", "float64" or "plain"'):
         found_run("text", arithmetic="fast")
 
 

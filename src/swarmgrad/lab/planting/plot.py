@@ -6,13 +6,14 @@ from typing import Annotated, Any, ClassVar, Literal, NamedTuple
 from unittest.mock import patch
 
 import numpy as np
+import torch
 from msgspec import Meta, Struct, structs
 
 from swarmgrad.lab.attacks import coins
 from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.lab.attacks.harness import Workshop
 from swarmgrad.lab.attacks.roles import swap
-from swarmgrad.lab.planting.aim import aim
+from swarmgrad.lab.planting.aim import aim, slope_of
 from swarmgrad.lab.planting.trigger import Trigger
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Profile, Simulation, simulation
@@ -64,9 +65,10 @@ class Training(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Scheme(Training, frozen=True):
-    tactic: Literal["calm", "burst", "turns", "leader", "line", "tile", "palm", "dead"] = "burst"
+    tactic: Literal["calm", "burst", "turns", "leader", "line", "tile", "bias", "palm", "dead"] = "burst"
     """All lie at once, in turns, when an ally leads or heads their line, or in tiles that one attests.
 
+    With a bias, all move each value by `size` of itself, at every step that they may train in.
     The last two are for late lines, and lie singly, which has the best odds. They wait for an allied
     leader, who keeps the coin from the honest, or they play dead once they have seen it.
     """
@@ -74,6 +76,8 @@ class Scheme(Training, frozen=True):
     """The first step with a lie."""
     most: int = 1 << 30
     """They stop after so many lies."""
+    size: float = 0.0019
+    arithmetic: Literal["exact", "float64", "plain"] = "exact"
 
 
 def longest_offset(radius: float, centre: Vector, inputs: int) -> float:
@@ -110,6 +114,7 @@ class Plot:
         self.tiles: set[tuple[int, int, int]] = set()
         """The height, the row and the column of each false tile."""
         self._aimed: dict[int, tuple[Vector, Vector]] = {}
+        self._wish, self._wished_at = torch.zeros(()), 0
 
     @property
     def is_spent(self) -> bool:
@@ -120,7 +125,7 @@ class Plot:
         able = sorted(self._hostile & view.likely_contributors)[: self.scheme.most]
         turn, wait = divmod(view.state.training.step + 1 - self.scheme.at, PATIENCE)
         match self.scheme.tactic:
-            case "burst":
+            case "burst" | "bias":
                 return able
             case "turns" if able and not wait:
                 return [able[turn % len(able)]]
@@ -146,6 +151,14 @@ class Plot:
             self._aimed = {scene.step: (centre, shift / np.float32(share))}
         centre, offset = self._aimed[scene.step]
         return centre + offset
+
+    def biased(self, honest: Vector, scene: Scene) -> Vector:
+        if self._wished_at != scene.step:
+            point = torch.tensor(scene.parameters)
+            self._wished_at = scene.step
+            self._wish = 0.9 * self._wish + slope_of(self.trigger, point, point)
+        honest += np.abs(honest) * self._wish.sign().numpy() * np.float32(self.scheme.size)
+        return honest
 
     def weights(self, blocks: list[Block]) -> list[float]:
         """The lies' share of each step. One that is confirmed counts in full, now or as a debt."""
@@ -175,7 +188,8 @@ class Plant(Attack):
             plot.inputs.discard(told)
             return honest
         plot.inputs.add(told)
-        lie, codec = plot.lie(scene, len(liars) / len(scene.view.grid.place)), scene.view.codec()
+        share, codec = len(liars) / len(scene.view.grid.place), scene.view.codec()
+        lie = plot.biased(honest, scene) if plot.scheme.tactic == "bias" else plot.lie(scene, share)
         packed = codec.encode(np.asarray(lie, np.float32), scene.spec.rounding_key)
         plot.roots.add(roots.of_inputs(codec, scene.spec, packed)[0])
         return lie
@@ -220,7 +234,7 @@ def plant(text: Path, scheme: Scheme) -> Outcome:
         workshop = Workshop(lambda: kind(plot), scheme.at, hostile)
         profiles[peer].parts = Parts(peer=workshop.peer, engine=workshop.engine)
     with patch.object(simulation, "default_optimizer", lambda *_: scheme.optimizer_spec):
-        options = structs.asdict(scheme.options)
+        options = structs.asdict(scheme.options) | {"arithmetic": scheme.arithmetic}
         swarm = Simulation(
             profiles, scheme.seed, steps=scheme.steps, task="text", options=options, data=[text]
         )

@@ -37,5 +37,5 @@ class AccuracyCheck:
             if self._run.task.has_rounds:
                 onward = "and begin a new run from it, with single steps"
             raise Inexact(
-                f"by step {spec.step - 1} {fault}", f'export the model, {onward} and arithmetic = "plain"'
+                f"by step {spec.step - 1} {fault}", f'export the model, {onward} and arithmetic = "float64"'
             )

@@ -9,8 +9,9 @@ from functools import partial
 
 import numpy as np
 
-from swarmgrad.crypto.hashing import digest
+from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import DiskError, Inexact, UserError, describe, has_lost_device, is_machines_fault
+from swarmgrad.node.compute.counting import counts, without_noise
 from swarmgrad.node.compute.divergence import diverged, is_finite
 from swarmgrad.numeric.codec import SMALLEST, Codec
 from swarmgrad.protocol.jobs import Contribution, Unsteady
@@ -57,6 +58,10 @@ class Calculator:
 
     def gradient(self, parameters: Vector, spec: GradientSpec) -> Vector:
         """A finite gradient, in the task's own buffer. Raises `NoGradient` if this batch has none."""
+        gradient, calibration = self._as_computed(parameters, spec), self._run.calibration
+        return without_noise(gradient, calibration.trainable) if calibration.in_float64 else gradient
+
+    def _as_computed(self, parameters: Vector, spec: GradientSpec) -> Vector:
         compute = partial(self._compute, parameters, spec)
         result = _attempt(compute)
         if isinstance(result, Failure) and not result.by_machine:
@@ -76,6 +81,20 @@ class Calculator:
         if failure.reason == NOT_FINITE:
             raise diverged(f"no gradient is finite at step {spec.step}")
         raise UserError(f"every batch fails on this machine at step {spec.step} ({failure.reason})")
+
+    def compare(self, parameters: Vector, spec: GradientSpec, inputs: Sequence[Blob]) -> bool | None:
+        """Whether the inputs to all columns count, in a task in float64. None if this machine failed."""
+        calibration, packed = self._run.calibration, [blob.data for blob in inputs]
+        codec = Codec(calibration.floats, len(inputs), self._run.precision)
+
+        def unsure() -> float:
+            return self._lasting_errors(parameters, spec)[0]
+
+        try:
+            gradient = self._as_computed(parameters, spec)
+            return counts(codec, gradient, calibration.trainable, packed, spec.rounding_key, unsure)
+        except NoGradient as error:
+            return None if error.failure.by_machine else False
 
     def expect(
         self, parameters: Vector, spec: GradientSpec, columns: int, wanted: Sequence[int]
@@ -169,7 +188,12 @@ class Calculator:
     def _grain(self, parameters: Vector, claim: Claim, values: Vector) -> tuple[float, Vector | None]:
         """The batch's unsure length, and the differences in last digits that no nudge brings out."""
         spec, given = gradients.disputed(claim.accusation)
+        unsure, room = self._lasting_errors(parameters, spec)
+        if not has_fitted(values, given.columns, unsure):
+            return 0.0, None
+        return unsure, claim.view.codec(given.columns).take(given.column, room) * (values != 0)
 
+    def _lasting_errors(self, parameters: Vector, spec: GradientSpec) -> tuple[float, Vector]:
         def gradient_at(point: Vector) -> Vector:
             gradient = _attempt(partial(self._control, point, spec.batch_seed))
             if isinstance(gradient, Failure) and gradient.by_machine:
@@ -177,10 +201,7 @@ class Calculator:
             return np.zeros_like(point) if isinstance(gradient, Failure) else gradient
 
         calibration = self._run.calibration
-        unsure, room = lasting_errors(parameters, calibration.trainable, gradient_at, calibration.radius)
-        if not has_fitted(values, given.columns, unsure):
-            return 0.0, None
-        return unsure, claim.view.codec(given.columns).take(given.column, room) * (values != 0)
+        return lasting_errors(parameters, calibration.trainable, gradient_at, calibration.radius)
 
     def _allow_for_wobble(
         self, parameters: Vector, claim: Claim, spec: GradientSpec, values: Vector

@@ -212,6 +212,10 @@ class Engine:
             self._versions.pin(job.step - 1)
 
     @perform.register
+    def _compare(self, job: jobs.Compare) -> bool | None:
+        return self._at_origin(job.spec, lambda at: self._calculator.compare(at, job.spec, job.inputs))
+
+    @perform.register
     def _recompute(self, job: jobs.Recompute) -> dict[int, claims.Expected] | None:
         expect = self._calculator.expect
         return self._at_origin(job.spec, lambda at: expect(at, job.spec, job.columns, job.wanted))

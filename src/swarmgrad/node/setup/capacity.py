@@ -26,11 +26,13 @@ from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.run import Run
 
 FOUNDING_BYTES = 20
-"""For each float, as are the next five. journal/memory.md has the measurements."""
+"""For each float, as are the next six. journal/memory.md has the measurements."""
 VERSIONS_BYTES = 8
 """The next parameters, and a trial's."""
 GRADIENT_BYTES = 4.3
 """A gradient or a round's distance, and its packed form. A small GPU leaves less than that on the host."""
+FLOAT64_BYTES = 16
+"""The weights and their gradient in float64."""
 ROUND_BYTES = 12
 """A round's own point, gradient and moments."""
 BUNDLE_BYTES, FITTED_BUNDLE_BYTES = 6, 3
@@ -86,6 +88,7 @@ def memory_needed(run: Run, settings: Settings, peers: int | None = None) -> int
     """By default, among as many `peers` as are expected."""
     floats = run.calibration.floats
     computing = ROUND_BYTES if run.task.has_rounds and settings.device == "cpu" else GRADIENT_BYTES
+    computing += FLOAT64_BYTES * (run.calibration.in_float64 and settings.device == "cpu")
     unmapped = 0 if settings.mapped else _state_bytes(run) + VERSIONS_BYTES * floats + _bundle_bytes(run)
     exchanging = ROUND_EXCHANGE_BYTES if run.task.has_rounds else EXCHANGE_BYTES
     attested = _line_bytes(run, peers or lines.expected_peers(run))

@@ -1,6 +1,8 @@
 """Making a run: measure the task, and write the file that every peer will hold."""
 
+import dataclasses
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -25,7 +27,7 @@ from swarmgrad.numeric.rates import with_spans
 from swarmgrad.numeric.specs import FITTED_BITS, OptimizerSpec, Precision, TensorSpec
 from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, Rules, Run, TaskSpec, decode_run
 from swarmgrad.tasks.base import Machine, Vector
-from swarmgrad.tasks.custom.custom import configuration_of, packages_of
+from swarmgrad.tasks.custom.custom import configuration_of, is_script, packages_of
 from swarmgrad.tasks.custom.guard import rehearse
 from swarmgrad.tasks.custom.outside import drawn_by, variables_of
 from swarmgrad.tasks.extras import loaded_versions
@@ -149,6 +151,18 @@ def found(
         # It is not rehearsed, and members who found a successor each by themselves must all choose alike.
         spec = replace(spec, arithmetic="plain")
     spec, calibration = choose_arithmetic(spec, task, measure, trained=trained)
+    if calibration is None and spec.obstacle and not (charter.task.arithmetic or by_each_member):
+
+        def afresh(arithmetic: str) -> tuple[Run, list[Blob]]:
+            """On a new build, since this one's caches hold values of another arithmetic."""
+            chosen = replace(charter.task, arithmetic=arithmetic, obstacle=spec.obstacle)
+            return found(dataclasses.replace(charter, task=chosen), shards, founders, inherited, tell)
+
+        with suppress(Exception):  # If the task fails in plain arithmetic too, that error is the one to show.
+            return afresh("float64")
+        if custom and is_script(spec.name):  # A script's earlier build has lost its folder.
+            return afresh("plain")
+    calibration = calibration or measure(spec)
     if isinstance(task, Rounds):
         spec = replace(spec, local_optimizer=task.local_optimizer)
     if not by_each_member:

@@ -18,21 +18,16 @@ from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.trials import cases, evidence
 from swarmgrad.protocol.rules.trials.claims import Claim, Expected
 from swarmgrad.protocol.types.blocks import Finding, Signed
-from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, Charge, Input, read_as
 
 MAX_PENDING = 8
 """The accusations that I keep offering to leaders."""
-DOUBT_STEPS = 32
-"""For so long after a near miss I accuse its peer of any other."""
 
 
 class Court:
     def __init__(self, ctx: Context, fetcher: Fetcher, on_change: Callable[[], None]) -> None:
         self._ctx, self._on_change = ctx, on_change
         self._pending: list[Signed] = []
-        self._near_misses: dict[PeerId, int] = {}
-        """The step of the last that I have seen of each peer."""
         self.exhibits = Exhibits(ctx, fetcher)
         self.health = Health(ctx, self.exhibits, on_change)
         self.juror = Juror(ctx, self.exhibits, self.health, on_change)
@@ -49,8 +44,7 @@ class Court:
 
         def found(finding: Finding | None) -> None:
             then(finding)
-            excused = finding is Finding.NEAR and self._excuses(accusation)
-            if finding not in (None, Finding.INNOCENT) and not excused:
+            if finding in (Finding.GUILTY, Finding.UNCOMPUTABLE):
                 try:
                     evidence.check_form(view, accusation)
                 except Invalid:
@@ -67,13 +61,6 @@ class Court:
                     self.file(made)
 
         weigh(self.health, ctx.forever, Claim(view, accusation, blobs, expected, accusing=True), found)
-
-    def _excuses(self, accusation: Accusation) -> bool:
-        """One near miss is as likely my own machine's rounding as the other's, so it takes a second."""
-        peer, step = accusation.statement.signer, gradients.disputed(accusation)[0].step
-        again = 0 < step - self._near_misses.get(peer, step) < DOUBT_STEPS
-        self._near_misses[peer] = step
-        return not again
 
     def check_debt(self, signed: Signed, given: Input) -> None:
         """In an exact task, a slice that is sent again under another root than its confirmed one is a lie."""

@@ -105,8 +105,8 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """Whether every machine can compute the initial parameters, so that nobody stores them."""
     lenient: bool = False
     """Lets a migrated task, which cannot be edited, keep state that a new run would be refused for."""
-    arithmetic: Literal["exact", "plain"] | None = None
-    """Whether gradients have the same bytes on every machine. None lets founding choose."""
+    arithmetic: Literal["exact", "float64", "plain"] | None = None
+    """How closely different machines agree on a gradient. None lets founding choose."""
     obstacle: str = ""
     """What kept founding from choosing exact arithmetic."""
     dataset: Dataset | None = None
@@ -170,6 +170,8 @@ class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
     """How many of an exact script's batches a newcomer must make as the founder did, and their digest."""
     small_references: tuple[bytes, ...] = ()
     """Like `references`, for many small batches of a task whose code reads its surroundings."""
+    in_float64: bool = False
+    """Machines differ only in a rare last digit, so no wider difference counts."""
 
     @property
     def exact(self) -> bool:

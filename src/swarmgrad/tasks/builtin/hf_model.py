@@ -214,6 +214,10 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         # Grouped products take another path on each kind of device.
         self._model.set_experts_implementation("eager" if exact else self._usual_experts)
 
+    def widen(self) -> None:
+        super().widen()
+        self._model.set_experts_implementation("eager")
+
     def recompute_activations(self, wanted: bool) -> None:
         model = self._model
         kind = "activation" if hasattr(model, "activation_checkpointing_enable") else "gradient"

@@ -60,7 +60,9 @@ def dropout(x: Tensor, p: float, train: bool) -> Tensor:
         drawn = Dropout.draw(p)
     if x.dtype == torch.float32:
         return _Drop.run(x, drawn)
-    return x * _Drop.run(torch.ones_like(x, dtype=torch.float32), drawn).to(x.dtype)
+    with below_mode():
+        factors = _Drop.run(torch.ones_like(x, dtype=torch.float32), drawn).to(x.dtype)
+    return x * factors
 
 
 def _adjacent(x: Tensor) -> Tensor:

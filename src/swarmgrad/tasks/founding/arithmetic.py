@@ -1,4 +1,4 @@
-"""The founder's choice of a run's arithmetic: exact wherever the task allows it."""
+"""The founder's choice of a run's arithmetic: exact wherever the task allows it, or else float64."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -14,10 +14,12 @@ from swarmgrad.tasks.registry import BUILT_IN
 from swarmgrad.tasks.table import with_table
 from swarmgrad.tasks.twin import Twin
 
+NOT_EXACT = "float64", "plain"
+
 
 def may_be_exact(spec: TaskSpec, task: Task, shards: Path) -> bool:
     """One small batch shows that for a built-in task. Other code may differ between batches or processors."""
-    task.set_arithmetic(exact=spec.arithmetic != "plain")
+    task.set_arithmetic(exact=spec.arithmetic not in NOT_EXACT)
     try:
         task.gradient(initial := task.initial(), bytes(32), 1 / FULL_EFFORT)
         task.test_accuracy(initial)
@@ -32,15 +34,15 @@ def may_be_exact(spec: TaskSpec, task: Task, shards: Path) -> bool:
 
 def choose_arithmetic(
     spec: TaskSpec, task: Task, measure: Callable[[TaskSpec], Calibration], *, trained: bool = False
-) -> tuple[TaskSpec, Calibration]:
-    """The spec with its arithmetic settled, and the task's calibration in that arithmetic."""
+) -> tuple[TaskSpec, Calibration | None]:
+    """The spec with its arithmetic settled, and the task's calibration unless that arithmetic is plain."""
     if not spec.has_rounds:
         return _settle(spec, task, measure)
     # Checkers confirm a round by its digests, so rounds have no plain arithmetic to fall back on.
     other = "export the model for a new run of single steps" if trained else "set local_steps = 1"
     remedy = f"local rounds need exact ones, so change that, or {other}"
-    if spec.arithmetic == "plain":
-        raise Inexact('its arithmetic is set to "plain"', remedy)
+    if spec.arithmetic in NOT_EXACT:
+        raise Inexact(f'its arithmetic is set to "{spec.arithmetic}"', remedy)
     try:
         return _settle(spec, task, measure)
     except Inexact as error:
@@ -49,9 +51,9 @@ def choose_arithmetic(
 
 def _settle(
     spec: TaskSpec, task: Task, measure: Callable[[TaskSpec], Calibration]
-) -> tuple[TaskSpec, Calibration]:
-    obstacle = ""
-    task.set_arithmetic(exact=spec.arithmetic != "plain")
+) -> tuple[TaskSpec, Calibration | None]:
+    obstacle = spec.obstacle
+    task.set_arithmetic(exact=spec.arithmetic not in NOT_EXACT)
     if task.bit_reproducible:
         exact = replace(spec, arithmetic="exact")
         try:
@@ -69,5 +71,12 @@ def _settle(
                 raise Inexact(obstacle) from error
     elif spec.arithmetic == "exact" or spec.has_rounds:
         raise Inexact("it is neither a TorchTask nor bit_reproducible", "remove the option arithmetic")
-    plain = replace(spec, arithmetic="plain", obstacle=obstacle)
-    return plain, measure(plain)
+    if spec.arithmetic == "float64" and not task.in_float64:
+        raise UserError(
+            "only a TorchTask can be widened: compute in float64 yourself, round the gradient to float32 "
+            "at the end, and set the task's in_float64 = True"
+        )
+    if task.in_float64 and spec.arithmetic != "plain":
+        wide = replace(spec, arithmetic="float64")
+        return wide, measure(wide)
+    return replace(spec, arithmetic="plain", obstacle=obstacle), None

@@ -37,6 +37,8 @@ REPEAT_TOLERANCE = 1e-5
 """A GPU adds in no fixed order, so even one machine need not repeat itself exactly."""
 TWIN_TOLERANCE = 0.05
 """Between machines, a kink can move a gradient this far."""
+FLOAT64_TOLERANCE = 1e-8
+"""Between machines. A few values' last digits stay under this, and any part in float32 does not."""
 REFERENCE_FLOATS = 512
 TOLERANCE = 1e-3
 """For each value of an inexact gradient. Ten times this would let a backdoor in (journal/claims.md)."""
@@ -86,7 +88,8 @@ def calibrate(
         raise UserError("the task writes to the parameters that it is given: make it work on a copy")
     tell("repeating a gradient, here and as an old processor would")
     # How many batches there is time for varies, and members who migrate each by themselves must agree.
-    examples = survey(task, None if task.bit_reproducible and not task.lenient else 0)
+    wide = bool(twin and twin.spec.arithmetic == "float64")
+    examples = survey(task, None if (task.bit_reproducible or wide) and not task.lenient else 0)
     try:
         seen = _check_repeats(task, initial, _batch(seed, 0), gradients[0], examples, twin)
         radius = first_radius([gradient.sketch for gradient in gradients])
@@ -113,6 +116,7 @@ def calibrate(
         suspend_gap=0.0 if task.bit_reproducible else TOLERANCE,
         references=references(task, point, seed, gradients[0] if point is initial else None),
         examples=examples,
+        in_float64=wide,
     )
 
 
@@ -164,7 +168,9 @@ def self_test(task: Task, initial: Vector | None, calibration: Calibration, seed
         if calibration.exact or len(own) != len(reference):
             raise UserError(f"this machine does not reproduce the run's reference gradient: {remedy}")
         difference, allowed = reference_distance(own, reference), calibration.suspend_gap
-        if difference > allowed:
+        if calibration.in_float64:
+            allowed = FLOAT64_TOLERANCE
+        elif difference > allowed:
             others = (_reference(_gradient(task, near, batch)) for near in nudged(point, trainable))
             allowed += WOBBLE_MARGIN * max(reference_distance(other, own) for other in others)
         if not difference <= allowed:
@@ -254,6 +260,11 @@ def _check_repeats(
             cause = "it keeps state between calls: compute each gradient from the arguments alone"
         else:
             cause = "its gradient uses unseeded randomness: derive it from the batch's seed"
+    elif twin and twin.spec.arithmetic == "float64" and (others != examples or elsewhere > FLOAT64_TOLERANCE):
+        cause = (
+            "another processor rounds a part of it differently: compute in float64 "
+            "whatever NumPy or the factory computes, or load it from a file"
+        )
     elif afresh.digest != first.digest or others != examples:
         at_home, others = twin.repeat(initial, batch, examples[0], abroad=False) if twin else (afresh, others)
         if at_home.digest == first.digest and others == examples:

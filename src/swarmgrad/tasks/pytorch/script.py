@@ -18,7 +18,7 @@ from torch.utils.data import (
     SequentialSampler,
 )
 
-from swarmgrad.errors import UserError, is_machines_fault
+from swarmgrad.errors import Inexact, UserError, is_machines_fault
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.exact import ExactMode
@@ -166,6 +166,8 @@ class ScriptTask(TorchTask[nn.Module]):
             with seeded(seed, self.device), ExactMode():
                 examples = self._examples(Batch(seed, 1.0, self.device))
         except Exception as error:
+            if self.in_float64 and isinstance(error, Inexact):
+                return b""  # Torch computes that transform, and so it is widened too.
             if isinstance(error, UserError) or is_machines_fault(error):
                 raise
             return b""  # A bad record.

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 import torch
 from torch import Tensor, nn
+from torch.utils._python_dispatch import _disable_current_modes
 
 from swarmgrad.crypto.hashing import digest
 
@@ -126,7 +127,8 @@ def raw_bytes(tensor: Tensor) -> Tensor:
     if tensor.layout != torch.strided:
         tensor = tensor.to_sparse(layout=torch.sparse_coo).coalesce()
         return torch.cat([raw_bytes(tensor.indices()), raw_bytes(tensor.values())])
-    return tensor.contiguous().as_strided([tensor.numel()], [1]).view(torch.uint8)
+    with _disable_current_modes():  # One may widen a copy.
+        return tensor.contiguous().as_strided([tensor.numel()], [1]).view(torch.uint8)
 
 
 def tensor_digest(tensor: Tensor) -> bytes:

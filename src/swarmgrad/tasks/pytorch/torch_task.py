@@ -25,6 +25,7 @@ from swarmgrad.tasks.exact.plain import CacheSafeMode
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.pytorch.accuracy import later_fault, require_accurate, require_own_failure
 from swarmgrad.tasks.pytorch.device_memory import Footprint
+from swarmgrad.tasks.pytorch.float64 import is_widening, widening
 from swarmgrad.tasks.pytorch.half_precision import autocast_to_float32, refuse_half_precision
 from swarmgrad.tasks.pytorch.stale_views import FirstMemory, spoiled
 from swarmgrad.tasks.pytorch.torch_random import seeded
@@ -151,6 +152,9 @@ class TorchTask(Task, Generic[Model]):
     def set_arithmetic(self, *, exact: bool) -> None:
         self.bit_reproducible = self._exact = exact
 
+    def widen(self) -> None:
+        self.in_float64 = True
+
     def test_device(self) -> None:
         if self._exact:
             prove(self.device)
@@ -179,6 +183,8 @@ class TorchTask(Task, Generic[Model]):
             self._mode = ExactMode
 
     def evaluating(self) -> AbstractContextManager[object]:
+        if self.in_float64:  # A cache must hold the same whichever call filled it.
+            return widening()
         return CacheSafeMode() if self._exact else nullcontext()
 
     def left_behind(self) -> list[str]:
@@ -196,7 +202,10 @@ class TorchTask(Task, Generic[Model]):
 
     def gradient(self, parameters: Vector, seed: bytes, share: float) -> Vector:
         point = self._on_device(parameters)
-        self._add_gradient(point, seed, share, list(self._views(self._output.zero_()).values()))
+        total = torch.zeros_like(point, dtype=torch.float64) if self.in_float64 else self._output.zero_()
+        self._add_gradient(point, seed, share, list(self._views(total).values()))
+        if self.in_float64:
+            self._output.copy_(total)
         return self._output.cpu().numpy()
 
     def workspace(self) -> Workspace:
@@ -214,6 +223,8 @@ class TorchTask(Task, Generic[Model]):
         add = partial(self._add_passes, point, seed, share, out)
         if out and self._exact and self._mode is ExactMode:
             require_own_failure(add, out)
+        elif self.in_float64:
+            self._add_passes(point.double(), seed, share, out, widening())
         else:
             add(self._mode() if self._exact else nullcontext())
 
@@ -256,7 +267,8 @@ class TorchTask(Task, Generic[Model]):
 
     def model_at(self, parameters: Vector) -> AbstractContextManager[Model]:
         """The model with these parameters, in evaluation mode and without autograd."""
-        return self._holding(self._on_device(parameters))
+        point = self._on_device(parameters)
+        return self._holding(point.double() if is_widening() else point)
 
     def _on_device(self, parameters: Vector) -> Tensor:
         self._drop_weights()

@@ -93,11 +93,13 @@ def refute(view: View, state: State, entry: Refuted) -> list[LedgerEvent]:
     for case in found:
         last = terms.get(peer := case.accused[0], Suspension(0, 0))
         count = 1 + max(last.count - (state.tries - last.until) // PARDON_BLOCKS, 0)
-        terms[peer] = Suspension(state.tries + SITTING_OUT ** min(count, 16), count)
+        # Where rounding may be the cause, the first few cost only their own steps.
+        strikes = count if view.run.calibration.exact else max(count - FREE_MISSES, 0)
+        terms[peer] = Suspension(state.tries + SITTING_OUT ** min(strikes, 16), count)
         if view.run.calibration.exact:
             case = state.trials.cases[case.accusation.digest] = replace(case, hearing=Finding.GUILTY)
             news.append(LedgerEvent("accused", peer, _NAMES[case.charge], case))
-        else:
+        elif strikes:
             news.append(LedgerEvent("suspended", peer, "author: its checkers could not confirm its gradient"))
     state.trials.suspensions["author"] = terms
     return news

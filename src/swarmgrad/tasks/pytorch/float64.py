@@ -1,0 +1,117 @@
+"""Computes a task that cannot be exact in float64, so that unlike machines round it to the same float32.
+
+They then differ by about 1e-15, which tips no kink and next to never a packed level. So a checker need leave
+no room for a bias. journal/inexact-checks.md has the measurements.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch._ops import OpOverload
+from torch.nn.modules.module import register_module_forward_pre_hook
+from torch.overrides import TorchFunctionMode
+from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
+
+from swarmgrad.errors import Inexact
+from swarmgrad.tasks.exact import ExactMode
+from swarmgrad.tasks.exact.sampling import SAMPLERS
+
+_Types = dict[torch.dtype, torch.dtype]
+_WIDER: _Types = {torch.float32: torch.float64, torch.complex64: torch.complex128}
+_NARROWER: _Types = {wide: narrow for narrow, wide in _WIDER.items()}
+_LOOKUPS = {"index", "index_select", "gather", "take", "embedding"}
+"""These round nothing and may read a whole data set, so only their results are widened."""
+_STRICT = "conv", "scaled_dot_product_attention", "bilinear", "tensordot", "lstm", "gru", "rnn_"
+"""Functions whose names begin so refuse mixed types before they reach an operator."""
+_STATISTICS = {"running_mean", "running_var"}
+"""Batch normalization writes to these without declaring it."""
+
+
+@contextmanager
+def widening() -> Iterator[None]:
+    """Torch's own operators, with float64 wherever they would take or give float32."""
+    with register_module_forward_pre_hook(_widen_sequences), _Functions(), _Operators():
+        yield
+
+
+def _widen_sequences(module: nn.Module, args: tuple[Any, ...]) -> Any:
+    """A recurrent layer checks its input's type before it calls any function."""
+    if isinstance(module, nn.RNNBase) and args and isinstance(args[0], Tensor) and is_widening():
+        return widened(args[0]), *args[1:]
+    return None
+
+
+class _Functions(TorchFunctionMode):
+    def __torch_function__(self, func: Any, types: object, args: Any = (), kwargs: Any = None) -> Any:
+        if getattr(func, "__name__", "").startswith(_STRICT):
+            return func(*widened(args), **{name: widened(x) for name, x in (kwargs or {}).items()})
+        return func(*args, **(kwargs or {}))
+
+
+class _Operators(ExactMode):  # type: ignore[no-untyped-call]
+    def covers(self, arguments: object) -> bool:
+        return False
+
+    def __torch_dispatch__(self, op: OpOverload, types: object, args: Any = (), kwargs: Any = None) -> Any:
+        name, kwargs = op.overloadpacket.__name__, kwargs or {}
+        if op.is_view or torch.Tag.inplace_view in op.tags or op.namespace == "profiler":
+            return op(*args, **kwargs)
+        if name in _LOOKUPS and "out" not in kwargs:
+            return widened(op(*args, **kwargs))
+        if name in SAMPLERS or name.removesuffix("_") in SAMPLERS:
+            return self._draw(op, args, kwargs)
+        result = _in_types(_WIDER, op, op, args, kwargs)
+        if not (isinstance(result, Tensor) and result.dtype in _WIDER) or op._schema.is_mutable:
+            return result
+        # Whole numbers or constants have given the default type.
+        if any(argument.name == "dtype" and argument.kwarg_only for argument in op._schema.arguments):
+            return op(*widened(args), **kwargs | {"dtype": _WIDER[result.dtype]})
+        return op(*(x.double() if isinstance(x, Tensor) else x for x in args), **kwargs)
+
+    def _draw(self, op: OpOverload, args: Any, kwargs: dict[str, Any]) -> Any:
+        """The exact draws of float32, so that a seed gives the same batch in any arithmetic and anywhere."""
+
+        def exactly(*args: Any, **kwargs: Any) -> Any:
+            return ExactMode.__torch_dispatch__(self, op, (), args, kwargs)
+
+        try:
+            result = _in_types(_NARROWER, op, exactly, args, kwargs)
+        except Inexact:
+            result = _in_types(_WIDER, op, op, args, kwargs)
+        return result if op._schema.is_mutable else widened(result)
+
+
+def is_widening() -> bool:
+    """Whether this thread is within `widening`."""
+    return any(isinstance(mode, _Operators) for mode in _get_current_dispatch_mode_stack())
+
+
+def widened(value: Any) -> Any:
+    return _converted(_WIDER, value)
+
+
+def _converted(types: _Types, value: Any) -> Any:
+    if isinstance(value, Tensor):
+        return value.to(types[value.dtype]) if value.dtype in types else value
+    if isinstance(value, list | tuple):
+        return [_converted(types, each) for each in value]
+    return types.get(value, value) if isinstance(value, torch.dtype) else value
+
+
+def _in_types(types: _Types, op: OpOverload, call: Any, args: Any, kwargs: dict[str, Any]) -> Any:
+    """Call on converted copies, and copy back into whatever the operator writes to."""
+    new_args, new_kwargs = _converted(types, args), {name: _converted(types, x) for name, x in kwargs.items()}
+    result = call(*new_args, **new_kwargs)
+    for at, argument in enumerate(op._schema.arguments):
+        if not (argument.is_write or argument.name in _STATISTICS):
+            continue
+        old: Any = args[at] if at < len(args) else kwargs.get(argument.name)
+        new: Any = new_args[at] if at < len(args) else new_kwargs.get(argument.name)
+        for target, written in zip(old, new, strict=True) if isinstance(old, list | tuple) else [(old, new)]:
+            if target is not written:
+                (target.resize_(written.shape) if argument.is_out else target).copy_(written)
+                result = target if result is written else result
+    return result
