@@ -74,7 +74,7 @@ def test_a_run_stops_with_the_cause_once_its_weights_make_exact_gradients_wrong(
     task_of("((y := model(x)) - 1 - (9 * y.sin() if model.bias.mean() > 0.26 else 0)).square().mean()")
     monkeypatch.setattr(simulation, "default_optimizer", lambda *_: OptimizerSpec(learning_rate=0.01))
     swarm = WatchedSwarm(1, task="blind:make", options={"arithmetic": "exact", "local_steps": local_steps})
-    with pytest.raises(Inexact, match=rf"by step {steps + 2} .*% off.*plain"):
+    with pytest.raises(Inexact, match=rf"by step {steps + 2} .*% off.*float64"):
         swarm.advance(steps + 8, swarm.hosts)
 
 

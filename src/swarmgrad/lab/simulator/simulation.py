@@ -308,7 +308,10 @@ class Simulation:
         cached = isinstance(job, jobs.Contribute) and host.engine and host.engine.prepared(job)
         gradient = False
         if (
-            isinstance(job, jobs.Contribute | jobs.Recompute | jobs.Compare | jobs.Confirm | jobs.Repeat | jobs.Retest)
+            isinstance(
+                job,
+                jobs.Contribute | jobs.Recompute | jobs.Compare | jobs.Confirm | jobs.Repeat | jobs.Retest,
+            )
             and not cached
         ):
             gradient = True

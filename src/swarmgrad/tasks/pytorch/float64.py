@@ -63,6 +63,8 @@ class _Operators(ExactMode):  # type: ignore[no-untyped-call]
             return widened(op(*args, **kwargs))
         if name in SAMPLERS or name.removesuffix("_") in SAMPLERS:
             return self._draw(op, args, kwargs)
+        if name == "full" and isinstance(args[1], float) and not (kwargs.get("dtype") or "out" in kwargs):
+            kwargs["dtype"] = torch.float64  # Its value may be the least of a widened tensor's type.
         result = _in_types(_WIDER, op, op, args, kwargs)
         if not (isinstance(result, Tensor) and result.dtype in _WIDER) or op._schema.is_mutable:
             return result
