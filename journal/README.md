@@ -60,6 +60,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Audit thresholds](audit-thresholds.md) | How far apart are honest gradients? | reversed |
 | [Claims](claims.md) | What may an audit let pass, and what becomes of a bad batch or a flaky machine? | changed in part |
 | [Fitted models](fitted-models.md) | How much room for rounding does a model need once it fits its data? | current |
+| [Inexact checks](inexact-checks.md) | What keeps a bias within the tolerance from planting a backdoor? | current |
 | [Gradient audit timing](gradient-audit-timing.md) | Audit after one's own gradient, or instead of it? | reversed |
 | [Batch size](batch-size.md) | Who chooses the size of a batch? | changed in part |
 | [Tile audit](tile-audit.md) | One auditor for a tile, or secret chunks? | reversed |

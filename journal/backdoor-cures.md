@@ -264,7 +264,7 @@ That keeps out every lie beyond the tolerance, and none within it. In `lie_cures
 | 6,000 | 0.017 | **0.93** | |
 
 The last column stands for 1,800 members, whose aggregate has a tenth of the noise. **So the goal is out of reach for such tasks,** and [that is a second open bug](bugs/backdoor-within-tolerance.md).
-One idea is untried: let the median of the line's own values count in place of the author's, which would leave a bias only where liars hold most of a line.
+[Computing in float64](inexact-checks.md) has since cured most of them.
 
 ### The ladder
 

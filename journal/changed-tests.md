@@ -383,3 +383,11 @@ All of these await a second reader.
 | `protocol/test_rounds.py` | Trainers fill 70% of the rows | Half of as many rows as they could | No wait counts empty rows |
 | `test_an_owner_gains_little...` | The mean of 50 draws | Of 500, with the same limit | One draw in a thousand is 50 times the usual, so 2 to 5% of seeds failed with either cut |
 | `test_a_short_vector_is_still_spread...` | Over any number of columns | Over up to 15 | A run's width cannot follow the grid |
+
+## With near misses that do not count, awaiting a second reader
+
+| Old test | New test | Why |
+|---|---|---|
+| `test_near_misses.py`: a peer that rarely misses is not accused, and a checker has noted a miss | It is not accused or suspended, and its three misses do not count | Checkers keep no such notes |
+| The same file: a peer that keeps missing is suspended by a jury's fourth finding | It is suspended at its fourth refutation | Checkers refute a near miss, and no longer accuse |
+| `test_cases.py`: whoever cannot be confirmed sits out 4, 16 and 64 blocks | The same, after three refutations that cost one block each | Rounding can now refute an honest peer |

@@ -55,7 +55,7 @@ The clock for a call first started at half of the checkers. Six slow members of 
 **A refutation is read by every voter.** A veto's certificate needs no majority of each committee, so an arc would not do. A lapse is the same entry: a checker that cannot repeat a gradient signs no root, which counts against any root.
 That replaced the two rounds of timeouts in the design. Its first term is 4 blocks, because an honest member that crashes in mid-upload meets it too.
 
-**A near miss is confirmed,** against the design. When a test's kink tipped for every member in one step, all sat out, met the same batches again, and the run stopped. Juries still punish the fourth. The bias within the tolerance is open anyway.
+**A near miss is confirmed,** against the design. When a test's kink tipped for every member in one step, all sat out, met the same batches again, and the run stopped. [It now counts](inexact-checks.md#near-misses) only in such a step.
 
 **Challenges went with the audits,** though the design kept them to its last stage. Nobody asks for a tile's inputs any more, so owners no longer write them to disk.
 
