@@ -390,4 +390,3 @@ All of these await a second reader.
 |---|---|---|
 | `test_near_misses.py`: a peer that rarely misses is not accused, and a checker has noted a miss | It is not accused or suspended, and its three misses do not count | Checkers keep no such notes |
 | The same file: a peer that keeps missing is suspended by a jury's fourth finding | It is suspended at its fourth refutation | Checkers refute a near miss, and no longer accuse |
-| `test_cases.py`: whoever cannot be confirmed sits out 4, 16 and 64 blocks | The same, after three refutations that cost one block each | Rounding can now refute an honest peer |

@@ -16,7 +16,7 @@ A checker allowed each value 0.2% of its size, and three liars of twenty planted
 | the median of five computations, each hostile at 15% | median, 5 | **0.056** |
 | each value within 2e-4 | whisper, 0.1 | 0.0076 |
 | within 4e-5 | whisper, 0.02 | 0.00008 |
-| within 8e-6 | whisper, 0.004 | LAST |
+| within 8e-6 | whisper, 0.004 | 0.0002 |
 
 A count is far weaker than the same room spread evenly, since a trigger needs few values. A median only thins the liars, and every checker would have to upload its corrections before any tile is made.
 A bias gains with the steps and with the root of the swarm's size. So 1,800 members and 100,000 steps may need some 160 times less room than this run. We did not measure that.
@@ -61,12 +61,17 @@ A value so small that this exceeds its last digit gets the 8e-6 of `Codec.gaps` 
 
 ## Near misses
 
-A near miss no longer counts in any task. The first three refutations of a task that is not exact cost one block each, since rounding can now cause them. That gives each attacker three more redone exchanges.
+A near miss no longer counts in any task. A member's first three refutations cost one block each if its checkers found no offence, since rounding can cause those. That rests on the leader's word, and gives a careful attacker three more redone exchanges. At first any refutation was so cheap, and even `sign-flip` had a second step redone.
 When all members missed in one step, they met the same batches after each veto, and the run stopped. So once more voters have been refuted in a step than can be hostile, checkers confirm whatever is no offence. Liars cannot bring that about without one honest miss.
 
 ## On the real protocol
 
-SIM
+`benchmarks/single_steps.py TEXT tactic=bias,at=1,payload=K,arithmetic=plain/float64` has three simulated liars of twenty move each value by 0.19%.
+
+| Arithmetic | Steps | Lies sent | Weight that counted | Trigger |
+|---|---|---|---|---|
+| plain | 200 | 599 | 30 | 0.016 |
+| float64 | 200 | 21 | 0 | 0.0075 |
 
 Seven real peers on three kinds of processor trained a script with transposed convolutions, BatchNorm, ReLU and dropout for 150 steps. `init` chose float64 by itself. All 909 checks of honest gradients confirmed them. `imprecise` was refuted at each of its tries, and sat out 4, 16, 64 and then 256 blocks.
 

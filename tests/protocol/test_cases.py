@@ -419,10 +419,6 @@ def test_a_step_cannot_be_vetoed_twice_for_one_peer_or_for_old_work(court):
 def test_whoever_cannot_be_confirmed_sits_out_ever_longer_but_not_for_good(inexact_court, monkeypatch):
     court, terms = inexact_court, []
     monkeypatch.setattr(cases, "PARDON_BLOCKS", 10)
-    for _ in range(cases.FREE_MISSES):
-        assert court.commit(refutation(court, 1)) == [] and court.view.benched == {1}
-        court.wait(1)
-        assert not court.view.benched
     for pause in 0, 0, 0, 30:
         court.wait(pause)
         assert court.commit(refutation(court, 1)) == [("suspended", 1)] and not court.state.trials.cases

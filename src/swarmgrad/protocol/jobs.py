@@ -122,7 +122,7 @@ class Repeat(Job[roots.Answer | Unfinished | None]):
 
 
 @dataclass(frozen=True)
-class Compare(Job[bool | None]):
+class Vet(Job[bool | None]):
     """Compute another peer's gradient in float64, and say if its inputs count. None as for `Recompute`."""
 
     queue = Queue.MODEL

@@ -164,9 +164,9 @@ def test_an_operator_that_one_batch_in_a_million_needs_is_named_and_stops_no_che
         lambda parameters, spec: task.gradient(parameters, seeds[spec.step], 1),
     )
     with pytest.raises(NoGradient) as skipped:
-        calculator.gradient_to_sign(task.initial(), SimpleNamespace(step=1))
+        calculator.gradient(task.initial(), SimpleNamespace(step=1))
     assert "atan" in skipped.value.failure.reason and skipped.value.failure.refused
-    assert calculator.gradient_to_sign(task.initial(), SimpleNamespace(step=2)).any()
+    assert calculator.gradient(task.initial(), SimpleNamespace(step=2)).any()
 
 
 def test_a_successor_does_not_inherit_exact_rounds_as_sampled_ones(tmp_path, install):

@@ -310,7 +310,7 @@ class Simulation:
         if (
             isinstance(
                 job,
-                jobs.Contribute | jobs.Recompute | jobs.Compare | jobs.Confirm | jobs.Repeat | jobs.Retest,
+                jobs.Contribute | jobs.Recompute | jobs.Vet | jobs.Confirm | jobs.Repeat | jobs.Retest,
             )
             and not cached
         ):

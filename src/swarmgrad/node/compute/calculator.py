@@ -82,7 +82,7 @@ class Calculator:
             raise diverged(f"no gradient is finite at step {spec.step}")
         raise UserError(f"every batch fails on this machine at step {spec.step} ({failure.reason})")
 
-    def compare(self, parameters: Vector, spec: GradientSpec, inputs: Sequence[Blob]) -> bool | None:
+    def vet(self, parameters: Vector, spec: GradientSpec, inputs: Sequence[Blob]) -> bool | None:
         """Whether the inputs to all columns count, in a task in float64. None if this machine failed."""
         calibration, packed = self._run.calibration, [blob.data for blob in inputs]
         codec = Codec(calibration.floats, len(inputs), self._run.precision)

@@ -212,8 +212,8 @@ class Engine:
             self._versions.pin(job.step - 1)
 
     @perform.register
-    def _compare(self, job: jobs.Compare) -> bool | None:
-        return self._at_origin(job.spec, lambda at: self._calculator.compare(at, job.spec, job.inputs))
+    def _vet(self, job: jobs.Vet) -> bool | None:
+        return self._at_origin(job.spec, lambda at: self._calculator.vet(at, job.spec, job.inputs))
 
     @perform.register
     def _recompute(self, job: jobs.Recompute) -> dict[int, claims.Expected] | None:

@@ -18,7 +18,7 @@ from swarmgrad.protocol.step.rota import Rota
 from swarmgrad.protocol.step.showing import Showing
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import MAX_RESULTS, Call, Checked, Result
+from swarmgrad.protocol.types.statements import MAX_RESULTS, NEAR_MISS, Call, Checked, Result
 
 
 class Checker:
@@ -150,6 +150,7 @@ class Checker:
     def _note(self, author: PeerId, root: bytes) -> None:
         answer = self._repeats.answers.get(spec := self._spec(author))
         tag = answer.tag(me) if answer and author != (me := self._stage.ctx.me) else b""
+        tag = NEAR_MISS if spec in self._repeats.doubtful else tag
         self._unsent.append(Result(author, spec.effort, spec.draw, root, tag))
 
     def _report(self) -> None:

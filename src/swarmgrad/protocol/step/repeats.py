@@ -6,7 +6,7 @@ from functools import partial
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.disputes.court import Court
-from swarmgrad.protocol.jobs import Compare, Recompute, Repeat, Unfinished, Unsteady
+from swarmgrad.protocol.jobs import Recompute, Repeat, Unfinished, Unsteady, Vet
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.rules.trials.claims import Expected, is_echo
@@ -31,7 +31,7 @@ class Repeats:
         self.jobs: dict[GradientSpec, Scope] = {}
         self.on_change: Callable[[], None] = lambda: None
         self._failed: set[GradientSpec] = set()
-        self._doubtful: dict[GradientSpec, bytes] = {}
+        self.doubtful: dict[GradientSpec, bytes] = {}
         """The roots of inputs that are too far from mine to count, but no offence."""
         self._out_before, self._refuted = set[PeerId](), set[PeerId]()
         """The authors who sat out as this draw began, and those who have had to since."""
@@ -52,11 +52,11 @@ class Repeats:
             self._failed.clear()
             self.roots, self.answers, self._repeated = {}, {}, set()
             self.keep_only(())
-            self._doubtful.clear()
+            self.doubtful.clear()
             self._out_before, self._refuted = self._ctx.view.state.suspended("author"), set()
         self._refuted |= self._ctx.view.state.suspended("author") - self._out_before
-        while self._doubtful and self._relents:
-            self._settle(*self._doubtful.popitem())
+        while self.doubtful and self._relents:
+            self._settle(*self.doubtful.popitem())
 
     @property
     def _relents(self) -> bool:
@@ -121,7 +121,7 @@ class Repeats:
             elif not values and (close or self._relents):
                 self._end(spec, scope, first.root)
             elif not values:
-                self._doubtful[spec] = first.root
+                self.doubtful[spec] = first.root
                 self._end(spec, scope, b"")
             elif scope.open:
                 column, expected = values.popitem()
@@ -139,7 +139,7 @@ class Repeats:
                 self._end(spec, scope, first.root if counts else None)
 
         if self._ctx.view.run.calibration.in_float64:
-            scope.run(Compare(spec, [blob for _, blob in shown]), compared)
+            scope.run(Vet(spec, [blob for _, blob in shown]), compared)
         else:
             examine(close=True)
 

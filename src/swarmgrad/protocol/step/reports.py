@@ -10,7 +10,7 @@ from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.step.coin import Coin, Way
 from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Signed, require
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Checked, Input, Result, read
+from swarmgrad.protocol.types.statements import NEAR_MISS, Checked, Input, Result, read
 
 VERSIONS = 2
 """A checker may give up on a gradient, and get its root after all."""
@@ -105,6 +105,11 @@ class Reports:
         """The checkers that have got another root, or none."""
         others = (signers for other, signers in self.words[author].items() if other != root)
         return {peer: word for signers in others for peer, word in signers.items() if peer != author}
+
+    def is_near(self, author: PeerId) -> bool:
+        """Whether most of the checkers that confirm no root of this author's would excuse it."""
+        words = self.backers(author, b"").values()
+        return 2 * sum(self._results(signed)[place].tag == NEAR_MISS for signed, place in words) > len(words)
 
     def ways(self, author: PeerId, root: bytes, *, sure: bool = False) -> list[Way]:
         """In which a root may be confirmed, the quickest first. A pledge's short lead is not `sure`."""

@@ -12,7 +12,16 @@ from swarmgrad.protocol.rules.trials import evidence, juries, ladder
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Refuted, Signed, Verdict, require
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Recipe, Tile, read, read_as
+from swarmgrad.protocol.types.statements import (
+    NEAR_MISS,
+    Accusation,
+    Charge,
+    Input,
+    Recipe,
+    Tile,
+    read,
+    read_as,
+)
 
 LIMITATION_BLOCKS = 32
 """For how many exchanges after a statement it may be accused. Peers keep as many steps of history."""
@@ -94,7 +103,8 @@ def refute(view: View, state: State, entry: Refuted) -> list[LedgerEvent]:
         last = terms.get(peer := case.accused[0], Suspension(0, 0))
         count = 1 + max(last.count - (state.tries - last.until) // PARDON_BLOCKS, 0)
         # Where rounding may be the cause, the first few cost only their own steps.
-        strikes = count if view.run.calibration.exact else max(count - FREE_MISSES, 0)
+        near = accusation_of(case).root == NEAR_MISS and not view.run.calibration.exact
+        strikes = max(count - FREE_MISSES * near, 0)
         terms[peer] = Suspension(state.tries + SITTING_OUT ** min(strikes, 16), count)
         if view.run.calibration.exact:
             case = state.trials.cases[case.accusation.digest] = replace(case, hearing=Finding.GUILTY)
