@@ -24,7 +24,8 @@ from swarmgrad.protocol.rules.state import view
 from swarmgrad.protocol.rules.training import silence
 from swarmgrad.protocol.types.blocks import decode_block
 
-ROUND_SECONDS = 1920
+ROUND_SECONDS = 240
+"""With the default `floats`, both are an eighth of a model of 1.3B, which spares simulating most beats."""
 TURN_SECONDS = 1.05 * ROUND_SECONDS
 """The simulator stretches each job by 0.9 to 1.2."""
 
@@ -32,7 +33,7 @@ TURN_SECONDS = 1.05 * ROUND_SECONDS
 class Setting(msgspec.Struct, forbid_unknown_fields=True):
     peers: int = 16
     steps: int = 60
-    floats: int = 1_300_000_000
+    floats: int = 162_500_000
     hostile: float = 0
     one_in: int = 1
     """Each attacker is silent at one step in so many."""
