@@ -105,7 +105,9 @@ MUTANTS = {
                 "protocol/disputes/juror.py",
                 "partial(self._cast, trial)",
                 "lambda _: self._cast(trial, Finding.GUILTY)",
-            )
+            ),
+            # Otherwise the victim stops computing at its mark, and is only suspended.
+            Edit("protocol/rules/trials/ladder.py", "if peer in state.trials.marks and not", "if not"),
         ],
         trials.false_accusations,
         {"no-honest-ban", "ban-evidence", "verify"},

@@ -174,7 +174,8 @@ class HostileEngine(Engine):
                 return finding
         if attack.covers and isinstance(job, jobs.Repeat) and job.spec.peer in attack.allies:
             return self._at_origin(job.spec, partial(self._vouch, attack, job))
-        result = super().perform(job)
+        # A second pass would find my own lie, and keep me from signing it.
+        result = super().perform(replace(job, twice=False) if isinstance(job, jobs.Contribute) else job)
         if isinstance(job, jobs.Contribute) and isinstance(result, jobs.Contribution):
             true = [blob.data for blob in result.inputs]
             sent = attack.inputs(true.copy(), job.view)
