@@ -34,6 +34,8 @@ FAILING_PROPOSALS = Edit(
     "if candidate and not (candidate.block.work and self._view.height % 8 == 0) and free and",
 )
 """Every eighth step fails after the peers have previewed it. That costs time, and breaks no promise."""
+NEW_BATCHES = Edit("protocol/rules/ledger.py", "    if redraw_renews_draw(view):", "    if True:")
+"""At every redraw, so that a step's first gradient goes stale."""
 NO_CHECKERS = Edit(
     "protocol/rules/parts/lines.py", "= ring, checkers, confirming,", "= ring, checkers, Standard(0, 0),"
 )
@@ -49,7 +51,7 @@ FORCED_JUMP = [
     Edit(REPLICA, "if (far and", f"if (ctx.me == 1 and self._held < {MISSED}) or (far and"),
 ]
 """The absent archive gets past that step only by a checkpoint, however its ledger and its disk are timed."""
-GRADIENT = "self._calculator.gradient_to_sign(parameters, spec)"
+GRADIENT = "self._calculator.gradient(parameters, spec)"
 FIRST = "vars(self).setdefault('first', {})"
 
 MUTANTS = {
@@ -125,6 +127,7 @@ MUTANTS = {
     "stale_gradient_reused": Mutant(
         [
             FAILING_PROPOSALS,
+            NEW_BATCHES,
             NO_CHECKERS,
             Edit(
                 "node/compute/engine.py",
@@ -138,6 +141,7 @@ MUTANTS = {
     "stale_gradient_signed": Mutant(
         [
             FAILING_PROPOSALS,
+            NEW_BATCHES,
             NO_CHECKERS,
             Edit("node/compute/engine.py", GRADIENT, f"{FIRST}.setdefault(spec.step, {GRADIENT})"),
         ],
