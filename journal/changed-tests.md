@@ -346,6 +346,8 @@ All of these await a second reader.
 | `test_shams.py`, and the bans in `test_exhibits.py` | A wrong tile, or a task that is not exact | They feigned exhibits in an exact task, whose refutations have none |
 | `test_roll.py` (a lone voter), `test_decoy_blocks.py` | They look for the ledger's accusation in place of an auditor's note | |
 | The broken builds `gradients_passed_unseen`, `one_attester` and `no_second_audits` | The first has no checkers, the second bans nobody, and the third is gone | Nothing looks at a tile twice. `gradient-audit` now covers every gradient, and `signs-its-gradient` the attackers' |
+| The broken builds with stale gradients | They keep a gradient for the next step, and have no checkers | A redraw keeps the batch now, so a step's first gradient does not go stale |
+| `test_noise.py`: sure of only some examples, an expected failure | 48 steps in place of 12 | Each checker lets a first near miss pass, so the bug shows later |
 | `test_debts.py`: nothing but debts | The debtor computes quicker | Its first new input had won a race by luck |
 
 ## With late lines, awaiting a second reader

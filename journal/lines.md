@@ -18,7 +18,8 @@
 | when an ally heads the line, if one checker did | 20 | 41 | 2.2 | **1.0** | |
 
 The last two rows show that the attack still works. Everywhere else, whoever signed a lie was banned. One liar of seven has no ally, and so never dares the tactics that need one.
-The benchmark first showed weights of 0.1 and 0.012 in two runs. It went by author and step, and allies had signed lies that their authors never told. It now goes by the roots in the blocks.
+The benchmark first showed weights of 0.1 and 0.012 in two runs. It went by author and step, and allies had signed lies that their authors never told. It now goes by the roots in the blocks, and the first run then gave 0.
+The second, with 100 peers, was not repeated. Its 0 rests on the promise checker, by which an honest peer had got every root of a liar that counted.
 
 ## What it costs
 

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from swarmgrad.errors import UserError
+from swarmgrad.lab import weakened
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.records import open_records, simulated_records
 from swarmgrad.lab.shift import honest_aggregate, shifts
@@ -31,6 +32,8 @@ def simulate(attack=None, *, archive=True, **settings):
 @pytest.fixture
 def blind_audits(monkeypatch):
     monkeypatch.setattr(claims, "check", lambda _: Finding.INNOCENT)
+    with weakened.checkers(0):
+        yield
 
 
 def test_records_hold_the_true_gradients_and_replay_to_the_same_model():

@@ -34,8 +34,6 @@ FAILING_PROPOSALS = Edit(
     "if candidate and not (candidate.block.work and self._view.height % 8 == 0) and free and",
 )
 """Every eighth step fails after the peers have previewed it. That costs time, and breaks no promise."""
-NEW_BATCHES = Edit("protocol/rules/ledger.py", "    if redraw_renews_draw(view):", "    if True:")
-"""At every redraw, so that a step's first gradient goes stale."""
 NO_CHECKERS = Edit(
     "protocol/rules/parts/lines.py", "= ring, checkers, confirming,", "= ring, checkers, Standard(0, 0),"
 )
@@ -53,6 +51,9 @@ FORCED_JUMP = [
 """The absent archive gets past that step only by a checkpoint, however its ledger and its disk are timed."""
 GRADIENT = "self._calculator.gradient(parameters, spec)"
 FIRST = "vars(self).setdefault('first', {})"
+PAIR = "spec.step // 2"
+KEPT = f"{FIRST}.setdefault({PAIR}, {GRADIENT}.copy())"
+"""The first gradient of every two steps."""
 
 MUTANTS = {
     "ledger_not_synced": Mutant(
@@ -126,13 +127,11 @@ MUTANTS = {
     ),
     "stale_gradient_reused": Mutant(
         [
-            FAILING_PROPOSALS,
-            NEW_BATCHES,
             NO_CHECKERS,
             Edit(
                 "node/compute/engine.py",
                 GRADIENT,
-                f"{FIRST}[spec.step] if spec.step in {FIRST} else {FIRST}.setdefault(spec.step, {GRADIENT})",
+                f"{FIRST}[{PAIR}] if {PAIR} in {FIRST} else {KEPT}",
             ),
         ],
         trials.quiet,
@@ -140,10 +139,8 @@ MUTANTS = {
     ),
     "stale_gradient_signed": Mutant(
         [
-            FAILING_PROPOSALS,
-            NEW_BATCHES,
             NO_CHECKERS,
-            Edit("node/compute/engine.py", GRADIENT, f"{FIRST}.setdefault(spec.step, {GRADIENT})"),
+            Edit("node/compute/engine.py", GRADIENT, KEPT),
         ],
         trials.quiet,
         {"signs-its-gradient"},
