@@ -38,6 +38,8 @@ NO_CHECKERS = Edit(
     "protocol/rules/parts/lines.py", "= ring, checkers, confirming,", "= ring, checkers, Standard(0, 0),"
 )
 """Otherwise peers that send a stale gradient ban each other, which would give the fault away."""
+ONE_PASS = Edit("protocol/step/contributor.py", "ctx.marked or unchecked", "False")
+"""A peer without checkers would find the fault by itself."""
 ONE_ATTESTER = Edit("protocol/rules/training/attesters.py", "majority(len(self._committee))", "2")
 REPLICA, MISSED = "protocol/sync/replica.py", 30
 FORCED_JUMP = [
@@ -128,6 +130,7 @@ MUTANTS = {
     "stale_gradient_reused": Mutant(
         [
             NO_CHECKERS,
+            ONE_PASS,
             Edit(
                 "node/compute/engine.py",
                 GRADIENT,
@@ -140,6 +143,7 @@ MUTANTS = {
     "stale_gradient_signed": Mutant(
         [
             NO_CHECKERS,
+            ONE_PASS,
             Edit("node/compute/engine.py", GRADIENT, KEPT),
         ],
         trials.quiet,
