@@ -134,7 +134,7 @@ MUTANTS = {
             Edit(
                 "node/compute/engine.py",
                 GRADIENT,
-                f"{FIRST}[{PAIR}] if {PAIR} in {FIRST} else {KEPT}",
+                f"{FIRST}[{PAIR}] if spec.peer % 2 and {PAIR} in {FIRST} else {KEPT}",
             ),
         ],
         trials.quiet,
