@@ -5,7 +5,28 @@ An early line is known before its gradient is, so a liar can wait for a good one
 
 ## What it gains
 
-Sixty simulated peers with gradients of 2 s took 12.7 s for a step in place of 27.8, and computed each gradient 4.0 times in place of 10.7.
+`benchmarks/late_lines.py` simulates `far`, with eight peers to a core, in a run that is planned for a million steps. Each cell is early lines, then late ones, from one seed and 9 to 11 steps. Attackers are 15%.
+
+| Peers | Attack | Computations of a gradient | Goodput | Median step, s | Longest |
+|---|---|---|---|---|---|
+| 40 | none | 7.7, 4.0 | 2.03, 3.22 | 19.6, 12.4 | 22, 13 |
+| | `silent` | 8.5, 4.1 | 1.54, 2.56 | 19.6, 13.0 | 31, 13 |
+| | `shirk`* | 10.5, 5.2 | 1.27, 1.62 | 25.8, 20.7 | 28, 24 |
+| | `sign-flip`* | 8.4, 6.5 | 1.41, 1.46 | 22.0, 19.8 | 30, 34 |
+| 100 | none | 13.4, 4.0 | 3.01, 7.08 | 33.1, 13.6 | 34, 16 |
+| | `silent` | 18.5, 5.1 | 1.74, 4.84 | 42.5, 16.4 | 68, 24 |
+| | `shirk`* | 19.2, 6.2 | 1.48, 2.86 | 56.0, 29.8 | 64, 33 |
+| | `sign-flip`* | 16.9, 8.4 | 1.63, 1.77 | 45.6, 36.0 | 101, **169** |
+| 1,000, one and two steps | none | 19.6, 4.0 | 20.8, 51.5 | 47.7, 19.4 | 48, 20 |
+
+The starred rows are of 0ad366a, and the others of eaffbdb or just before. On 0ad366a the calm late rows were 3.18 and 6.67. The run of 1,000 was not yet charged for checking the pledges' signatures.
+Among 1,000, a burst by all 150 liars took 198 s, and the next step 33 s with a lead of 8. That was before the last change to stand-ins below, and early lines were not run.
+
+**While liars spend their lives, late lines gain next to nothing.** Refuting needs the full lead, whose checkers begin only when they are called. And a veto's block can hold the verdict that frees the next liar, so one step took a chain of vetoes.
+
+Forty real peers, with gradients of 0.5 s and round trips of 40 ms, repeated each gradient 3 times in place of 5. In three alternating pairs on a busy machine, the median step took 3.24, 3.19 and 3.05 s against 3.55, 3.45 and 3.32.
+
+Aimed lies by 6 of 40 (`single_steps.py`, 40 steps at width 32) left the trigger at 0.00003, both when an allied leader withheld the coin and when the liar played dead. No lie counted.
 
 ## The bound
 
@@ -31,12 +52,13 @@ Those leads' chances are the account's charges, which add up to under 0.75%. A s
 ## What changed from the design
 
 - **No bitmap of settled pledges, and no lapse.** Checkers that cannot get a batch already overrule its author, so one entry fails every kind of pledge. The coin is not in the ledger either, since only voters read lines.
-- **The ring is those who have pledged,** with a whole batch. All f count as in it, so any choice is safe. With 15% silent among 60 that took the median step from 26 to 16 s, although the lead rose to 4.
+- **The ring is those who have pledged,** with a whole batch. All f count as in it, so any choice is safe. With 15% silent among 60, that and a longer wait for words took the median step from 26 to 16 s, although the lead rose to 4.
 - **A step may have four blocks of pledges.** We had assumed that nobody can send an input without pledging it. But the tiles do not wait for the block, so attackers could simply tell the leader nothing, and get an early line for free at every step.
   Making tiles wait would have let a leader choose whose gradients count. Now the leader finds their signed inputs in the slices and pledges those. The same mends a hostile leader's short list.
 - **Three leaders spread the coin.** With one, a leader that kept it among its allies made steps of up to 53 s in place of 15.
 - **Leaders vote on whether to pledge,** by one bit in each step. A block costs four round trips, so with quick gradients on slow links early lines are faster. Everybody must know beforehand which to begin on, and one hostile leader must not decide it.
 - **Stand-ins are called later.** At first a calm swarm of 60 computed each gradient 4.3 to 4.7 times. A needless stand-in was late for the next block of pledges, so it needed a long line, whose checkers were late in turn. Steps went from 15.8 to 12.7 s.
+- **No call while reports pour in, and spare stand-ins against a liar.** A leader that had just taken over called 147 of 200 authors, with 37 checks for one member. Together the two changes took a burst of lies among 200 from 187 s to 75.
 
 ## The coin
 

@@ -9,8 +9,8 @@ Real peers timed each job and each event by their thread's clock, on 9001c29, wi
 
 | Work | Cost |
 |---|---|
-| Drawing, packing and hashing a synthetic gradient | 2 ns for a value |
-| A tile, attesting one, a slice, the optimizer | 1.25, 1.1, 0.9 and 3.3 ns for a packed byte that it reads |
+| Drawing, packing and hashing a synthetic gradient | 3.2 ns for a value |
+| A tile, attesting one, a slice, the optimizer | 2.2, 2.2, 0.9 and 3.3 ns for a packed byte that it reads |
 | A write | 1.2 ms, and 0.4 ns for a byte |
 | A message, at each end | 45 us, and 0.85 ns for a byte of its blob |
 | Handling it | 60 us, 75 for a signature, and 100 ns for a signed byte |
@@ -30,3 +30,9 @@ Fault tests keep free processors. They need many interleavings more than true ti
 | Swarm | Cores | CPU-s for a peer and step: real, simulated | Median step, s |
 |---|---|---|---|
 | 40 x 20,000, to which it was fitted | 3 | 0.054, 0.054 | 0.90, 0.74 |
+| 24 x 4M, on 0ad366a | 3 | 0.147, 0.097 | 1.43, 0.79 |
+| The same, with gradients and tiles measured again | 3 | 0.147, 0.119 | 1.43, 0.97 |
+| 40 x 20,000 with late lines, gradients of 0.5 s and round trips of 40 ms | shared | 0.096 to 0.099, 0.072 | 3.05 to 3.24, 2.76 |
+
+The first fit went stale at once, when Merkle roots doubled the cost of attesting. The last three rows ran on a machine with twice as many busy processes as cores.
+So take a simulated time as up to a third too short where processors set the pace, and measure the figures again after a change to the arithmetic.
