@@ -73,7 +73,7 @@ When all members missed in one step, they met the same batches after each veto, 
 | plain | 200 | 599 | 30 | 0.016 |
 | float64 | 200 | 21 | 0 | 0.0075 |
 
-Seven real peers on three kinds of processor trained a script with transposed convolutions, BatchNorm, ReLU and dropout for 150 steps. `init` chose float64 by itself. All 909 checks of honest gradients confirmed them. `imprecise` was refuted at each of its tries, and sat out 4, 16, 64 and then 256 blocks.
+Seven real peers on three kinds of processor trained a script with transposed convolutions, BatchNorm, ReLU and dropout for 150 steps. `init` chose float64 by itself. All 905 checks of honest gradients confirmed them. `imprecise` was refuted at each of its tries, and sat out 4, 16, 64 and then 256 blocks.
 
 ## Not shown
 

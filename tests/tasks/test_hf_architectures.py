@@ -128,8 +128,8 @@ def test_an_architecture_has_an_exact_gradient_close_to_the_plain_one(founder, s
     task.test_accuracy(task.initial())
     task.recompute_activations(True)
     assert task.gradient(task.initial(), SEED, 1).tobytes() == exact.tobytes()
-    task.set_arithmetic(exact=False)
     task.widen()
+    task.set_arithmetic(exact=False)
     assert np.linalg.norm(task.gradient(task.initial(), SEED, 1) - plain) < 1e-4 * np.linalg.norm(plain)
 
 

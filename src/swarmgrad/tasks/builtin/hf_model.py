@@ -211,12 +211,12 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         capped = getattr(self._model.config.get_text_config(), "attn_logit_softcapping", None)
         if not capped and self._model._supports_sdpa and self._model._can_set_attn_implementation():
             self._model.set_attn_implementation("sdpa" if exact else "eager")
-        # Grouped products take another path on each kind of device.
-        self._model.set_experts_implementation("eager" if exact else self._usual_experts)
+        # Grouped products take another path on each kind of device, and have no float64.
+        self._model.set_experts_implementation("eager" if exact or self.in_float64 else self._usual_experts)
 
     def widen(self) -> None:
         super().widen()
-        self._model.set_experts_implementation("eager")
+        self.set_arithmetic(exact=False)
 
     def recompute_activations(self, wanted: bool) -> None:
         model = self._model
