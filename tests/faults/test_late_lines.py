@@ -111,7 +111,7 @@ def test_wrong_dealings_are_struck_and_false_parts_spoil_no_coin():
     assert set(swarm.checks(4).values()) == {LATE_LEAD}
 
 
-@pytest.mark.parametrize("attack", ["Palm", "HoldBack"])
+@pytest.mark.parametrize("attack", ["Palm", "HoldBack", "Mumble"])
 def test_withheld_coins_and_words_bring_no_long_lines(attack):
     swarm = Swarm(f"{coins.__name__}:{attack}")
     swarm.advance(6)

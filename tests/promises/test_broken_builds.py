@@ -35,7 +35,7 @@ FAILING_PROPOSALS = Edit(
 )
 """Every eighth step fails after the peers have previewed it. That costs time, and breaks no promise."""
 NO_CHECKERS = Edit(
-    "protocol/rules/parts/lines.py", "= ring, checkers, confirming,", "= ring, checkers, Standard(0, 0),"
+    "protocol/rules/parts/lines.py", "= ring, confirming,", "= ring, Standard(0, 0),"
 )
 """Otherwise peers that send a stale gradient ban each other, which would give the fault away."""
 ONE_PASS = Edit("protocol/step/contributor.py", "ctx.marked or unchecked", "False")

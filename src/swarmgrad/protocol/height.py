@@ -53,6 +53,7 @@ from swarmgrad.protocol.types.statements import (
     Vote,
 )
 
+_OF_A_ROUND = Plan | Call | Proposal | Vote
 _ON_CHECKS = Call | Query | Proof | CoinPart | Toss
 OF_A_HEIGHT = Plan | Proposal | Vote | NewRound | EntryBatch | _ON_CHECKS | Certified | Locked
 """These name the height being decided. Other work names the opening of its exchange, and is a `Cell`'s."""
@@ -97,7 +98,7 @@ class Height:
         self._plan: tuple[Signed, Plan] | None = None
         self._round, self._round_began = stage.round, stage.ctx.now
         self._asked: set[str] = set()
-        self._ahead: dict[tuple[PeerId, type], tuple[PeerId, Signed, Plan | Proposal | Vote]] = {}
+        self._ahead: dict[tuple[PeerId, type], tuple[PeerId, Signed, _OF_A_ROUND]] = {}
         self._resigned_round = self._announced_round = -1
         self._proposed_in: set[int] = set()
         self._seconded = False
@@ -118,7 +119,7 @@ class Height:
             return
         require(bounds.is_lean(stage.view, statement), "a padded statement")
         match statement:
-            case Plan() | Proposal() | Vote() if statement.round > stage.round:
+            case Plan() | Call() | Proposal() | Vote() if statement.round > stage.round:
                 self._keep_for_its_round(sender, signed, statement)
             case Plan():
                 self._on_plan(signed, statement)
@@ -161,7 +162,7 @@ class Height:
             stage.router.spread(signed.signer, signed)
             self.dirty = True
 
-    def _keep_for_its_round(self, sender: PeerId, signed: Signed, statement: Plan | Proposal | Vote) -> None:
+    def _keep_for_its_round(self, sender: PeerId, signed: Signed, statement: _OF_A_ROUND) -> None:
         """It has overtaken the certificate that opens its round, or I have missed that."""
         stage = self.stage
         self._ask_once("round", sender)

@@ -5,21 +5,28 @@ from dataclasses import replace
 from typing import Any, ClassVar
 
 import numpy as np
+from msgspec import structs
 
 from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.lab.attacks.base import Attack
-from swarmgrad.lab.attacks.gradients import drift_direction
+from swarmgrad.lab.attacks.coins import HoldBack
+from swarmgrad.lab.attacks.gradients import SignFlip, drift_direction
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.roles import BadTile, ask_allies_first
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import ClipTile, Contribution, Job
 from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.step.column import VERSIONS
+from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Inspect, WantInputs
 from swarmgrad.protocol.types.statements import (
+    Call,
     Input,
+    Statement,
+    Strays,
     Tile,
     read_as,
 )
@@ -68,6 +75,33 @@ class TwoFaced(Attack):
         lie = Contribution.of(view.codec(), GradientSpec.of(self.ctx.me, given), _invented(view))
         self.lied, signed = True, self.sign_as_twin(lie.statement(given.height, given.column))
         return [replace(send, message=signed, blob=lie.inputs[-1])]
+
+
+class Spoiler(SignFlip, HoldBack):
+    """Makes each leader ask for its lie, and answers with a word that cannot be accused, to spoil the veto."""
+
+    punishable: ClassVar[bool] = True
+
+    def _unaccusable(self) -> Signed:
+        spec = gradients.due(view := self.ctx.view, self.ctx.me, self.state_hash)
+        return self.sign_as_twin(spec.statement(view.opened, 1, 1, spec.name, root=spec.name))
+
+    def statement(self, statement: Statement) -> Statement:
+        if isinstance(statement, Strays):
+            return structs.replace(
+                statement, inputs=(*statement.inputs, self._unaccusable(), *statement.inputs)
+            )
+        return statement
+
+
+class Dismiss(Attack):
+    """As the leader of the second round, tells all checkers during the first that no work is wanted."""
+
+    punishable: ClassVar[bool] = False
+
+    def on_height(self) -> None:
+        if (view := self.ctx.view).leader(1) == self.ctx.me:
+            self.send(self.victims, self.ctx.sign(Call(view.height, 1, 1, ())))
 
 
 class Coy(Attack):

@@ -45,6 +45,17 @@ class HoldBack(Attack):
         return [] if isinstance(told, Checked) and told.results[0].author == self.ctx.me else [send]
 
 
+class Mumble(Attack):
+    """Gives the leader its word in a form that no block of pledges can hold."""
+
+    punishable: ClassVar[bool] = False
+
+    def statement(self, statement: Statement) -> Statement:
+        if isinstance(statement, Checked) and statement.results[0].author == self.ctx.me:
+            return replace(statement, results=statement.results * 2)
+        return statement
+
+
 class PlayDead(Attack):
     """Falls silent for the rest of a step once the coin shows that its allies cannot confirm its pledge."""
 

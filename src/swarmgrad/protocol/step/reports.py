@@ -63,9 +63,12 @@ class Reports:
         if (told.height, told.step, told.state_hash) != (stage.height, stage.step, stage.model.state_hash):
             return ()
         if isinstance(told, Input):
+            require(told.column < told.columns == stage.grid.columns, "an input for another grid")
             return (Result(signed.signer, told.effort, told.draw, told.root),)
         named = (result.root for result in told.results if result.root)
         require(all(len(root) == DIGEST_BYTES and any(root) for root in named), "a malformed root")
+        if any(result.author == signed.signer for result in told.results):
+            require(pledging.shorten(stage.view, signed), "a word that could not be pledged")
         return told.results
 
     def _is_due(self, signer: PeerId, result: Result) -> bool:

@@ -16,7 +16,7 @@ class Rota:
         self._absent = ctx.down.union(
             peer for peer in (view.quiet | ctx.unheard) - {ctx.me, *view.pledged} if not ctx.is_lively(peer)
         )
-        self._absent |= (view.silent | self._lines.checkers - view.grid.voters) - {ctx.me}
+        self._absent |= view.silent - {ctx.me}
         shrunk = {
             peer: view.effort(peer) for peer in view.state.training.efforts if view.effort(peer) < FULL_EFFORT
         }

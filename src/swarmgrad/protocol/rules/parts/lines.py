@@ -101,14 +101,17 @@ class Lines:
         confirming: Standard,
         overruling: Standard,
         reserves: Collection[PeerId] = (),
+        gone: Collection[PeerId] = (),
     ) -> None:
         """The ring holds the authors too. Checkers who are `reserves` stand at the end of every line."""
-        self.ring, self.checkers, self.confirming, self.overruling = ring, checkers, confirming, overruling
+        self.ring, self.confirming, self.overruling = ring, confirming, overruling
         self.place = {peer: place for place, peer in enumerate(ring)}
         self.reach = 3 * overruling.lead + 4
         """So much of a line nearly always settles a gradient, although the hostile are silent."""
         self.regulars = checkers.difference(reserves)
         self._reserves = [peer for peer in ring if peer in checkers and peer not in self.regulars]
+        self.checkers = checkers.difference(gone)
+        """Whose word counts. Those who are `gone` only keep their places."""
 
     def line(self, author: PeerId) -> Iterator[PeerId]:
         place, size = self.place[author], len(self.ring)

@@ -256,14 +256,15 @@ class View:
         """Who checks whose gradient, unless a coin draws a late line for it.
 
         Whoever has gone since the draw stays in line, and counts as missing. Otherwise hostile leaders, who
-        know the draw by then, could clear a line by evicting its members.
+        know the draw by then, could clear a line by evicting its members. Its word counts no more, since
+        `hostile` need not allow for it.
         """
         earlier = self.state.training.cast.checkers if self.state.training.cast else frozenset()
         away, checkers = self._reserves - earlier, self.grid.voters - self.terms.unfit | earlier
         present = max(len(checkers - away), min(len(checkers), 2))
         ring = draw_ring(earlier.union(self.grid.place, self.pledged), self.state.training.draw)
         needed = standards(present, self.hostile, self.places, self.odds)
-        return Lines(ring, checkers, *needed, reserves=self._reserves)
+        return Lines(ring, checkers, *needed, reserves=away, gone=earlier - self.grid.voters)
 
     @cached_property
     def pledged(self) -> dict[PeerId, Signed]:

@@ -68,7 +68,10 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     require(all(case.refuted for case in own), "the accuser has an open case")
     require(not accusation.overruled, "a refutation without its checks")
     require(target != accuser and not is_moot(state, accusation), "nobody to accuse")
-    case = _check(view, state, signed, accusation)
+    case, idle = _check(view, state, signed, accusation), state.trials.idle_blocks
+    # Or allies could accuse each other without end after the last step, and the run would never finish.
+    age = state.tries - _try_at(state, _dated(case))
+    require(not idle or age > idle, "a statement from a time without training")
     if evidence.has_exhibits(view, case.charge):
         subject = evidence.subject_of(accusation)
         require(state.trials.recent_columns[subject.height][0] == subject.columns, "another grid")
@@ -137,11 +140,6 @@ def _check_recent(state: State, subject: Input | Tile | Recipe, limit: int) -> N
     columns, tried = state.trials.recent_columns.get(subject.height, (0, 0))
     age = state.tries - tried
     require(columns and age <= limit, "a statement too old to accuse")
-    # Or allies could accuse each other without end after the last step, and the run would never finish.
-    require(
-        not state.trials.idle_blocks or age > state.trials.idle_blocks,
-        "a statement from a time without training",
-    )
     if not isinstance(subject, Recipe):
         reach = min(age + RESEND_STEPS, limit) if isinstance(subject, Input) else age
         require(
