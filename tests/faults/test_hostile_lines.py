@@ -5,7 +5,8 @@ import pytest
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.types.statements import Checked, Result
+from swarmgrad.protocol.step.column import Column
+from swarmgrad.protocol.types.statements import Call, Checked, Result
 
 LIE = bytes([1] * 32)
 
@@ -47,9 +48,15 @@ def test_an_ally_that_has_left_the_roll_since_the_draw_adds_nothing_to_a_lie(aut
     assert 12 in reports.backers(12, LIE) and not reports.confirms(12, LIE)
 
 
-def test_a_word_that_cannot_be_accused_spoils_no_veto():
-    machines = [Profile(0.3, delay_seconds=0.02 if peer < 34 else 0.001) for peer in range(40)]
-    skirmish = Skirmish("swarmgrad.lab.attacks.checks:Spoiler", 40, 2, machines=machines).run()
+def test_a_word_that_cannot_be_accused_spoils_no_veto(monkeypatch):
+    """Each leader asks whole committees, and the liars answer first."""
+
+    def answer(column, *query, on_query=Column.on_query):
+        column._stage.scope.after(0.02 * (column._stage.ctx.me < 17), lambda: on_query(column, *query))
+
+    monkeypatch.setattr("swarmgrad.protocol.step.referee.WITNESSES", 20)
+    monkeypatch.setattr(Column, "on_query", answer)
+    skirmish = Skirmish("swarmgrad.lab.attacks.checks:Spoiler", 20, 2).run()
     assert skirmish.lies and not any(block.round for block in skirmish.checker.blocks)
 
 

@@ -34,9 +34,7 @@ FAILING_PROPOSALS = Edit(
     "if candidate and not (candidate.block.work and self._view.height % 8 == 0) and free and",
 )
 """Every eighth step fails after the peers have previewed it. That costs time, and breaks no promise."""
-NO_CHECKERS = Edit(
-    "protocol/rules/parts/lines.py", "= ring, confirming,", "= ring, Standard(0, 0),"
-)
+NO_CHECKERS = Edit("protocol/rules/parts/lines.py", "= ring, confirming,", "= ring, Standard(0, 0),")
 """Otherwise peers that send a stale gradient ban each other, which would give the fault away."""
 ONE_PASS = Edit("protocol/step/contributor.py", "ctx.marked or unchecked", "False")
 """A peer without checkers would find the fault by itself."""

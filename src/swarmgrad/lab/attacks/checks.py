@@ -78,8 +78,9 @@ class TwoFaced(Attack):
 
 
 class Spoiler(SignFlip, HoldBack):
-    """Makes each leader ask for its lie, and answers with a word that cannot be accused, to spoil the veto."""
+    """Makes each leader ask for its lie, and adds a word that cannot be accused, to spoil the veto."""
 
+    covers: ClassVar[bool] = False
     punishable: ClassVar[bool] = True
 
     def _unaccusable(self) -> Signed:
