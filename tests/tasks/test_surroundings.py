@@ -3,14 +3,20 @@
 import os
 import pickle
 import time
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
+from swarmgrad.lab.simulator.fakes import MemoryStore
+from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.setup.founding import Charter, found
 from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.protocol.jobs import Restore
 from swarmgrad.protocol.types.signing import member_of
+from swarmgrad.tasks import small_batches
 from swarmgrad.tasks.base import HiddenState
 from swarmgrad.tasks.custom import outside
 from swarmgrad.tasks.founding.calibrate import self_test
@@ -104,6 +110,44 @@ def test_a_variable_that_a_few_batches_use_must_have_the_founders_value(
     monkeypatch.setenv("GAIN", "2")
     with pytest.raises(UserError, match="environment variables"):
         joined(founder, run)
+
+
+@pytest.fixture
+def slow_down(monkeypatch):
+    def begin():
+        """Each small batch now waits a minute for a device. Returns a growing list of them."""
+        batches, reference = [], small_batches._reference
+        clock = SimpleNamespace(monotonic=lambda: 60 * len(batches), process_time=lambda: 0)
+        monkeypatch.setattr(small_batches, "_reference", lambda *of: batches.append(of) or reference(*of))
+        monkeypatch.setattr(small_batches, "time", clock)
+        monkeypatch.setattr("swarmgrad.tasks.founding.calibrate.time", clock)
+        return batches
+
+    return begin
+
+
+def test_a_task_that_waits_for_a_device_gets_few_references(run_of, slow_down):
+    slow_down()
+    assert len(run_of(in_build="os.getenv('GAIN')").calibration.small_references) == 1
+
+
+def test_a_slow_machine_repeats_its_whole_test_only_if_a_variable_has_changed(
+    founder, run_of, slow_down, monkeypatch
+):
+    def start():
+        batches.clear()
+        Engine(run, store, partial(founder.load, run.task), None).perform(Restore(0, run.checkpoint))
+        return len(batches)
+
+    run = run_of("if seldom: scale *= self.gain", "task.gain = int(os.getenv('GAIN', 1))")
+    store, batches = MemoryStore(created=True), slow_down()
+    assert start() == len(run.calibration.small_references) > 1
+    monkeypatch.setenv("UNRELATED", "1")
+    assert start() == 1
+    monkeypatch.setenv("GAIN", "2")
+    for _ in range(2):
+        with pytest.raises(UserError, match="environment variables"):
+            start()
 
 
 def test_a_variable_that_founding_never_saw_read_reaches_no_gradient(founder, run_of, monkeypatch):

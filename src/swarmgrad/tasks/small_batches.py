@@ -3,6 +3,7 @@
 import time
 from collections.abc import Sequence
 from itertools import takewhile
+from math import inf
 
 import numpy as np
 
@@ -10,13 +11,15 @@ from swarmgrad.errors import Inexact, UserError, is_machines_fault
 from swarmgrad.protocol.rules.trials.claims import WOBBLE_MARGIN
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.base import HiddenState, Task, Vector
-from swarmgrad.tasks.custom.guard import REHEARSAL_BATCHES
+from swarmgrad.tasks.custom.guard import REHEARSAL_BATCHES, REHEARSAL_SECONDS
 from swarmgrad.tasks.rounds.rounds import seed_of_step
 from swarmgrad.tasks.sketch import reference_distance, reference_of, summarize
 from swarmgrad.tasks.wobble import nudged
 
 SECONDS = 3.0
-"""Each peer takes about so long at every start, so a slow task has fewer references."""
+"""A machine like the founder's takes about so long, so a slow task has fewer references."""
+RETEST_SECONDS = 10.0
+"""A machine that has passed them all spends at most so long on them at later starts."""
 FLOATS = 64
 TOLERANCE = 1e-2
 """Wider than an audit's, since so many batches would meet a rare kink."""
@@ -24,14 +27,20 @@ TOLERANCE = 1e-2
 
 def record(task: Task, point: Vector, batch: bytes, count: int | None = None) -> tuple[bytes, ...]:
     """So many, or as many as there is time for. They need no more of a dataset than `batch` does."""
-    end = time.process_time() + SECONDS
-    timely = takewhile(lambda n: not n or time.process_time() < end, range(REHEARSAL_BATCHES))
+    # A task may wait for a device or another program, which takes none of this process's time.
+    end, deadline = time.process_time() + SECONDS, time.monotonic() + REHEARSAL_SECONDS
+    timely = takewhile(
+        lambda n: not n or (time.process_time() < end and time.monotonic() < deadline),
+        range(REHEARSAL_BATCHES),
+    )
     return tuple(_reference(task, point, batch, n) for n in (timely if count is None else range(count)))
 
 
-def agree(task: Task, point: Vector, batch: bytes, references: Sequence[bytes]) -> bool:
-    """Whether this task gives what another has recorded, but for rounding."""
+def agree(task: Task, point: Vector, batch: bytes, references: Sequence[bytes], until: float = inf) -> bool:
+    """Whether this task gives what another has recorded, but for rounding. No batch begins after `until`."""
     for number, theirs in enumerate(references[:REHEARSAL_BATCHES]):
+        if time.monotonic() >= until:
+            break
         if (own := _reference(task, point, batch, number)) == theirs:
             continue
         if task.bit_reproducible or len(own) != len(theirs):

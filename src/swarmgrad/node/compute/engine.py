@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from swarmgrad.crypto.hashing import Blob, digest
-from swarmgrad.errors import Invalid, UserError, is_machines_fault
+from swarmgrad.errors import DiskError, Invalid, UserError, is_machines_fault
 from swarmgrad.node.compute import bases, checkpoints
 from swarmgrad.node.compute.accuracy import AccuracyCheck
 from swarmgrad.node.compute.calculator import Calculator, NoGradient
@@ -22,6 +22,7 @@ from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, History, commit
 from swarmgrad.node.compute.repetition import agreed, require_whole
 from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.compute.versions import Version, Versions
+from swarmgrad.node.storage.records import CACHE
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Clipped
 from swarmgrad.numeric.model import Model
@@ -42,10 +43,13 @@ from swarmgrad.protocol.types.messages import MAX_COMMITS, Base
 from swarmgrad.protocol.types.run import FULL_EFFORT, Run
 from swarmgrad.protocol.types.statements import Charge
 from swarmgrad.tasks.base import DamagedData, HiddenState, Task, Vector
+from swarmgrad.tasks.custom.outside import settings_digest
 from swarmgrad.tasks.founding.calibrate import self_test
 
 SNAPSHOT_BLOCKS = 32
 RETEST = "retest"
+PASSED = f"{CACHE}tested"
+"""The references and settings with which this folder's machine last passed its whole test."""
 REBUILDS = 8
 """Data that goes bad so many times within one call stops the peer."""
 R = TypeVar("R")
@@ -391,12 +395,21 @@ class Engine:
     def _test(self, parameters: Vector | None) -> None:
         if not self._tested:
             run = self.run
+            setting = digest(canonical(run.calibration) + settings_digest(run.task.variables))
+            passed = False
+            with suppress(Invalid):
+                passed = self.store.get(PASSED) == setting
             try:
-                self._on_sound_data(lambda task: self_test(task, parameters, run.calibration, run.seed))
+                self._on_sound_data(
+                    lambda task: self_test(task, parameters, run.calibration, run.seed, passed=passed)
+                )
             except UserError:
                 self._on_failed_test()
                 raise
             self._tested = True
+            if run.calibration.small_references and not passed:
+                with suppress(DiskError):
+                    self.store.put(PASSED, setting)
 
     @perform.register
     def _save_record(self, job: jobs.SaveRecord) -> None:

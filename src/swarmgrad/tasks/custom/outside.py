@@ -87,6 +87,14 @@ def variables_of(packages: Collection[str]) -> tuple[bytes, ...]:
     return tuple(sorted(_tag(name) for name in drawn_by(packages) if name.startswith("$")))
 
 
+def settings_digest(variables: Collection[bytes] | None) -> bytes:
+    """Of this machine's name, and of its values for these results of `variables_of`. None stands for all."""
+    used = [
+        pair for pair in sorted(os.environ.items()) if variables is None or _tag(f"${pair[0]}") in variables
+    ]
+    return derive("settings", os.fsencode(repr((os.uname().nodename, used))))
+
+
 def _tag(name: str) -> bytes:
     return derive("variable", os.fsencode(name))[:8]
 

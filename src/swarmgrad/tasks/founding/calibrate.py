@@ -2,6 +2,7 @@
 
 import math
 import statistics
+import time
 from collections.abc import Callable, Collection
 
 import numpy as np
@@ -146,11 +147,15 @@ def references(task: Task, point: Vector, seed: int, known: Summary | None = Non
     return _reference(plain), _reference(_gradient(task, weathered(point, trainable), _batch(seed, 0)))
 
 
-def self_test(task: Task, initial: Vector | None, calibration: Calibration, seed: int) -> None:
+def self_test(
+    task: Task, initial: Vector | None, calibration: Calibration, seed: int, *, passed: bool = False
+) -> None:
     """Refuse to take part from a machine whose honest gradients would fail an audit.
 
-    Without `initial`, the test is at the task's own first parameters.
+    Without `initial`, the test is at the task's own first parameters. A machine that has `passed` before,
+    with the same settings, repeats only as many of the small batches as a slow task has time for.
     """
+    until = time.monotonic() + small_batches.RETEST_SECONDS if passed else math.inf
     remedy = "use the founder's library versions, and the cpu device if another one fails"
     task.test_device()
     if survey(task, calibration.examples[0]) != calibration.examples:
@@ -178,7 +183,7 @@ def self_test(task: Task, initial: Vector | None, calibration: Calibration, seed
                 f"this machine's gradient is {difference:.1e} off the run's reference, and audits allow "
                 f"{allowed:.1e}: {remedy}"
             )
-    if not small_batches.agree(task, start, batch, calibration.small_references):
+    if not small_batches.agree(task, start, batch, calibration.small_references, until):
         raise UserError(
             "this machine does not reproduce the run's reference gradients: give the environment variables "
             f"that the task reads the founder's values, {remedy}"
