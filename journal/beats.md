@@ -45,6 +45,8 @@ We had taken beats for harmless, since they change nothing. But every trick that
 | calls for no checkers | cancel an hour's check | a check that has begun goes on |
 | evicts a line's honest members, with five allies before it | capture that line, whose order it knows | they stay in line, and count as missing |
 
+A second reader found more: [a proposal that stops the beats](bugs/proposal-stops-the-beats.md), and [handovers without end](bugs/seat-swapping-stops-steps.md).
+
 Honest sleepers did harm too. A checker's report went only to the leader of the moment, and was lost when its signer slept. Recent leaders now pass on the reports of those who have gone, and the next in line stands in as soon as a beat shows the gap.
 
 ## A quarter vanishes
@@ -57,5 +59,5 @@ Each new leader took the whole wait so far for the time of a check, and so calle
 - That gap should be at most 2 steps. A dead stand-in still costs a whole call.
 - A third of the voters that vanish within three minutes pause the run. The first trial on real peers met this: with 14 members and a day of 15 minutes, two of six voters were killed within two minutes.
 - A layout that cannot wait for the exchange loses the reports of those who have gone, since they name the old opening.
-- The leader that holds a finished step may pass it on with a beat, if it dislikes the draw that its own beacon gives. That costs it no turn.
+- The leader that holds a finished step may pass it on with a beat, if it dislikes the draw that its own beacon gives. That costs it no turn, so [the odds allow for it](bugs/leaders-choose-the-draw.md).
 - A voter carries 6 entries for others, so a crowd that reaches few voters takes several beats.

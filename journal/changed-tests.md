@@ -303,7 +303,8 @@ None of these was checked against a broken build.
 
 ## With one lifecycle
 
-Simulated peers now exit by the code that real ones run. All of these await a second reader.
+Simulated peers now exit by the code that real ones run. A second reader found all of these as strict, with two remarks.
+A leave for good whose heir never saves its block had lost its case of four members, which is back. A leaver now serves until it exits, which is later than 0.2 s, as a real one does.
 
 | Old test | New test | Why |
 |---|---|---|
@@ -341,8 +342,8 @@ All of these await a second reader.
 | The tests of vetoes, alerts and trust in `test_cases.py`, `test_stalled_trials.py` and `test_attacks_on_trials.py` | Those of refutations in `test_cases.py` | An accusation alone does nothing now |
 | Time limits in `test_round_changes.py` (dead leaders, slow gradients), `test_slow_uplinks.py` (two steps to upload) and `test_roll.py` (slow steps) | Each has one more gradient for each checker and step | Calm steps could not meet them |
 | `test_catching_up.py`: a long download | The sources of its first three checkpoints fall silent | Its moves had come from [a bug](bugs/slow-disk-restarts-download.md), with writes of 5.02 s against a patience of 5 s |
-| `test_comings_and_goings.py`: a successor that is catching up | The lone voter's gradient takes twice as long | It no longer audits itself. This keeps its pace, and so the successor's workload |
-| `test_old_disks.py`: the only voter's lost disk | It waits until the others hold the last step | It had relied on their keeping up, and a lone voter is quicker now. Otherwise the steps go with the only disk |
+| `test_comings_and_goings.py`: a successor that is catching up | The lone voter's gradient takes twice as long | It no longer audits itself. This keeps its pace, and so the successor's workload. Read: as strict |
+| `test_old_disks.py`: the only voter's lost disk | It waits until the others hold the last step | It had relied on their keeping up, and a lone voter is quicker now. Otherwise the steps go with the only disk. Read: as strict, since no majority had saved those |
 | `test_shams.py`, and the bans in `test_exhibits.py` | A wrong tile, or a task that is not exact | They feigned exhibits in an exact task, whose refutations have none |
 | `test_roll.py` (a lone voter), `test_decoy_blocks.py` | They look for the ledger's accusation in place of an auditor's note | |
 | The broken builds `gradients_passed_unseen`, `one_attester` and `no_second_audits` | The first has no checkers, the second bans nobody, and the third is gone | Nothing looks at a tile twice. `gradient-audit` now covers every gradient, and `signs-its-gradient` the attackers' |
@@ -356,9 +357,11 @@ All of these await a second reader.
 |---|---|---|
 | `lab/promises.py`: no step holds an unchecked gradient | If no honest host has repeated a pledged gradient, the checker computes it, and it must be true | The hostile fill about one late line in 200, which the rules allow for a true gradient |
 | `test_attacks_on_checks.py`: a burst costs one exchange | Interludes are not counted as redone exchanges | A block of pledges ends none |
+
 ## Beats
 
-These await a second reader.
+A second reader found the first row **weaker**: it tried only a swarm with votes to spare, and [at the floor the promise was broken](bugs/seat-swapping-stops-steps.md). That case now has its own test.
+The others are as strict. A seat that comes within the minute follows the product, and the case of 3 s still has the old limit.
 
 | Old test | New test | Why |
 |---|---|---|

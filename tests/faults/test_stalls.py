@@ -149,8 +149,9 @@ def with_an_heir_that_lost_its_block(peers, for_good):
     return swarm, leavers, heir
 
 
-def test_a_leave_for_good_fails_if_the_heir_never_saves_the_block_that_seats_it():
-    swarm, (leaver,), _ = with_an_heir_that_lost_its_block(2, for_good=True)
+@pytest.mark.parametrize("peers", [2, 4])
+def test_a_leave_for_good_fails_if_the_heir_never_saves_the_block_that_seats_it(peers):
+    swarm, (leaver, *_), _ = with_an_heir_that_lost_its_block(peers, for_good=True)
     assert swarm.run_until(lambda: leaver.stop, 100) and "has not finished leaving" in explain(leaver.stop)
 
 

@@ -17,6 +17,7 @@ TRIED = {
     trials.unsteady_partitions: set(),
     trials.disks: {"saved-steps", "durable"},
     trials.churn: {"saved-steps", "seats"},
+    trials.long_steps: {"saved-steps", "work-survives"},
     trials.power_cuts: {"saved-steps", "durable", "on-disk"},
     trials.torn_power_cuts: {"saved-steps", "durable", "on-disk"},
     trials.striped_power_cuts: {"saved-steps", "durable", "on-disk"},

@@ -7,7 +7,7 @@ from math import inf
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.consensus.agreement import Candidate
-from swarmgrad.protocol.consensus.beats import Beats
+from swarmgrad.protocol.consensus.beats import PROPOSAL_SECONDS, Beats
 from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.consensus.pacemaker import (
     ANNOUNCEMENT,
@@ -100,7 +100,8 @@ class Height:
         self._asked: set[str] = set()
         self._ahead: dict[tuple[PeerId, type], tuple[PeerId, Signed, _OF_A_ROUND]] = {}
         self._resigned_round = self._announced_round = -1
-        self._proposed_in: set[int] = set()
+        self._proposed_at: dict[int, float] = {}
+        """By round, when a step was proposed in it."""
         self._seconded = False
         """Another peer has proposed a block with my state hash."""
         self.dirty = True
@@ -257,11 +258,13 @@ class Height:
         leading = stage.leader == stage.ctx.me
         if now >= due:
             self._leader.beat(may_regroup=beats.may_regroup(under_way=self._cell.under_way))
+        if now >= overdue and candidate and (work := candidate.block.work) and not beats.overtake_steps:
+            if self.agreement.lock:
+                return
+            if leading or (self._cell.confirms(work) and self._is_proven(candidate)):
+                overdue = self._proposed_at.get(stage.round, now) + PROPOSAL_SECONDS
         if now >= overdue:
-            work = candidate.block.work if candidate else None
-            promising = work and (leading or self.agreement.lock or self._cell.confirms(work))
-            if beats.overtake_steps or not promising:
-                self._pacemaker.leave()
+            self._pacemaker.leave()
         elif (alarm := due if leading and now < due else overdue) < self._alarm or self._alarm <= now:
             self._alarm = alarm
             if alarm < inf:
@@ -364,12 +367,14 @@ class Height:
         may_vote = self._recovery.may_vote(stage.round)
         self._pacemaker.expect(self._awaited(), self._cell.worked)
         if candidate and candidate.block.work:
-            self._proposed_in.add(stage.round)
+            self._proposed_at.setdefault(stage.round, stage.ctx.now)
+        failed = len(self._proposed_at.keys() - {stage.round})
         # A column whose majority claims a slice and then withholds its votes defeats every leader alike.
-        if self._doomed or len(self._proposed_in - {stage.round}) >= ledger.REDRAW_ROUND:
+        if self._doomed or failed >= ledger.REDRAW_ROUND:
             self._leader.give_up()
         self._leader.offer(self._departures.notices)
         self._leader.giving_way = self._beats.are_hurried and rest_seconds(stage.view) > 0
+        self._leader.giving_way |= failed > 0 and self._beats.are_held_up
         self._leader.review()
         if commit := self.agreement.commit:
             return commit

@@ -604,8 +604,7 @@ class Peer:
         else:
             ctx.blobs.put_off()
             if self._cell:
-                marks = {"commit": self._cell.stage.elapsed}
-                self._cell.stage.follow()
+                marks = self._cell.stage.follow()
         if block.seconds:
             ctx.stopwatch.restart(ctx.now, exact=height is not None)
         self._height = None

@@ -45,6 +45,7 @@ class Swarm:
     """The most that two peers' clocks differ, in seconds."""
     workers = 4
     patience_s: float = PATIENCE_S
+    stall_s: float = STALL_S
 
     def __init__(self, folder: Path, build: Path | None = None) -> None:
         """`build` holds another copy of the package for the peers. The checker's commands never use it."""
@@ -152,7 +153,7 @@ class Swarm:
             ended, history, now = self._launcher.poll() is not None, self.history(), time.monotonic()
             if condition(history):
                 return True
-            stalled = now > reached.setdefault(history.last_step, now) + STALL_S
+            stalled = now > reached.setdefault(history.last_step, now) + self.stall_s
             if ended or stalled or now > start + self.patience_s:
                 return False
             with suppress(psutil.TimeoutExpired):

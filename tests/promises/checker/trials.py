@@ -2,6 +2,7 @@
 
 import random
 import time
+from collections import Counter
 from math import inf
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
@@ -132,6 +133,19 @@ def churn(swarm: Swarm) -> list[Verdict]:
         seen = [change for _, changed, change in sorted(changes) if changed == peer]
         seats.expect(seen == due.get(peer, []), f"the ledger's changes to peer {peer}'s seat are {seen}")
     return [*verdicts, seats]
+
+
+def long_steps(swarm: Swarm) -> list[Verdict]:
+    """Each step has a beat. Within them one peer leaves and returns, and one loses its disk."""
+    faults = fault("leave", 1, 2, 1), fault("restart", 1, 23, 1), fault("lose-disk", 2, 2, 2)
+    swarm.start(3, "two-blocks", ("[[peer]]", {"gradient_seconds": 11}), *faults)
+    swarm.patience_s, swarm.stall_s = inf, 240  # A step with stand-ins takes over a minute.
+    verdicts, kept, history = conclude(swarm), Verdict("work-survives"), swarm.history()
+    for life in history.each_life():
+        blocks, computed = (Counter(e["step"] for e in life.of(kind)) for kind in ("committed", "computed"))
+        for step in (step for step in computed if blocks[step - 1] > (step > 1)):
+            kept.expect(computed[step] == 1, f"peer {life.peer} computed step {step} again after a beat")
+    return [*verdicts, kept]
 
 
 def _cut_power(

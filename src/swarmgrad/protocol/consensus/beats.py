@@ -19,6 +19,8 @@ BEAT_SECONDS = MIN_TICK_SECONDS + 0.01
 """The longest that a leader waits for a step. Each such beat advances the ledger's clock."""
 LEADER_SECONDS = 4.0
 """A leader that has not proposed a due beat in this time loses its round."""
+PROPOSAL_SECONDS = 2 * BEAT_SECONDS
+"""A proposed step holds up the beats for so long. It then comes again after one, and its slices travel on."""
 CALL_ROUNDS = 8
 """After so many rounds of one height, leaders get that time once more, and no beat overtakes a step."""
 
@@ -40,6 +42,10 @@ class Beats:
     def overtake_steps(self) -> bool:
         """Leavers cannot wait for the slices of a step that has been proposed."""
         return self._departures.hurried and self._stage.round < CALL_ROUNDS
+
+    @property
+    def are_held_up(self) -> bool:
+        return self._ctx.now >= self._ctx.committed_at + PROPOSAL_SECONDS
 
     @property
     def are_hurried(self) -> bool:

@@ -25,6 +25,8 @@ QUICK_SECONDS = 10.0
 """While blocks come quickly it stays up to this long for its seat to go, in case others are dead."""
 GRACE_SECONDS = 1.0
 """Quick steps free the seats by themselves, so no hurried beat comes sooner than this."""
+FREE_HANDOVERS, RESPITE = 3, 1 / 3
+"""Each handover restarts the exchange. After so many, a step is left alone for this share of its age."""
 
 
 class Departures:
@@ -41,6 +43,8 @@ class Departures:
         self._due_since: float | None = None
         self._due_height = 0
         self._after_hurried_beat = False
+        self._handovers, self._step_began, self._respite = 0, ctx.view.state.clock, -inf
+        """The times are on the ledger's clock, so that voters agree on them."""
         self.told_at: float | None = None
 
     @property
@@ -71,6 +75,13 @@ class Departures:
 
     def learn(self, block: Block) -> None:
         self._after_hurried_beat = not block.state_hash and (self.hurried or not block.seconds)
+        state = self._ctx.view.state
+        if not state.training.cast:
+            self._handovers, self._step_began, self._respite = 0, state.clock, -inf
+        elif self._after_hurried_beat and state.membership.layout_since == state.height:
+            self._handovers += 1
+            if self._handovers >= FREE_HANDOVERS and self._ctx.view.hostile:
+                self._respite = state.clock + RESPITE * (state.clock - self._step_began)
 
     def hear(self, signed: Signed, presence: Presence) -> None:
         if signed.signer not in self._notices:
@@ -108,7 +119,7 @@ class Departures:
         """For this layout and the next, how many voters are known to be gone, and how many it can spare.
 
         The hostile could come and go for ever. So the fickle, up to that number, count only once the quorum
-        is lost without them, when they could as well stop the run by silence.
+        is lost without them, when they could as well stop the run by silence. In a respite, so do all.
         """
         view, state, gone = self._ctx.view, self._ctx.view.state, self.gone()
         if state.height >= state.membership.next_layout_at:
@@ -118,8 +129,9 @@ class Departures:
             state.membership.next_layout.seats if state.membership.next_layout else (),
         ):
             lost, spare = gone.intersection(seats), max(1, len(seats) - quorum(len(seats)))
-            doubted = min(view.hostile, sum(map(self._is_fickle, lost))) if len(lost) <= spare else 0
-            yield len(lost) - doubted, spare
+            fickle = min(view.hostile, sum(map(self._is_fickle, lost)))
+            doubted = len(lost) if state.clock <= self._respite else fickle
+            yield len(lost) - doubted * (len(lost) <= spare), spare
 
     def _is_short_of_votes(self) -> bool:
         """Above the floor, half of the spare votes is more than the hostile hold."""

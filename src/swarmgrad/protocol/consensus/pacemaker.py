@@ -113,10 +113,14 @@ class Pacemaker:
         waits, now = self._waits, self._stage.ctx.now
         if self._stage.round != self._round:
             waits.failures += self._step_failed
+            if self._step_failed:
+                waits.spent.clear()
             if self._step_failed or now < waits.since + MIN_TICK_SECONDS:
                 waits.awaited, self._step_failed = None, False
         if what not in ROUND_TRIPS and what != waits.awaited:
-            waits.awaited, waits.since = what, now
+            if {what, waits.awaited} & {PLAN, SLICES, PREPARE} and now >= waits.since + MIN_TICK_SECONDS:
+                waits.spent[waits.awaited] = now - waits.since
+            waits.awaited, waits.since = what, now - waits.spent.pop(what, 0)
 
     def _after(self, seconds: float, action: Callable[[], None], waited: float = 0) -> None:
         """`seconds` after I have `waited` so long. A leader that inherits the wait has a moment to act."""

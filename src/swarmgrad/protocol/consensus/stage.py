@@ -1,7 +1,7 @@
 """What the parts that work on one exchange have in common: the view, my place, the round and the clock."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from swarmgrad.protocol.consensus.outbox import Outbox
@@ -33,6 +33,8 @@ class Waits:
     awaited: str | None = None
     """What the step last waited for."""
     since: float = 0.0
+    spent: dict[str | None, float] = field(default_factory=dict)
+    """On waits that a plan or a proposal has broken off. Any leader can send one, so they resume."""
 
 
 class Stage:
@@ -141,14 +143,14 @@ class Stage:
         """Only the first time counts, so a later round does not move a mark."""
         self.marks.setdefault(name, self.elapsed)
 
-    def follow(self) -> None:
-        """Call after an interlude."""
+    def follow(self) -> dict[str, float]:
+        """Call after an interlude. Returns the marks that were its own."""
         self.voting.close()
         self.view, self.round, self.voting = self.ctx.view, 0, self.scope.child()
         self.setbacks, self.signatures = self.waits.failures, Signatures(self.view, self._submit)
         self.outbox.end_height()
-        for name in "proposal", "prevote", "prepared", "precommit":
-            self.marks.pop(name, None)
+        own = (name for name in ("proposal", "prevote", "prepared", "precommit") if name in self.marks)
+        return {name: self.marks.pop(name) for name in own} | {"commit": self.elapsed}
 
     def close(self) -> None:
         self.scope.close()

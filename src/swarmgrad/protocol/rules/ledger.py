@@ -287,6 +287,13 @@ def _make_way(view: View, state: State) -> None:
         state.training.draw = state.beacon[:DRAW_BYTES]
 
 
+def _count_choices(view: View, state: State) -> None:
+    """At a new draw. A leader knows the one that its block would give, and may propose a beat instead."""
+    training, voters = state.training, len(view.grid.voters)
+    hostile_turns = ((state.beats - training.beats_before) * view.hostile + voters // 2) // voters
+    training.choices, training.beats_before = 1 + hostile_turns, state.beats
+
+
 def _cast(view: View, state: State, block: Block) -> Cast:
     """New sizes of batches wait for the next step, unless the old ones may be why this one has failed."""
     efforts = {
@@ -373,6 +380,8 @@ def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
     if block.redraw:
         _make_way(view, state)
     state.beats += beat
+    if state.training.draw != view.state.training.draw:
+        _count_choices(view, state)
     idle = not (block.work or block.redraw or beat or veto)
     going_on = not idle and state.training.draw == view.state.training.draw
     state.training.cast = _cast(view, state, block) if going_on else None

@@ -216,6 +216,10 @@ class Training(_Part, kw_only=True):
     """How often each member has raised its effort."""
     draw: bytes
     """Decides the next step's new batches, checkers and attesters."""
+    choices: int = 1
+    """From how many draws the hostile could pick it, since each of their leaders could end the step."""
+    beats_before: int = 0
+    """The ledger's `beats` as of that draw."""
     cast: Cast | None = None
     """None if the last block has begun the step. It then follows from the rest of the state."""
     terms: Terms | None = None

@@ -234,7 +234,8 @@ class View:
     @cached_property
     def odds(self) -> Fraction:
         """The chance that this step may take of a wrong gradient, and again of a wrong tile."""
-        return step_odds(self.run.steps - self.run.start, self.state.training.step + 1 - self.run.start)
+        run, training = self.run, self.state.training
+        return step_odds(run.steps - run.start, training.step + 1 - run.start) / training.choices
 
     @cached_property
     def places(self) -> int:
