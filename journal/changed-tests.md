@@ -386,7 +386,7 @@ All of these await a second reader.
 | `test_a_burst_of_lies_in_one_slice...` | No check is made twice | None of an honest author | A checker that sees another root computes again |
 | `faults/test_rounds.py` | Everybody trains in each step, framers and a machine that differs are banned | Every drawn honest trainer counts, over 20 steps in place of 6, and a step takes 1.3 turns in place of 2.6. They are convicted, and that machine stops itself | Fewer trainers, and the ladder |
 | `protocol/test_rounds.py` | Trainers fill 70% of the rows | Half of as many rows as they could | No wait counts empty rows |
-| The broken build `jurors_convict_unseen` | One edit | It also bans at a first conviction. With one edit the checker reports the honest suspension | The ladder |
+| The broken build `jurors_convict_unseen` | One edit | Its accuser also keeps to one victim, which goes on computing. With one edit the checker reports the honest suspension | The ladder |
 | `test_an_owner_gains_little...` | The mean of 50 draws | Of 500, with the same limit | One draw in a thousand is 50 times the usual, so 2 to 5% of seeds failed with either cut |
 | `test_a_short_vector_is_still_spread...` | Over any number of columns | Over up to 15 | A run's width cannot follow the grid |
 

@@ -29,6 +29,7 @@ A first conviction suspends and marks, and a second bans. The hard part is that 
 | It flips one value in a task that is not exact | The second pass checks the first value by value, as a checker would. A distance between whole gradients would miss it |
 
 The design had a suspension of 16 blocks. It is 4 steps, since a liar's ban waits for its end, and nothing else rests on its length.
+A convicted member also stays out of the step at hand. Without that, vetoes used up its suspension, and a burst of liars among 100 members chained vetoes for 169 s. Its longest step now takes 71.
 The old rule pardoned everything until the suspension ended. With tiles on the ladder, that would have made forging them free meanwhile.
 
 Two offences still ban at once, since no fault brings them about. One is an equivocation. The other is to call a true exact gradient gross, which honest code never does.

@@ -109,8 +109,13 @@ MUTANTS = {
                 "partial(self._cast, trial)",
                 "lambda _: self._cast(trial, Finding.GUILTY)",
             ),
-            # Otherwise the victim stops computing at its mark, and is only suspended.
-            Edit("protocol/rules/trials/ladder.py", "if peer in state.trials.marks and not", "if not"),
+            # A ban takes two convictions of one peer, which must not stop computing after the first.
+            Edit("protocol/disputes/health.py", "if mark and mark.case and", "if False and"),
+            Edit(
+                "lab/attacks/accusers.py",
+                "if self._hoard and self._hoard[-1][0] == height:",
+                "if vars(self).setdefault('victim', signed.signer) != signed.signer:",
+            ),
         ],
         trials.false_accusations,
         {"no-honest-ban", "ban-evidence", "verify"},

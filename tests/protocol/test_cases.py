@@ -165,6 +165,9 @@ def test_all_that_was_begun_before_a_mark_is_one_offence_and_the_next_bans(court
 def test_a_mark_outlasts_its_suspension_and_counts_in_every_role(court):
     decide(court, accuse(court), Finding.GUILTY)
     court.wait(ladder.SUSPENSION_STEPS)
+    assert court.view.benched == {1}  # Those blocks were all within one step, as vetoes are.
+    court.state.training.step += 1
+    court.wait(1)
     assert not court.view.benched
     court.commit(accusation := court.accusation(0, court.tile(1)[0], Charge.TILE))
     assert decide(court, accusation, Finding.GUILTY) == [("banned", 1)]

@@ -55,4 +55,5 @@ def test_a_leader_can_put_few_out_and_none_in_time_for_a_draw_that_it_knows():
         assert not view.state.training.excluded
         view = after_step(view, silence.owing(view, view.authors))
     assert len(view.state.training.excluded) == view.hostile == 15 and len(view.lines.regulars) == 85
+    assert view.state.training.silences.keys() == view.state.training.excluded
     assert capture(84, 14, view.lines.confirming.lead) * len(view.authors) <= view.odds

@@ -221,6 +221,11 @@ class View:
             return terms.benched
         suspended = self.state.suspended("contributor") | self.state.suspended("author")
         suspended |= self.state.training.pledges.outdated
+        if not (self.state.membership.redraws or self.state.trials.idle_blocks):
+            # Vetoes use up a suspension, and a second lie in the step of a mark would cost nothing.
+            suspended |= {
+                p for p, mark in self.state.trials.marks.items() if mark.step > self.state.training.step
+            }
         return frozenset(self._upheld(Charge.GRADIENT) | suspended | self.state.trials.unfit)
 
     def _upheld(self, charge: Charge) -> set[PeerId]:

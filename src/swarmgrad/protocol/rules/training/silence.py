@@ -43,11 +43,12 @@ def note(view: View, state: State, work: Work, confirmed: Iterable[PeerId]) -> N
     room = view.hostile - sum(step < record.until for record in records.values())
     for peer in sorted(owed, key=view.lines.place.__getitem__):
         strikes, until, since = records.pop(peer, Silence(0, 0, 0))
-        if step >= until:
-            strikes += STRIKE if peer in named else -1
-            if peer in named and room > 0:
-                steps = FIRST_STEPS * GROWTH ** min(strikes // STRIKE - 1, 8)
-                room, until, since = room - 1, step + min(steps, LONGEST_STEPS), state.height
+        if step >= until and peer not in named:
+            strikes -= 1
+        elif step >= until and room > 0:
+            # A miss counts only with a time out, or one long pause would add up to many.
+            steps, strikes = FIRST_STEPS * GROWTH ** min(strikes // STRIKE, 8), strikes + STRIKE
+            room, until, since = room - 1, step + min(steps, LONGEST_STEPS), state.height
         if strikes > 0:
             records[peer] = Silence(strikes, until, since)
     known = state.height - (0 if view.lines.overruling.is_certain else NOTICE_BLOCKS)
