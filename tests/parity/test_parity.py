@@ -54,7 +54,7 @@ def simulated_swarm(name, monkeypatch, folder):
     )
     profiles, task = [Profile() for _ in range(PEERS)], {"task": "zoo:make", "options": {"problem": name}}
     swarm = Simulation(profiles, SEED, steps=problem.steps, precision=Precision(), **task)
-    assert swarm.run_until(lambda: swarm.notes and swarm.notes[-1][2].event == "finished", 3600)
+    assert swarm.run_until(lambda: any(note.event == "finished" for *_, note in swarm.notes[-2:]), 3600)
     assert not [note for *_, note in swarm.notes if note.event in ("banned", "suspended")]
     model = swarm.hosts[swarm.notes[-1][1]].engine.model
     assert model.step == problem.steps

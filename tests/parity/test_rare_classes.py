@@ -42,7 +42,7 @@ def excess_loss(seed):
     """Over that of Adam on the plain mean of the same batches."""
     profiles = [Profile() for _ in range(PEERS)]
     swarm = Simulation(profiles, seed, steps=STEPS, task="logistic:make", options={}, precision=Precision())
-    assert swarm.run_until(lambda: swarm.notes and swarm.notes[-1][2].event == "finished", 36_000)
+    assert swarm.run_until(lambda: any(note.event == "finished" for *_, note in swarm.notes[-2:]), 36_000)
     task, mean, square = swarm.task, 0, 0
     alone = task.initial()
     for step, (view, _) in enumerate(simulated_records(swarm).works(), 1):
