@@ -25,6 +25,7 @@ from swarmgrad.protocol.types.messages import (
     MAX_PIECE_BYTES,
     MAX_STATE_PIECES,
     Base,
+    Give,
     Pruned,
     Status,
     WantBase,
@@ -55,7 +56,7 @@ def invite(swarm, host, inviter):
     state = inviter.peer.ctx.view.state
     host.anchor, host.trust = (
         (state.height, state.tip),
-        trust_in(swarm.run.rules, bases.latest(inviter.store)),
+        trust_in(swarm.run.rules, state, bases.latest(inviter.store)),
     )
 
 
@@ -192,12 +193,12 @@ def answer_with(host, change):
     host.engine.perform = lambda job: change(job, perform(job))
 
 
-def forged(swarm, liar, true, *, sealed=True, signers=(), named=None):
+def forged(swarm, liar, true, *, sealed=True, signers=(), named=None, **changes):
     """A true offer, with a state in which the liar is the only voter."""
     base, child = (decode_block(commit.block) for commit in true.commits[:2])
     state = bases.state_at(liar.store, base.height).draft()
     state.membership.layout = structs.replace(state.membership.layout, seats=(liar.number,))
-    first = encode(structs.replace(base, seal=seal_of(state))) if sealed else true.commits[0].block
+    first = encode(structs.replace(base, seal=seal_of(state), **changes)) if sealed else true.commits[0].block
     state.tip = digest(first)
     second, proof = encode(structs.replace(child, parent=state.tip)), true.commits[1].certificate
     if signers:
@@ -271,6 +272,17 @@ def test_a_peer_that_is_shown_two_proved_bases_of_one_step_stops():
     assert len(set(swarm.noted("forked", sleeper)[0]["blocks"])) == 2 and not swarm.noted("snapshot")
 
 
+def test_a_forger_with_just_enough_keys_loses_to_one_honest_offer():
+    swarm, sleeper = left_behind()
+    liar, lie = swarm.hosts[0], {"signers": [0, 2, 3], "step": 10**5}
+    answer_with(liar, lambda _, got: forged(swarm, liar, got, **lie) if isinstance(got, Base) else got)
+    swarm.stop_running_peers_at(swarm.step + 2)
+    swarm.wait(3)
+    swarm.partition([1], range(2, 6))
+    swarm.start(sleeper)
+    assert swarm.run_until(lambda: swarm.noted("snapshot", sleeper), 30) and not swarm.noted("rejected")
+
+
 def two_ledgers(true_steps, copys_steps):
     """A lone owner's old backup trains on by its false word, while the member that has the truth sleeps."""
     swarm = Simulation([Profile(), Profile()], steps=10**6, rules=Rules(**RULES))
@@ -307,7 +319,9 @@ def test_a_copy_stops_although_the_block_where_the_ledgers_parted_is_pruned(copy
     assert {who for who, _, reason in two_ledgers(90, copys_steps) if reason == VOTED_ELSEWHERE} == {0}
 
 
-def test_a_member_does_not_give_up_its_saved_steps_for_a_copys_longer_ledger():
+def test_a_member_does_not_give_up_its_saved_steps_for_a_copys_longer_ledger(monkeypatch):
+    assert (1, "snapshot", None) not in two_ledgers(30, 150)
+    monkeypatch.setattr("swarmgrad.protocol.rules.state.trust.FEWEST_SIGNERS", 1)
     notes = two_ledgers(30, 150)
     assert (1, "rejected", "it is of another ledger than mine") in notes
     assert (1, "snapshot", None) not in notes
@@ -319,3 +333,70 @@ def test_damage_to_the_blocks_from_before_a_snapshot_stops_nobody():
     assert swarm.run_until(lambda: swarm.noted("snapshot"), 30)
     sleeper.store.append_many(1, [b""] * sleeper.store.height())
     assert takes_part(swarm, sleeper)
+
+
+def lead_astray(swarm, liar, victim):
+    """The liar signs a base with its one key, and nobody else can be heard. Did the victim believe it?"""
+    requests = swarm.sent(WantBase)
+
+    def lie(_, got):
+        if not isinstance(got, Base):
+            return got
+        false = forged(swarm, liar, got, signers=[liar.number])
+        return structs.replace(got, commits=false.commits, pieces=false.pieces, first=0)
+
+    answer_with(liar, lie)
+    swarm.partition([victim.number], {host.number for host in swarm.hosts} - {victim.number, liar.number})
+    swarm.start(victim)
+    swarm.wait(10)
+    assert requests
+    return len({request for host, _, request in requests if host is victim}) > 1
+
+
+@pytest.mark.parametrize("peers", [3, 4, 6])
+def test_one_liar_among_a_few_friends_forges_no_base(peers):
+    swarm, sleeper = left_behind(peers)
+    assert not lead_astray(swarm, swarm.hosts[0], sleeper)
+    swarm.heal()
+    assert takes_part(swarm, sleeper)
+
+
+def test_a_founder_that_was_alone_at_the_last_base_cannot_skip_an_invitations_block():
+    swarm = WatchedSwarm(1, rules={"checkpoint_steps": 64})
+    swarm.advance(66)
+    *_, lost = [swarm.join(Profile()) for _ in range(3)]
+    assert swarm.run_until(lambda: len(swarm.hosts[1].peer.ctx.view.grid.voters) == 4, 30)
+    assert bases.latest(swarm.hosts[1].store).membership.layout.seats == (0,)
+    invite(swarm, lost, swarm.hosts[1])
+    swarm.crash(lost)
+    outrun(swarm, lost.anchor[0])
+    lost.store = MemoryStore(created=True)
+    assert not lead_astray(swarm, swarm.hosts[0], lost)
+    swarm.heal()
+    assert takes_part(swarm, lost)
+
+
+def test_friends_who_take_turns_to_be_awake_alone_each_return_by_whoever_is_there():
+    swarm, _ = left_behind(4)
+    awake, *sleepers = swarm.hosts
+    for host in sleepers[1:]:
+        swarm.leave([host], 30)
+    for host in *sleepers, swarm.hosts[0]:
+        outrun(swarm, swarm.checker.view.height)
+        swarm.start(host)
+        assert takes_part(swarm, host) and swarm.noted("snapshot", host)
+        swarm.leave([awake], 60)
+        awake = host
+
+
+def test_a_state_that_everybody_sends_slowly_arrives_in_the_end():
+    swarm, sleeper = left_behind(4)
+    swarm.stop_running_peers_at(swarm.step + 2)
+
+    def slowly(host, event, feed=swarm.feed):
+        given = host is sleeper and isinstance(event, fx.Received) and isinstance(event.message, Give)
+        return swarm.at(6, lambda: feed(host, event)) if given else feed(host, event)
+
+    swarm.feed = slowly
+    swarm.start(sleeper)
+    assert swarm.run_until(lambda: swarm.noted("snapshot", sleeper), 60) and swarm.noted("rejected", sleeper)

@@ -13,6 +13,7 @@ from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Certificate, Commit, Phase, encode
 from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.messages import Base
 from swarmgrad.protocol.types.signing import member_of
 
 KEYS = [Identity(bytes([number]) * 32) for number in range(12)]
@@ -27,21 +28,30 @@ def prove():
     swarm.advance(1)
     view = ledger.genesis(replace(swarm.run, founders=tuple(MEMBERS[:KNOWN])), swarm.run_id, Verifier())
 
-    def check(*signers, members=MEMBERS, named=None, phase=Phase.PRECOMMIT, since=0, sent=bytes, order=list):
+    def commit(group, named=None, phase=Phase.PRECOMMIT, **fields):
+        block = encode(replace(swarm.checker.blocks[0], **fields))
+        vote = view.domain.vote(fields["height"], 0, phase, digest(block))
+        signature = view.verifier.bls_combine([KEYS[peer].bls_sign(vote) for peer in group])
+        return Commit(block, None, Certificate(0, bitmap.pack(named or group), signature))
+
+    def handover(group, voters, height=50, named=None):
+        return commit(
+            group, named, height=height, seal=replace(seal_of(view.state), voters=bitmap.pack(voters))
+        )
+
+    def check(
+        *signers, members=MEMBERS, since=0, sent=bytes, order=list, first=100, roll=KNOWN, handovers=(), **how
+    ):
         """`signers` are those of the base, and of each block after it."""
+        old = ledger.genesis(replace(swarm.run, founders=tuple(MEMBERS[:roll])), swarm.run_id, view.verifier)
         state, commits, parent = view.state.draft(), [], bytes(32)
         state.height, state.membership.members = 100, members
-        for height, group in enumerate(signers, 100):
-            block = encode(
-                replace(swarm.checker.blocks[0], height=height, parent=parent, seal=seal_of(state))
-            )
-            vote = view.domain.vote(height, 0, phase, parent := digest(block))
-            signature = view.verifier.bls_combine([KEYS[peer].bls_sign(vote) for peer in group])
-            commits.append(Commit(block, None, Certificate(0, bitmap.pack(named or group), signature)))
-        state.tip, known = digest(commits[0].block), trust.trust_in(view.run.rules, view.state)
-        assert (
-            trust.proved(view, replace(known, height=since), order(commits), sent(canonical(state))) == state
-        )
+        for height, group in enumerate(signers, first):
+            commits.append(commit(group, height=height, parent=parent, seal=seal_of(state), **how))
+            parent = digest(commits[-1].block)
+        state.tip, known = digest(commits[0].block), trust.trust_in(view.run.rules, old.state)
+        offer = Base(tuple(order(commits)), handovers=tuple(handover(*each) for each in handovers))
+        assert trust.proved(view, replace(known, height=since), offer, sent(canonical(state))) == state
 
     return check
 
@@ -81,8 +91,30 @@ def test_a_made_up_key_cannot_cancel_the_known_ones(prove, monkeypatch):
         ("out of order", {"since": 101}),
         ("out of order", {"order": lambda commits: commits[::2]}),
         ("another state", {"sent": lambda data: data[:-1]}),
+        ("another state", {"first": 99}),
     ],
 )
 def test_a_false_proof_is_refused(prove, fault, lie):
     with pytest.raises(Invalid, match=fault):
         prove([7], [0, 1, 2], [0, 1, 2], **lie)
+
+
+def test_one_of_four_proves_a_base_once_the_others_have_handed_over(prove):
+    prove([0], [0], roll=4, handovers=[([0, 1, 2], [0, 1]), ([0, 1], [0])])
+
+
+@pytest.mark.parametrize(
+    "handovers",
+    [
+        [],
+        [([0], [0])],
+        [([0, 8, 9], [0])],
+        [([0, 1, 2], [1])],
+        [([0, 1, 2], [0], 0)],
+        [([0], [0], 50, [0, 1, 2])],
+    ],
+    ids=["none", "its own", "with made-up members", "to another", "before my state", "forged"],
+)
+def test_one_of_four_proves_nothing_without_a_true_handover(prove, handovers):
+    with pytest.raises(Invalid, match=r"too few|forged"):
+        prove([0], [0, 8, 9], roll=4, handovers=handovers)

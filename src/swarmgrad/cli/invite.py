@@ -57,7 +57,7 @@ def run(arguments: Namespace) -> None:
     if not (contacts := choose_contacts(state, identity.key, settings.address)):
         raise UserError("no member can be dialled: start a peer with --address, and invite again")
     anchor = (state.height, state.tip) if state.height else None
-    trust: Trust | None = trust_in(view.run.rules, base or state)
+    trust: Trust | None = trust_in(view.run.rules, state, base)
     made_at = int(time.time())
     secrets: Sequence[Secret | None]
     if arguments.renew and continues(home, read_invite(" ".join(arguments.renew)).run_id):

@@ -312,6 +312,8 @@ class SaveCommits(Job[None]):
     """After the last of them."""
     bases: Sequence[State] = ()
     """The state after each of them that is the first to publish a checkpoint."""
+    handovers: Sequence[Commit] = ()
+    """Those of them that change a small set of voters."""
 
 
 @dataclass(frozen=True)
@@ -322,6 +324,7 @@ class SaveBase(Job[None]):
     vital = True
     commits: Sequence[Commit]
     view: View
+    handovers: Sequence[Commit]
 
 
 @dataclass(frozen=True)

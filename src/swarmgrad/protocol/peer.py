@@ -22,7 +22,7 @@ from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.disputes.evidence_backfill import EvidenceBackfill
 from swarmgrad.protocol.disputes.mempool import Mempool
 from swarmgrad.protocol.height import OF_A_HEIGHT, Height, ModelInDoubt
-from swarmgrad.protocol.jobs import ModelState, WalRecord
+from swarmgrad.protocol.jobs import ModelState, SaveBase, WalRecord
 from swarmgrad.protocol.leader import fitting
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.neighbourhood import Neighbourhood
@@ -520,16 +520,16 @@ class Peer:
         self._follow_view()
         return True
 
-    def _jump(self, view: View, tail: Sequence[Commit]) -> None:
+    def _jump(self, base: SaveBase) -> None:
         if not self.ctx.life.takes_blocks:
             return
         with own_state():
             self._drop_height()
             self.recovery.end()
-            self.recovery.skip_to(view.state)
+            self.recovery.skip_to(base.view.state)
             self.replica.halt()
-            blocks = [decode_block(commit.block) for commit in tail]
-            self._chain.jump(view, tail, partial(self.replica.begin_at, view.state, blocks))
+            blocks = [decode_block(commit.block) for commit in base.commits]
+            self._chain.jump(base, partial(self.replica.begin_at, base.view.state, blocks))
         self._follow_view()
 
     def _follow_view(self) -> None:

@@ -13,7 +13,7 @@ import numpy as np
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import DiskError, Invalid, UserError, is_machines_fault
-from swarmgrad.node.compute import bases, checkpoints
+from swarmgrad.node.compute import bases, checkpoints, handovers
 from swarmgrad.node.compute.accuracy import AccuracyCheck
 from swarmgrad.node.compute.calculator import Calculator, NoGradient
 from swarmgrad.node.compute.divergence import is_finite
@@ -421,6 +421,7 @@ class Engine:
         before = state.height - len(job.commits)
         for base in job.bases:
             bases.save(self.store, base)
+        handovers.add(self.store, job.handovers)
         self.store.append_many(before + 1, [encode(commit) for commit in job.commits])
         if before // SNAPSHOT_BLOCKS != state.height // SNAPSHOT_BLOCKS:
             self.store.put(SNAPSHOT, canonical(state))
@@ -428,6 +429,7 @@ class Engine:
 
     @perform.register
     def _save_base(self, job: jobs.SaveBase) -> None:
+        handovers.add(self.store, job.handovers)
         bases.begin_at(self.store, job.commits, job.view.state)
 
     @perform.register
@@ -436,15 +438,17 @@ class Engine:
 
     @perform.register
     def _find_base(self, job: jobs.FindBase) -> Base | None:
+        links = handovers.read(self.store)
         for height in [
             height for height in reversed(bases.heights(self.store)) if height >= job.trust.height
         ]:
             page = self._read_commits(jobs.ReadCommits(height))
-            state = bases.state_at(self.store, height) if witnesses(job.trust, page[1:]) else None
-            if state and (proofs := witnesses(job.trust, page[1:], len(state.membership.members))):
+            offer = Base(tuple(page), handovers=links)
+            state = bases.state_at(self.store, height) if page and witnesses(job.trust, offer) else None
+            if state and (proofs := witnesses(job.trust, offer, len(state.membership.members))):
                 first = self.history.find(stripes.first_step(self.run, state.training.checkpoint[0])) or 0
                 proof, pieces = page[: page.index(proofs[-1]) + 1], bases.pieces(self.store, height)
-                return Base(tuple(proof), tuple(pieces), first if first >= self.store.first() else 0)
+                return Base(tuple(proof), tuple(pieces), first if first >= self.store.first() else 0, links)
         return None
 
     @perform.register

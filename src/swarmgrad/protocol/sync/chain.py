@@ -12,8 +12,7 @@ from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.rules.state.trust import lists
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.state.trust import FEW_VOTERS, lists
 from swarmgrad.protocol.sync.gaps import Gaps
 from swarmgrad.protocol.types.blocks import Block, Commit, decode_block
 from swarmgrad.protocol.types.run import PeerId
@@ -84,22 +83,22 @@ class Chain:
             self._doubted = True
             ctx.forever.run(ReadCommits(anchor[0]), partial(compare, anchor[1]))
 
-    def jump(self, view: View, tail: Sequence[Commit], then: Callable[[], None]) -> None:
-        """Go on from a proved view, which `tail` leads to. `then` runs once that is saved."""
+    def jump(self, base: SaveBase, then: Callable[[], None]) -> None:
+        """Go on from a proved base. `then` runs once that is saved."""
         ctx, known = self._ctx, len(self._ctx.view.state.membership.members)
 
         def saved(_: None) -> None:
             then()
-            self._saved(state, tail[-1])
+            self._saved(state, base.commits[-1])
 
-        ctx.view, self.last, state = view, tail[-1], view.state
+        ctx.view, self.last, state = base.view, base.commits[-1], base.view.state
         self._find_myself(known)
         ctx.note("snapshot", height=state.height, step=state.training.step)
-        ctx.forever.run(SaveBase(tail, view), saved)
+        ctx.forever.run(base, saved)
 
     def extend(self, commits: Sequence[Commit]) -> bool:
         """Accept commits up to the first that is not valid. Returns whether there were any."""
-        ctx, accepted, bases = self._ctx, [], []
+        ctx, accepted, bases, handovers = self._ctx, [], [], []
         for commit in commits[: max(0, self._saved_height + MAX_UNSAVED_BLOCKS - ctx.view.state.height)]:
             known = len(ctx.view.state.membership.members)
             foreign = self.mending and commits is not self._stored
@@ -117,6 +116,9 @@ class Chain:
                 break
             if view.state.training.checkpoint != ctx.view.state.training.checkpoint:
                 bases.append(view.state)
+            old, new = ctx.view.grid.voters, view.grid.voters
+            if min(len(old), len(new)) < FEW_VOTERS and old != new:
+                handovers.append(commit)
             ctx.view = view
             accepted.append(commit)
             self.last = commit
@@ -125,7 +127,7 @@ class Chain:
         state = ctx.view.state
         if accepted:
             ctx.forever.run(
-                SaveCommits(accepted, ctx.view, bases), lambda _: self._saved(state, accepted[-1])
+                SaveCommits(accepted, ctx.view, bases, handovers), lambda _: self._saved(state, accepted[-1])
             )
         return bool(accepted)
 

@@ -1,14 +1,14 @@
 """Going on from a signed state, when the blocks that lead to it are pruned or very many."""
 
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 from math import inf
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import Context, Scope
-from swarmgrad.protocol.jobs import FindBase
+from swarmgrad.protocol.jobs import FindBase, SaveBase
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.net.fetch import SLOW_SECONDS_PER_BYTE, Fetcher
 from swarmgrad.protocol.rules.parts.grid import quorum
@@ -18,7 +18,7 @@ from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.sync.sync import NEAR_BLOCKS
-from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, decode_block, require
+from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, decode_block, require
 from swarmgrad.protocol.types.messages import (
     MAX_COMMITS,
     Base,
@@ -93,7 +93,7 @@ class _Transfer:
             return self._fetcher.get(name, size, self._wait, arrived, [self.source], bulk=True)
         mine, data = self._ctx.view, b"".join(piece.data for piece in self._pieces)
         self._pieces.clear()
-        state = trust.proved(mine, self._known, self.base.commits, data)
+        state = trust.proved(mine, self._known, self.base, data)
         self.view = View(mine.run, mine.domain, mine.verifier, state)
         return self._ask_for_page(self.view)
 
@@ -127,9 +127,7 @@ class _Transfer:
 class Snapshots:
     """I ask a few peers for the latest base that my roll proves. An older one gives me a later roll."""
 
-    def __init__(
-        self, ctx: Context, fetcher: Fetcher, jump: Callable[[View, Sequence[Commit]], None], age: float
-    ) -> None:
+    def __init__(self, ctx: Context, fetcher: Fetcher, jump: Callable[[SaveBase], None], age: float) -> None:
         """`age` is the seconds since my invitation was made or I last voted."""
         self._ctx, self._fetcher, self._jump, self._age = ctx, fetcher, jump, age
         self._informed_at, self._new = inf, not ctx.view.state.height
@@ -194,7 +192,7 @@ class Snapshots:
         view, options = self._ctx.view, self._ctx.options
         named = options.anchor[0] if options.anchor else options.trust.height if options.trust else 0
         own = (view.state.height < named and options.trust) or trust.trust_in(view.run.rules, view.state)
-        return self._reached if self._reached and self._reached.height > own.height else own
+        return self._reached if self._reached and self._reached.height > (own.later or own).height else own
 
     @property
     def complaint(self) -> str:
@@ -216,7 +214,7 @@ class Snapshots:
         if taking_part or self._informed_at == inf:
             self._informed_at = ctx.committed_at if taking_part else ctx.now - self._age
         sources = self._ahead(FAR_BLOCKS)
-        # Where nobody may be hostile one signer proves a base, so a member prefers blocks.
+        # Where nobody may be hostile few signers prove a base, so a member prefers blocks.
         if ctx.options.archive or not (self._new or view.hostile):
             sources = set()
         still = ARCHIVE_STILL_SECONDS if ctx.options.archive else STILL_SECONDS
@@ -247,7 +245,7 @@ class Snapshots:
 
     def on_base(self, peer: PeerId, base: Base) -> None:
         if peer in self._asked:
-            passed = self._ctx.view.state.height if base.first else self._known.height
+            passed = self._ctx.view.state.height if base.first else (self._known.later or self._known).height
             if base.commits and decode_block(base.commits[0].block).height > passed:
                 self._offers.append((peer, base))
             self._asked.remove(peer)
@@ -260,7 +258,8 @@ class Snapshots:
         def rank(offer: tuple[PeerId, Base]) -> tuple[int, ...]:
             """A false offer shows only once it is downloaded."""
             (peer, base), block = offer, offer[1].commits[0].block
-            return peer in self._failed, -counts[block], not base.first, len(base.pieces), -_step_of(base)
+            doubt = peer in self._failed, -trust.support(self._known, base), -counts[block]
+            return *doubt, not base.first, len(base.pieces), -_step_of(base)
 
         self._asked, self._offers = set(), sorted(self._offers, key=rank)
         self._go_on(None, "too few of the members that I know have signed it")
@@ -281,7 +280,8 @@ class Snapshots:
         elif not self._objection(best, best.view.state):
             self._reached = trust.trust_in(best.view.run.rules, best.view.state)
             if best.base.first:
-                self._jump(best.view, best.tail)
+                members = len(best.view.state.membership.members)
+                self._jump(SaveBase(best.tail, best.view, trust.checkable(best.base.handovers, members)))
 
     def _ended(self, best: _Transfer | None, transfer: _Transfer, fault: str) -> None:
         """Once one base is proved, I look only at others of its step."""

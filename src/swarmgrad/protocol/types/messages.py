@@ -253,7 +253,7 @@ class Pruned(Record, tag="pruned", frozen=True):
     """You get no later state either, since one of those blocks banned you."""
 
 
-class Trust(Record, frozen=True):
+class Roll(Record, frozen=True):
     """Whose votes prove a state from `height` on: those of more than `faulty` of `signers`."""
 
     height: Count
@@ -262,6 +262,12 @@ class Trust(Record, frozen=True):
     """Of the first so many members. Any later state lists them."""
     signers: Bitmap
     faulty: Count
+    voters: Bitmap
+
+
+class Trust(Roll, frozen=True):
+    later: Roll | None = None
+    """An invitation's roll is its last base's. From the invitation's own block on, this one holds instead."""
 
 
 class WantBase(Record, tag="want-base", frozen=True):
@@ -276,6 +282,8 @@ class Base(Record, tag="base", frozen=True):
     pieces: Annotated[tuple[tuple[Digest, PieceBytes], ...], Meta(max_length=MAX_STATE_PIECES)] = ()
     first: Count = 0
     """The first block that its checkpoint needs, unless I have pruned that."""
+    handovers: Annotated[tuple[Commit, ...], Meta(max_length=MAX_COMMITS)] = ()
+    """Blocks that changed a small set of voters, in order."""
 
 
 class Compare(Record, tag="compare", frozen=True):

@@ -2,27 +2,32 @@
 
 An honest voter precommits only a block whose parent is committed. So a base is true once its descendants have
 more signers from a known roll than can be faulty. Its own certificate proves nothing, as the block may lose.
+In a roll too small for a liar that would be any one key, so it also takes three, or voters that had the say.
 """
 
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
+from math import inf
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import asdict, replace
 
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.protocol.rules.parts.grid import quorum, tolerated
+from swarmgrad.protocol.rules.parts.grid import fewest_voters, quorum, tolerated
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Commit, Phase, decode_block, encode, parse, require
-from swarmgrad.protocol.types.messages import Trust
-from swarmgrad.protocol.types.run import Member, Rules
+from swarmgrad.protocol.types.messages import Base, Roll, Trust
+from swarmgrad.protocol.types.run import Member, PeerId, Rules
 
 TRUST_DAYS = 30
 """For so long a roll vouches for later states. Those who have left it may since have sold their keys."""
+FEWEST_SIGNERS, FEW_VOTERS = tolerated(1) + 1, fewest_voters(1)
+"""Both are those of the least roll that allows for a liar."""
 
 
 class _Members(Struct):
@@ -42,50 +47,90 @@ def _digest_of(members: Iterable[Member]) -> bytes:
     return digest(b"".join(member.key + member.bls_key for member in members))
 
 
-def trust_in(rules: Rules, state: State) -> Trust:
-    members, layout = state.membership.members, state.membership.layout
-    signers = roll.members(state).union(layout.seats) - state.membership.banned
+def _roll_of(rules: Rules, state: State) -> Roll:
+    members, layout, banned = state.membership.members, state.membership.layout, state.membership.banned
+    voters = set(layout.seats) - banned
+    signers = bitmap.pack(roll.members(state) | voters)
     faulty = tolerated(max(roll.hostile(rules, state), layout.hostile))
-    return Trust(state.height, len(members), _digest_of(members), bitmap.pack(signers), faulty)
+    return Roll(state.height, len(members), _digest_of(members), signers, faulty, bitmap.pack(voters))
 
 
-def lists(trust: Trust, members: Sequence[Member]) -> bool:
+def trust_in(rules: Rules, state: State, base: State | None = None) -> Trust:
+    """With the last `base` before the state, that one can be proved too."""
+    first, last = _roll_of(rules, base or state), _roll_of(rules, state)
+    return Trust(**asdict(first), later=None if replace(last, height=first.height) == first else last)
+
+
+def _roll_for(trust: Trust, base: Commit) -> Roll:
+    return trust.later if trust.later and decode_block(base.block).height >= trust.later.height else trust
+
+
+def lists(known: Roll, members: Sequence[Member]) -> bool:
     """Whether these begin with the known members, as those of every later state do."""
-    return _digest_of(members[: trust.members]) == trust.keys
+    return _digest_of(members[: known.members]) == known.keys
 
 
-def witnesses(trust: Trust, descendants: Iterable[Commit], members: int | None = None) -> list[Commit]:
-    """The first that together prove their base, or none. The base has the keys of so many `members`."""
-    signed, found = set[int](), []
-    for commit in descendants:
-        signers = bitmap.unpack(commit.certificate.signers)
-        known = {peer for peer in bitmap.among(trust.signers, signers) if peer < trust.members}
-        if known - signed and (members is None or signers[-1] < members):
-            signed |= known
+def _signers(commit: Commit) -> list[PeerId]:
+    return bitmap.unpack(commit.certificate.signers)
+
+
+def checkable(commits: Iterable[Commit], members: float) -> list[Commit]:
+    """By the keys of so many members."""
+    return [commit for commit in commits if max(_signers(commit), default=members) < members]
+
+
+def _suffice(known: Roll, signed: set[PeerId], groups: Iterable[bytes]) -> bool:
+    """Under three must be a quorum of one of these sets of voters, with those whose keys I cannot know."""
+    return len(bitmap.among(known.signers, signed)) >= FEWEST_SIGNERS or any(
+        sum(peer in signed or peer >= known.members for peer in voters) >= quorum(len(voters))
+        for voters in map(bitmap.unpack, groups)
+    )
+
+
+def witnesses(trust: Trust, offer: Base, members: float = inf) -> list[Commit]:
+    """The first descendants that together prove the base, or none. It has the keys of so many `members`."""
+    known = _roll_for(trust, offer.commits[0])
+    groups, signed, found = [known.voters], set[PeerId](), []
+    for commit in checkable(() if known.faulty else offer.handovers, members):
+        block, signers = decode_block(commit.block), {p for p in _signers(commit) if p < known.members}
+        if block.seal and block.height > known.height and _suffice(known, signers, groups):
+            groups.append(block.seal.voters)
+    for commit in checkable(offer.commits[1:], members):
+        if new := {peer for peer in _signers(commit) if peer < known.members} - signed:
+            signed |= new
             found.append(commit)
-            if len(signed) > trust.faulty:
+            if len(bitmap.among(known.signers, signed)) > known.faulty and _suffice(known, signed, groups):
                 return found
     return []
+
+
+def support(trust: Trust, offer: Base) -> int:
+    """How many known members are said to have signed, up to twice the faulty and one."""
+    known = _roll_for(trust, offer.commits[0])
+    signed = {peer for commit in offer.commits[1:] for peer in _signers(commit)}
+    return min(len(bitmap.among(known.signers, signed)), 2 * known.faulty + 1)
 
 
 def are_linked(commits: Iterable[Commit]) -> bool:
     return all(decode_block(child.block).parent == digest(one.block) for one, child in pairwise(commits))
 
 
-def proved(view: View, trust: Trust, commits: Sequence[Commit], data: bytes) -> State:
-    """The state in `data`, if it is that after the first of `commits`, and the others prove that block."""
+def proved(view: View, trust: Trust, offer: Base, data: bytes) -> State:
+    """The state in `data`, if it is that after the offer's first block, and the others prove that block."""
+    commits, known = offer.commits, _roll_for(trust, offer.commits[0])
     base, tip, verifier = decode_block(commits[0].block), digest(commits[0].block), view.verifier
-    require(base.height >= trust.height and are_linked(commits), "its blocks are out of order")
+    require(base.height >= known.height and are_linked(commits), "its blocks are out of order")
     hashed = digest(data.replace(encode(tip), encode(None)))
     require(base.seal and base.seal.state == hashed, "its block names another state")
     members = parse(_KEYS, data).membership.members
-    require(lists(trust, members), "it has other members")
-    proofs = witnesses(trust, commits[1:], len(members))
+    require(lists(known, members), "it has other members")
+    proofs = witnesses(trust, offer, len(members))
     require(proofs, "too few known members have signed it")
+    proofs += checkable(offer.handovers, len(members))
     # One made-up key could cancel the known ones in a sum.
-    for peer in {peer for commit in proofs for peer in bitmap.unpack(commit.certificate.signers)}:
+    for peer in {peer for commit in proofs for peer in _signers(commit)}:
         new = members[peer]
-        owned = peer < trust.members or verifier.verify_possession(new.key, new.bls_key, new.bls_proof)
+        owned = peer < known.members or verifier.verify_possession(new.key, new.bls_key, new.bls_proof)
         require(owned, "a signer has no proof of its key")
     for commit in proofs:
         proof, height = commit.certificate, decode_block(commit.block).height
@@ -93,7 +138,10 @@ def proved(view: View, trust: Trust, commits: Sequence[Commit], data: bytes) -> 
         keys = [members[peer].bls_key for peer in bitmap.unpack(proof.signers)]
         require(verifier.bls_verify(keys, vote, proof.signature), "a certificate is forged")
     state = parse(_STATE, data)
-    require(state.tip == tip and seal_of(state) == base.seal, "its block names another state")
+    require(
+        (state.height, state.tip, seal_of(state)) == (base.height, tip, base.seal),
+        "its block names another state",
+    )
     return state
 
 
