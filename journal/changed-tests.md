@@ -323,13 +323,16 @@ A leave for good whose heir never saves its block had lost its case of four memb
 
 ## With pruning
 
-These await a second reader.
+A second reader compared the first four rows with their old forms, and found each as strict. The first fails if nothing is pruned. The relay's tests now count more bytes against the same limits.
+The test at the least disk still demands that step 1 is pruned. The last row is that reader's own, and awaits another.
 
 | Old test | New test | Why |
 |---|---|---|
 | `test_the_ledger_levels_off_while_the_voters_stay_the_same`, an expected failure, summed the blocks from height 1 | The same steps and limit, on all stored blocks and states. A peer keeps 50 recent blocks in it, not 1,024 | From height 1 a pruned ledger sums to nothing. Its 400 steps are fewer than the blocks that a peer keeps on purpose, so unchanged it would still fail |
 | `test_a_lone_relay_keeps_to_the_least_disk_that_it_may_join_with` and the test before it counted bundles | The same limits, on all packs but aggregates, and on the most blobs ever held | No bundle is saved any more, and the peak is now within a step |
 | `test_a_peer_that_prunes_verifies_while_it_runs` gave history 100 kB | It gives the least that `join` takes | Slices have grown, so `join` refused that limit |
+| `test_invited_blocks.py` named the block just after a start, and its first test was an expected failure | It is named before the start, as `join` does. The first test passes, and also demands the right refusal | The comparison is now made as a peer starts |
+| `test_a_member_does_not_give_up_its_saved_steps_for_a_copys_longer_ledger` | The same, with one signer allowed. It also runs under today's rule, and demands that no snapshot is taken | The copy can no longer prove a base, so the guard behind the proof would go untested |
 
 ## With a line for every gradient
 

@@ -30,7 +30,7 @@ A peer sends its roll to three others. Each offers the latest base that this rol
 
 ## What the plan missed
 
-- **A small roll.** Under seven members one signer proves a base, although a block takes a quorum. A lone owner's restored copy could thus have pulled a member off the ledger that held its saved steps.
+- **A small roll.** Under seven members one signer proved a base, although a block takes a quorum. A lone owner's restored copy could thus have pulled a member off the ledger that held its saved steps.
   So the new state must keep the peer's own members, bans, first step and every member's last sign of life. A voter also asks for no state while a quorum is level with it.
 - **An old disk.** A peer found out that it was a restored copy by meeting its own forgotten vote in a block, and a snapshot skips those blocks. It now reads the same from `seen` in the state.
 - **A lost database.** Its peer would have had only its first invitation, and so needed its owner after 30 days. A running peer now writes the same facts to a file of its own (`node/bookmark`).
@@ -38,9 +38,24 @@ A peer sends its roll to three others. Each offers the latest base that this rol
 - **Pages in the way.** At first a newcomer went on replaying while it fetched the state. In two of three real joins it replayed about 1,000 blocks or more and took 8 s, and in the one that was traced the transfer timed out behind those pages.
   It now asks for no blocks during a transfer, until one has failed.
 
+## Small rolls
+
+[One liar among friends could forge a base](bugs/one-key-forges-a-snapshot.md). These cures were weighed, and only the last was built.
+
+| Cure | Verdict |
+|---|---|
+| Always ask for a quorum of the known voters | Friends sleep, and one trains alone. Whoever left first would need a new invitation on most mornings |
+| Take one signer only after a wait, if nobody objects | The liar wins whenever the others sleep, or it is the only relay |
+| Keep every block that changes the voters | It grows with each night |
+| Keep such a block until a later one has all its signers | Whoever would believe the first believes the second, so a path to the present voters always remains. A block also stays if an offered base lies between the two |
+
+A peer that jumps stores the handovers that it was shown, or it could not prove the night that it slept through to the next sleeper. Their signatures are all checked, so that a liar's cannot displace true ones.
+In 80 random schedules of sleeping, joining and leaving among up to six members, all of 171 snapshots were taken, and no peer ended with over 12 handovers.
+
 ## What remains
 
 - A forgery takes about 18% of a roll's keys, where a chain of blocks takes two-thirds of its voters. That is the price of skipping. An archive replays while anybody has the blocks.
+- Only a state proves the key of a member who joined later, and a forger makes the state. So such voters count as having signed. Once one known member and those are a quorum, that member can forge a base.
 - A peer that is not to be fooled by a liar that once was alone on the roll still needs [a late invitation](bugs/lost-disk-follows-a-past-only-voter.md).
 - Two bases of one step stop a peer. A forger that has enough keys just picks another step, so this catches accidents.
 - A copy of an only voter that has pruned all the heights which the others hold is not told that it is a copy. They refuse its state.

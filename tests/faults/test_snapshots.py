@@ -25,7 +25,6 @@ from swarmgrad.protocol.types.messages import (
     MAX_PIECE_BYTES,
     MAX_STATE_PIECES,
     Base,
-    Give,
     Pruned,
     Status,
     WantBase,
@@ -394,7 +393,7 @@ def test_a_state_that_everybody_sends_slowly_arrives_in_the_end():
     swarm.stop_running_peers_at(swarm.step + 2)
 
     def slowly(host, event, feed=swarm.feed):
-        given = host is sleeper and isinstance(event, fx.Received) and isinstance(event.message, Give)
+        given = isinstance(event, fx.Done) and isinstance(event.request.job, jobs.ReadBlobs)
         return swarm.at(6, lambda: feed(host, event)) if given else feed(host, event)
 
     swarm.feed = slowly
