@@ -57,3 +57,10 @@ def test_a_leader_can_put_few_out_and_none_in_time_for_a_draw_that_it_knows():
     assert len(view.state.training.excluded) == view.hostile == 15 and len(view.lines.regulars) == 85
     assert view.state.training.silences.keys() == view.state.training.excluded
     assert capture(84, 14, view.lines.confirming.lead) * len(view.authors) <= view.odds
+
+
+def test_a_member_whom_the_others_pass_over_owes_no_check_however_many_are_slow():
+    view = WatchedSwarm(8, options=ROUNDS).checker.view
+    view = with_fields(view, state=view.state.draft())
+    view.state.training.efforts = dict.fromkeys(range(3), (4, 0))
+    assert silence.owing(view, view.authors) == set(range(3, 8))

@@ -22,13 +22,18 @@ NOTICE_BLOCKS = 12
 """An honest leader comes within so many. Until then the hostile may know the draw, and could pick a line."""
 
 
+def _slow(view: View, state: State) -> set[PeerId]:
+    """Nobody counts on their checks."""
+    return {p for p in view.lines.checkers if state.effort_of(p)[0] < FULL_EFFORT or p in state.trials.marks}
+
+
 def owing(view: View, confirmed: Iterable[PeerId]) -> set[PeerId]:
     """The trainers, and the fronts of confirmed rounds' lines."""
     if not view.run.task.has_rounds:
         return set()
     lines, authors = view.lines, view.authors
     fronts = (islice(lines.line(author), lines.standard(author).lead) for author in confirmed)
-    return set(authors.union(*fronts) & lines.regulars)
+    return set(authors.union(*fronts) & lines.regulars) - _slow(view, view.state)
 
 
 def note(view: View, state: State, work: Work, confirmed: Iterable[PeerId]) -> None:
@@ -52,7 +57,7 @@ def note(view: View, state: State, work: Work, confirmed: Iterable[PeerId]) -> N
         if strikes > 0:
             records[peer] = Silence(strikes, until, since)
     known = state.height - (0 if view.lines.overruling.is_certain else NOTICE_BLOCKS)
-    slow = {p for p in view.lines.checkers if state.effort_of(p)[0] < FULL_EFFORT or p in state.trials.marks}
+    slow = _slow(view, state)
     training.slow = slow if SLOW_ONE_IN * len(slow) <= len(view.lines.checkers) else set()
     out = {p: record for p, record in records.items() if step < record.until and p not in training.slow}
     training.excluded = {peer for peer, record in out.items() if record.since <= known}
