@@ -6,7 +6,9 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.step.column import Column
+from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.types.statements import Call, Checked, Result
+from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 
 LIE = bytes([1] * 32)
 
@@ -73,3 +75,20 @@ def test_the_next_leader_cannot_call_off_the_checks_of_this_round():
     calls = WatchedSwarm.sent(skirmish.simulation, Call)
     skirmish.run()
     assert calls and not any(block.round for block in skirmish.checker.blocks)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="checkers give up on an author that is swamped")
+def test_a_leader_cannot_swamp_an_honest_author_of_a_task_that_is_not_exact(monkeypatch):
+    """Hostile leaders overlook all that confirms member 0."""
+
+    def partisan(reports, author, root, confirms=Reports.confirms):
+        stage = reports._stage
+        blind = author == 0 and stage.step > 1 and stage.leader == stage.ctx.me in skirmish.attackers
+        return not blind and confirms(reports, author, root)
+
+    monkeypatch.setattr(Reports, "confirms", partisan)
+    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
+    machines = [Profile(1, delay_seconds=0.03, upload_bytes_per_second=20e6 / 8) for _ in range(14)]
+    options = {"machines": machines, "task_options": {"floats": 4000}, "scale": 2000}
+    skirmish = Skirmish("swarmgrad.lab.attacks.checks:Disown", 14, 30, **options)
+    assert 0 not in skirmish.run_until(lambda: 0 in skirmish.suspended, further=1).suspended

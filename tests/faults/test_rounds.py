@@ -139,6 +139,13 @@ def test_checkers_who_frame_honest_trainers_are_convicted_and_keep_none_out():
     assert swarm.leaves_out() <= swarm.hostile
 
 
+@pytest.mark.usefixtures("no_second_chance")
+def test_marked_checkers_who_frame_honest_trainers_are_banned():
+    swarm = Swarm(14, "Frame")
+    swarm.reach(6)
+    assert swarm.checker.view.state.membership.banned == swarm.hostile
+
+
 @pytest.mark.parametrize("attack", ["Favour", "Shirk"])
 def test_checkers_cannot_choose_whose_rounds_count_and_cost_little_time(attack):
     swarm = Swarm(14, attack)

@@ -204,7 +204,7 @@ class PaysUnconfirmed(Attack):
 def test_a_debt_that_is_withheld_or_paid_with_a_lie_forces_no_redraw(monkeypatch, pays):
     monkeypatch.setattr(PaysUnconfirmed, "pays", pays)
     attack, rounds = f"{__name__}:PaysUnconfirmed", {"floats": 64, "local_steps": 2}
-    for seed in range(2 if pays else 1):
+    for seed in range(12 if pays else 1):
         swarm = WatchedSwarm(8, hostile=[7], attack=attack, options=rounds, seed=seed)
         swarm.advance(2 * debts.RESEND_STEPS)
         assert not any(block.redraw for block in swarm.checker.blocks)

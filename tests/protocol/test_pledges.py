@@ -196,6 +196,15 @@ def test_a_short_lead_refutes_no_checker(swarm):
     assert voter.reports.refutes(AUTHOR, LIE, dissenter)
 
 
+def test_the_hostile_and_one_failing_machine_cannot_refute_an_author(swarm):
+    """Six of the forty may be hostile. A checker whose device fails signs no root, as they do."""
+    voter = Voter(swarm)
+    voter.hear(AUTHOR, b"", 10, 17)
+    assert not voter.reports.refutes(AUTHOR, voter.reports.pledge(AUTHOR), AUTHOR)
+    voter.hear(AUTHOR, b"", 17, 18)
+    assert voter.reports.refutes(AUTHOR, voter.reports.pledge(AUTHOR), AUTHOR)
+
+
 def test_a_leader_cannot_drop_a_pledge_by_leaving_its_gradient_out(swarm):
     voter, block = Voter(swarm), swarm.blocks[3]
     block = replace(block, work=replace(block.work, roots=replace(block.work.roots, authors=b"", roots=b"")))

@@ -141,7 +141,7 @@ class Checker:
         members, hosts = self.view.state.membership.members, self._simulation.hosts
         numbers = {host.identity.key: host.number for host in hosts}
         present = self.view.grid.voters - self.view.state.trials.unfit - self.view.state.membership.away
-        for peer in roots.keys() & self.view.pledged.keys():
+        for peer in roots.keys() & self.view.pledged.keys() if self.hostile else ():
             if (step, peer, roots[peer][:8].hex()) not in self._checked:
                 self._repeat(pledging.content(self.view.pledged[peer])[0])
         for column, result in enumerate(work.slices):

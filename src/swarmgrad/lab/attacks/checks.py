@@ -22,9 +22,12 @@ from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.step.column import VERSIONS
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Inspect, WantInputs
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     Call,
+    Checked,
     Input,
+    Result,
     Statement,
     Strays,
     Tile,
@@ -103,6 +106,24 @@ class Dismiss(Attack):
     def on_height(self) -> None:
         if (view := self.ctx.view).leader(1) == self.ctx.me:
             self.send(self.victims, self.ctx.sign(Call(view.height, 1, 1, ())))
+
+
+class Disown(Attack):
+    """Tells allied leaders that it cannot confirm member 0's gradient. They ask everybody else to try."""
+
+    punishable: ClassVar[bool] = False
+
+    def on_height(self) -> None:
+        ctx, view, victim = self.ctx, self.ctx.view, PeerId(0)
+        if view.leader(0) not in self.allies or victim not in view.authors:
+            return
+        spec = gradients.due(view, victim, self.state_hash)
+        none = Result(victim, spec.effort, spec.draw, b"")
+        self.tell_leaders(Checked(view.opened, spec.step, spec.state_hash, (none,)))
+        if view.leader(0) == ctx.me:
+            everybody = tuple(sorted(view.grid.voters))
+            wanted = tuple((author, everybody if author == victim else ()) for author in sorted(view.authors))
+            self.send(self.victims, ctx.sign(Call(view.height, 0, 1, wanted)))
 
 
 class Coy(Attack):

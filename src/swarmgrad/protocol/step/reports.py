@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.rules.parts.lines import Lines, Standard
 from swarmgrad.protocol.rules.training import bounds, gradients, pledging
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.step.coin import Coin, Way
@@ -141,13 +142,18 @@ class Reports:
     def confirmed(self, author: PeerId) -> bytes | None:
         return next((root for root in self.words[author] if self.confirms(author, root)), None)
 
+    def doubting(self, lines: Lines) -> Standard:
+        """What dissent takes. An honest checker whose machine fails signs no root, just as a liar may."""
+        needed = lines.overruling
+        return needed._replace(certain=max(needed.certain, self._stage.view.tolerated + 1))
+
     def _against(self, author: PeerId, root: bytes, *, own: bool) -> tuple[Way, Mapping[PeerId, Word]] | None:
         """Liars fill one short line in 200, so none of those may refute an honest checker."""
         for other in self.words[author]:
             if other != root and (way := self._confirming(author, other, sure=True)):
                 return way, self.backers(author, other)
         dissenters = self.dissenters(author, root) if own else {}
-        ways = [Way(way.lines, way.lines.overruling) for way in self.ways(author, root)]
+        ways = [Way(way.lines, self.doubting(way.lines)) for way in self.ways(author, root)]
         return (way, dissenters) if dissenters and (way := self._met(author, ways, dissenters)) else None
 
     def refutes(self, author: PeerId, root: bytes, signer: PeerId) -> bool:

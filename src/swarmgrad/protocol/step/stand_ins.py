@@ -118,7 +118,7 @@ class StandIns:
         backers, dissenters = reports.backers(author, root).keys(), reports.dissenters(author, root).keys()
         side, (lines, standard) = backers - {author}, reports.ways(author, root)[0]
         if len(dissenters) > len(side):
-            side, standard = set(dissenters), lines.overruling
+            side, standard = set(dissenters), reports.doubting(lines)
             if not standard.is_certain:
                 # Each of its allies that I ask undoes one dissenter, which would take one call after another.
                 standard = standard._replace(lead=min(standard.lead * 3 // 2, standard.certain))
