@@ -15,6 +15,7 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.training import confirmations, pledging
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
+from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Phase, Signed, Work, decode_block
 from swarmgrad.protocol.types.statements import Statement, Vote
@@ -158,9 +159,9 @@ class Checker:
         """The hostile sometimes fill a late line. Its pledge must be true all the same."""
         for host in self._simulation.hosts:
             able = host.number not in self.hostile and self._simulation.step_of(host) == spec.step - 1
-            root = host.engine.perform(Repeat(spec, lambda: True)) if able and host.engine else None
-            if isinstance(root, bytes):
-                return self._checked.add((spec.step, spec.peer, root[:8].hex()))
+            true = host.engine.perform(Repeat(spec, lambda: True)) if able and host.engine else None
+            if isinstance(true, Answer):
+                return self._checked.add((spec.step, spec.peer, true.root[:8].hex()))
         return None
 
     def _most_hostile(self) -> int:
