@@ -336,7 +336,7 @@ The test at the least disk still demands that step 1 is pruned. The last row is 
 
 ## With a line for every gradient
 
-All of these await a second reader.
+These have had [a second reading](#second-reading-of-lines-and-rounds).
 
 | Old test | New test | Why |
 |---|---|---|
@@ -354,12 +354,42 @@ All of these await a second reader.
 | `test_noise.py`: sure of only some examples, an expected failure | 48 steps in place of 12 | Each checker lets a first near miss pass, so the bug shows later |
 | `test_debts.py`: nothing but debts | The debtor computes quicker | Its first new input had won a race by luck |
 
-## With late lines, awaiting a second reader
+## With late lines
 
 | Test | Change | Why |
 |---|---|---|
 | `lab/promises.py`: no step holds an unchecked gradient | If no honest host has repeated a pledged gradient, the checker computes it, and it must be true | The hostile fill about one late line in 200, which the rules allow for a true gradient |
 | `test_attacks_on_checks.py`: a burst costs one exchange | Interludes are not counted as redone exchanges | A block of pledges ends none |
+
+## Second reading of lines and rounds
+
+This covers the two tables above, and the rows on `test_rounds.py` and `test_waiting.py` below. The broken builds were read and not run.
+
+| Change | Verdict |
+|---|---|
+| The deleted tests of audits, vetoes and challenges | Their mechanisms are gone. The promise checker is stricter than they were, since it fails any run in which a lie counts |
+| Time limits with a gradient more for each checker | The workloads are the same, and the limits grew by what a step now computes |
+| `test_catching_up.py`, `test_comings_and_goings.py`, `test_debts.py`, `test_roll.py`, `test_decoy_blocks.py`, `test_exhibits.py` | As strict. Only the set-up or the name of an event differs |
+| `test_old_disks.py`: the only voter | As strict. A step that only the lost disk held cannot be kept |
+| `test_shams.py` | Stricter: no juror may compute before it has the exhibit |
+| The broken builds | `gradient-audit` and `signs-its-gradient` are stricter. **Weaker:** no broken build fails `no-free-lie` any more. `tile-audit` fails at the first wrong tile, long before it would |
+| `lab/promises.py` computes a pledged gradient itself | It was **weaker** than it need be, and excused unchecked pledges in a swarm without attackers. Restored for those. It had also ignored its own result since that became an `Answer`, and so failed two sound runs |
+| A burst's interludes, and `test_waiting.py` | As strict |
+| `faults/test_rounds.py`: framers are convicted | It was **weaker**, as nothing showed their ban. A second test now does, within the old six steps, with marked members |
+| The rest of both `test_rounds.py` | As strict for honest trainers, over more steps. A slow or restarted member is now seen to count in one step that draws it |
+
+These changes had no row.
+
+| Change | Verdict |
+|---|---|
+| `test_debts.py`: a debt that is paid with a lie went from 12 seeds to 2 | Restored to 12. Its assertion is stricter |
+| `test_bad_batches.py`, `test_flipped_bits.py` and `test_near_misses.py` lost `audit_rate = 1` | As strict, since every gradient is checked |
+| `test_dialable_attackers.py`: a resting owner in place of a suspended one | As strict. No rule suspends an owner |
+| `test_flaky.py` counted only suspensions as a contributor | As strict. Sitting out after a refutation is new |
+| The two stale gradients among the broken builds have no checkers, in place of lenient audits | As strict. They must fail the same checks |
+| `test_others_bytes.py`: a copied signature | As strict, on `Reports` in place of the checker |
+| `test_attacks_on_trials.py`: an accusation that lapses deposes no leader | Deleted. No accusation ends a round |
+| `test_delays.py`, `test_nights.py` | Stricter: expected failures now pass |
 
 ## Beats
 

@@ -28,6 +28,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A SIGTERM as a break begins or ends kills the peer, or is lost](sigterm-around-a-break.md)
 - [Training resumes slowly after faults](slow-resumption.md)
 - [A view of a weight kept its first values](stale-view-of-a-weight.md)
+- [A hostile leader can make an honest author sit out](swamped-author-sits-out.md)
 - [Three hangs or exits were never explained](unexplained-hangs.md)
 - [Weight decay erased unused weights, and is still wrong for those that few batches reach (M10)](unused-weights-decay.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
