@@ -12,7 +12,6 @@ GREEDY = {
     "striped_power_cuts": "disk",
     "striped_disks": "disk",
     "allied_tiles": "cores",
-    "lasting_allied_tiles": "cores",
 }
 """The trials that need gigabytes, or 40 peers."""
 

@@ -74,6 +74,12 @@ MUTANTS = {
         trials.wrong_gradients,
         {"gradient-audit", "signs-its-gradient"},
     ),
+    "one_checker": Mutant(
+        [NO_CHECKERS._replace(new="= ring, Standard(1, 1),")],
+        trials.quiet_pair,
+        {"gradient-audit"},
+        frozenset({"trains-on-state", "signs-its-gradient"}),
+    ),
     "rounds_never_finished": Mutant(
         [
             Edit(

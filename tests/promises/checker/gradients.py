@@ -24,6 +24,8 @@ from swarmgrad.tasks.rounds.rounds import Rounds, seed_of_step
 
 FULL_EFFORT, SETTLING_TRIES = 8, 64
 OLDEST_INPUT_STEPS = 16
+LATE_LEAD = 3
+"""The fewest checks of a gradient in a large swarm: see docs/specification.md."""
 
 
 class Notes:
@@ -83,6 +85,16 @@ def _only_published(notes: Notes, *, exact: bool) -> Verdict:
     return verdict
 
 
+def _checked(author: int, others: set[int], attackers: set[int], due: int, *, pledged: bool) -> bool:
+    """Allies may sign unseen, so only an honest author shows how many checks a build demands.
+
+    They may also fill a late line. `signs-its-gradient` shows that such a gradient was true all the same.
+    """
+    if author not in attackers:
+        return len(others) >= due
+    return bool(others - attackers) or (pledged and len(others) >= LATE_LEAD)
+
+
 def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
     """Each honest input that was used is from published parameters, and every input was checked first."""
     trained, audited = Verdict("trains-on-state"), Verdict("gradient-audit")
@@ -92,6 +104,7 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
     folders = {
         Home(key.parent).identity().key: int(key.parent.name) for key in swarm.directory.glob("peers/*/key")
     }
+    gone = {event["peer"]: event["height"] for _, event in history.of("left", "banned", "expired")}
     for view, work in _works(swarm):
         step = view.state.training.step + 1
         for spec in _used(view, work):
@@ -102,13 +115,15 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
                 )
         deadline = applied.get(step, inf) + history.skew
         alone = len(view.grid.voters - view.state.membership.away) == 1
+        hostile = {peer for peer in history.attackers if gone.get(peer, inf) >= view.height}
+        due = max(min(len(hostile), LATE_LEAD), 1)
         for spec in () if alone else _used(view, work):
             author = folders[view.state.membership.members[spec.peer].key]
             computers = notes.computers(spec.batch_seed.hex(), spec.step, spec.effort)
             others = {peer for peer, time in computers.items() if time < deadline} - {author}
             audited.expect(
-                bool(others - history.attackers if author in history.attackers else others),
-                f"step {step} was applied before anybody had checked peer {author}'s gradient",
+                _checked(author, others, history.attackers, due, pledged=spec.peer in view.pledged),
+                f"step {step} was applied when only {sorted(others)} had checked peer {author}'s gradient",
             )
     return [trained, _only_published(notes, exact=run.calibration.exact), audited]
 

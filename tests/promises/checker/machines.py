@@ -143,7 +143,6 @@ DESIGNS = {
         punch_odds=0,
         lone_address=True,
     ),
-    # Only allies get a wrong tile committed, so only this design tries `no-free-lie`.
     "allies": Design(40, 300, 0.2, "allies:FriendlyTile", _churn(40)),
     # In these three every honest founder leaves, the organizer too.
     "exodus": Design(

@@ -2,7 +2,6 @@
 
 import json
 import re
-from collections import Counter
 from itertools import pairwise
 from math import sqrt
 
@@ -13,16 +12,10 @@ from safetensors import safe_open
 from checker.history import HOLDING, History
 from checker.swarm import Swarm
 from checker.verdict import Verdict
-from swarmgrad.lab.records import TileRecord, open_records
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training.attesters import Attesters
+from swarmgrad.lab.records import open_records
 
 ROUNDING = 1 + 1e-4
 RADIUS_FACTOR, RADIUS_FLOOR, RADIUS_CAP = 1.25, 1e-9, 100
-FREE_LIES = 50
-"""A sound build hardly ever commits a wrong tile."""
-CAPTORS = 5
-"""Among 40 members, so many at the front of a line make a tile count."""
 
 
 def exports(swarm: Swarm, history: History) -> list[Verdict]:
@@ -70,27 +63,9 @@ def ledgers(swarm: Swarm, history: History) -> list[Verdict]:
     return [accepted, evidence, whole]
 
 
-def _no_free_lie(liars: list[int], history: History) -> Verdict:
-    """`liars` has the owner of each wrong tile that was committed. Those who keep at it end up banned."""
-    verdict = Verdict("no-free-lie")
-    banned = {event["peer"] for _, event in history.of("banned")}
-    free = Counter(owner for owner in liars if owner not in banned)
-    if liars:
-        verdict.expect(
-            free.total() <= FREE_LIES, f"wrong tiles by peers that were never banned: {dict(free)}"
-        )
-    return verdict
-
-
-def _captured(view: View, tile: TileRecord, attackers: set[int]) -> bool:
-    """Its owner and the front of its line are all six attackers. The rules allow that, in 1 run of 1,500."""
-    front = Attesters(view, tile.statement.row, tile.statement.column).line[:CAPTORS]
-    return len(attackers) == 1 + CAPTORS and {tile.owner, *front} == attackers
-
-
 def archives(swarm: Swarm, history: History) -> list[Verdict]:
     """No wrong tile is committed, and no slice is shifted by over the radius."""
-    tiles, shift, liars = Verdict("tile-audit"), Verdict("shift"), []
+    tiles, shift = Verdict("tile-audit"), Verdict("shift")
     widest = {event["step"]: event["radius"] for _, event in history.of(*HOLDING)}
     with open_records(swarm.directory) as records:
         for step in records.steps():
@@ -98,12 +73,7 @@ def archives(swarm: Swarm, history: History) -> list[Verdict]:
             for part, radius in zip(step.slices, step.radii, strict=True):
                 where = f"step {step.step}, slice {part.column}"
                 for tile in part.tiles:
-                    if not (sound := tile.sound):
-                        liars.append(tile.owner)
-                    tiles.expect(
-                        sound or _captured(step.view, tile, history.attackers),
-                        f"{where} holds a wrong tile by peer {tile.owner}",
-                    )
+                    tiles.expect(tile.sound, f"{where} holds a wrong tile by peer {tile.owner}")
                 used = step.codec.take(part.column, step.aggregate).astype(np.float64)
                 honest = [given.values for given in part.inputs if given.peer not in history.attackers]
                 mean = np.mean(honest, axis=0, dtype=np.float64)
@@ -113,7 +83,7 @@ def archives(swarm: Swarm, history: History) -> list[Verdict]:
                     length <= ROUNDING / 2 and distance <= ROUNDING,
                     f"{where} is {length:.2f} radii long, and {distance:.2f} from the honest result",
                 )
-    return [tiles, shift, _no_free_lie(liars, history)]
+    return [tiles, shift]
 
 
 def limits(swarm: Swarm, history: History) -> list[Verdict]:

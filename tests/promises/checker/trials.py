@@ -249,6 +249,12 @@ def quiet(swarm: Swarm) -> list[Verdict]:
     return conclude_archived(swarm)
 
 
+def quiet_pair(swarm: Swarm) -> list[Verdict]:
+    """Two of 14 are hostile, so one checker's word is too little."""
+    swarm.founders = 14
+    return quiet(swarm)
+
+
 def wrong_tiles(swarm: Swarm) -> list[Verdict]:
     return _archived(swarm, "bad-tile")
 
