@@ -43,7 +43,9 @@ def test_the_overview_agrees_with_the_peer(recording, home):
     assert seen.gradients == pytest.approx(applied["gradients"])
     assert seen.losses == [(step, 100 / step) for step in range(1, state.training.step + 1)]
     assert sum(seen.phases.values()) == pytest.approx(seen.step_seconds)
-    assert seen.phases["gradient"] == pytest.approx(0.05, rel=0.3)
+    assert seen.phases["gradient"] == pytest.approx(
+        recording.simulation.hosts[0].profile.gradient_seconds, rel=0.3
+    )
     assert seen.audits.passed == sum(row.audited for row in seen.peers) >= state.training.step
     assert [row.standing for row in seen.peers] == ["voting"] * 17 + ["banned"] * 3
     assert [row.peer for row in seen.peers if not row.address] == [3]
@@ -57,7 +59,7 @@ def test_each_ban_comes_with_its_evidence(recording, home):
 
     liar, wolf, two_faced = bans[17], bans[18], bans[19]
     (statement,) = liar.statements
-    assert (liar.charge, statement.kind, statement.signer) == ("gradient", "Input", 17)
+    assert (liar.charge, statement.kind, statement.signer) == ("gradient", "Checked", 17)
     assert liar.exhibits == []
     assert 19 <= liar.jury <= 20 and len(liar.signers) > liar.jury // 3 and liar.accuser != 17
     assert (wolf.accuser, wolf.statements[0].kind, wolf.statements[0].digest) == (18, "Accusation", wolf.case)
