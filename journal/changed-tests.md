@@ -429,3 +429,18 @@ All of these await a second reader.
 |---|---|---|
 | `test_near_misses.py`: a peer that rarely misses is not accused, and a checker has noted a miss | It is not accused or suspended, and its three misses do not count | Checkers keep no such notes |
 | The same file: a peer that keeps missing is suspended by a jury's fourth finding | It is suspended at its fourth refutation | Checkers refute a near miss, and no longer accuse |
+
+## Second reading of the broken builds, with lines
+
+| Change | Verdict |
+|---|---|
+| `one_attester` no longer expects bans, and `no_second_audits` is gone | Sound. Both tested what follows a wrong tile that has counted, and nothing follows now. `tile-audit` still fails on the first such tile |
+| `gradients_passed_unseen` has no checkers | Sound, but **not enough:** `gradient-audit` was content with one checker, so it passed a build in which one ally confirms a lie. It now counts them, and fails the new build `one_checker` on 295 of 342 gradients |
+
+The reader's own changes await another.
+
+| Old | New | Why |
+|---|---|---|
+| `tile-audit` excused a tile whose line began with five allies, and `no-free-lie` allowed 50 wrong tiles | No wrong tile is excused, and `no-free-lie` is gone | The lead among 40 is six |
+| An honest peer must have checked an attacker's gradient | Or three allies, if it was pledged | The rules let them fill a late line. `signs-its-gradient` still demands that it is true |
+| `test_overview.py`: a ban quotes an `Input`, and a gradient takes 0.05 s | It quotes the liar's `Checked`, and takes as long as that machine's profile says | A refutation rests on the signed root. The recording's machines had become quicker |
