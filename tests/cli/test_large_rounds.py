@@ -53,7 +53,7 @@ def test_rounds_of_ten_megabytes_are_fetched_repeated_and_verified(collective):
         peer.until(lambda peer=peer: peer.step == 8)
     assert all(peer.events("computed") and peer.events("checked") for peer in peers)
     assert not organizer.events("accused")
-    assert "each round in those steps was confirmed" in collective.succeed("verify", organizer.home)
+    assert "checks their committees have certified" in collective.succeed("verify", organizer.home)
 
 
 def test_a_round_that_no_member_could_hold_is_refused(collective):

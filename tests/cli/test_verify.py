@@ -272,12 +272,13 @@ def test_the_export_is_the_last_step(home, cli, tmp_path, name):
 
 
 def test_a_run_of_rounds_verifies_with_its_confirmations_and_a_liars_ban(collective):
+    """Three of seven train in a step, and the liar must be drawn twice."""
     scenario, home = collective.folder / "rounds.toml", collective.folder / "run" / "peers" / "0"
     scenario.write_text("[task]\nlocal_steps = 3\n")
-    options = ("--dir", home.parents[1], "--peers", 7, "--task", "synthetic", "--floats", 2000, "--steps", 6)
+    options = ("--dir", home.parents[1], "--peers", 7, "--task", "synthetic", "--floats", 2000, "--steps", 40)
     collective.succeed("local", *options, "--scenario", scenario, "--attack", "sign-flip:1")
     said = collective.succeed("verify", home)
-    assert "each round in those steps was confirmed" in said and "Peer 6 was banned" in said
+    assert "checks their committees have certified" in said and "Peer 6 was banned" in said
 
 
 def test_local_steps_do_not_turn_an_export_into_a_folder(collective, cli, tmp_path):
