@@ -9,6 +9,7 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from torch import nn  # noqa: E402
+from torch.utils.checkpoint import checkpoint  # noqa: E402
 
 from swarmgrad.crypto.keys import Identity  # noqa: E402
 from swarmgrad.errors import UserError  # noqa: E402
@@ -44,6 +45,11 @@ def filled(x):
     return kept * torch.arange(16).div(7).exp()
 
 
+class Checkpointed(nn.Sequential):
+    def forward(self, x):
+        return checkpoint(super().forward, x, use_reentrant=False)
+
+
 LAYERS = {
     "transposed": lambda: nn.Sequential(nn.ConvTranspose1d(4, 4, 3), nn.BatchNorm1d(4), nn.ReLU(True)),
     "recurrent": lambda: nn.LSTM(16, 16, 2, dropout=0.2),
@@ -53,6 +59,10 @@ LAYERS = {
     "factors": partial(Then, torch.linalg.svdvals),
     "draws": partial(Then, lambda x: x * torch.randn_like(x) * torch.empty(16).uniform_() + torch.rand(16)),
     "casts": partial(Then, filled),
+    "default epsilon": lambda: nn.Sequential(Then(lambda x: x / 1000), nn.RMSNorm(16)),
+    "checkpointed": lambda: Checkpointed(nn.Conv1d(4, 4, 1), LAYERS["default epsilon"]()),
+    "own epsilon": partial(Then, lambda x: x / (x.abs() + torch.finfo(x.dtype).eps ** 0.25)),
+    "beside data": partial(Then, lambda x: torch.linalg.vecdot(x, DATA[:6]) + torch.inner(x, DATA[0, 0])),
 }
 
 

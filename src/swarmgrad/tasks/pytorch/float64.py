@@ -7,25 +7,28 @@ no room for a bias. journal/inexact-checks.md has the measurements.
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
+from unittest.mock import patch
 
 import torch
 from torch import Tensor, nn
 from torch._ops import OpOverload
+from torch.autograd.graph import _engine_run_backward
 from torch.nn.modules.module import register_module_forward_pre_hook
 from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
 
-from swarmgrad.errors import Inexact
+from swarmgrad.errors import Inexact, is_machines_fault
 from swarmgrad.tasks.exact import ExactMode
 from swarmgrad.tasks.exact.sampling import SAMPLERS
 
 _Types = dict[torch.dtype, torch.dtype]
 _WIDER: _Types = {torch.float32: torch.float64, torch.complex64: torch.complex128}
 _NARROWER: _Types = {wide: narrow for narrow, wide in _WIDER.items()}
+_FINFO = torch.finfo
 _LOOKUPS = {"index", "index_select", "gather", "take", "embedding"}
 """These round nothing and may read a whole data set, so only their results are widened."""
-_STRICT = "conv", "scaled_dot_product_attention", "bilinear", "tensordot", "lstm", "gru", "rnn_"
-"""Functions whose names begin so refuse mixed types before they reach an operator."""
+_STRICT = "conv", "scaled_dot_product_attention", "bilinear", "tensordot", "lstm", "gru", "rnn_", "rms_norm"
+"""Functions whose names begin so refuse mixed types before they reach an operator. Rarer ones fail first."""
 _STATISTICS = {"running_mean", "running_var"}
 """Batch normalization writes to these without declaring it."""
 
@@ -33,8 +36,25 @@ _STATISTICS = {"running_mean", "running_var"}
 @contextmanager
 def widening() -> Iterator[None]:
     """Torch's own operators, with float64 wherever they would take or give float32."""
-    with register_module_forward_pre_hook(_widen_sequences), _Functions(), _Operators():
+    with (
+        register_module_forward_pre_hook(_widen_sequences),
+        patch.object(torch, "finfo", _limits),
+        patch.object(torch.autograd, "_engine_run_backward", _backward),
+        _Functions(),
+        _Operators(),
+    ):
         yield
+
+
+def _backward(*args: Any, **kwargs: Any) -> Any:
+    """A checkpointed part is computed again in here, where torch has left the mode of functions."""
+    with _Functions():
+        return _engine_run_backward(*args, **kwargs)
+
+
+def _limits(dtype: torch.dtype = torch.float32) -> torch.finfo:
+    """A model that takes its epsilon from its tensors' type must stay the one that float32 would train."""
+    return _FINFO(_NARROWER.get(dtype, dtype))
 
 
 def _widen_sequences(module: nn.Module, args: tuple[Any, ...]) -> Any:
@@ -46,9 +66,17 @@ def _widen_sequences(module: nn.Module, args: tuple[Any, ...]) -> Any:
 
 class _Functions(TorchFunctionMode):
     def __torch_function__(self, func: Any, types: object, args: Any = (), kwargs: Any = None) -> Any:
-        if getattr(func, "__name__", "").startswith(_STRICT):
-            return func(*widened(args), **{name: widened(x) for name, x in (kwargs or {}).items()})
-        return func(*args, **(kwargs or {}))
+        name, kwargs = getattr(func, "__name__", ""), kwargs or {}
+        if name == "rms_norm" and (args[3] if args[3:] else kwargs.get("eps")) is None:
+            args, kwargs = args[:3], kwargs | {"eps": _limits().eps}
+        if not name.startswith(_STRICT):
+            try:
+                return func(*args, **kwargs)
+            except RuntimeError as error:
+                writes = name.endswith(("_", "backward", "grad")) or kwargs.get("out") is not None
+                if writes or is_machines_fault(error):
+                    raise
+        return func(*widened(args), **{key: widened(x) for key, x in kwargs.items()})
 
 
 class _Operators(ExactMode):  # type: ignore[no-untyped-call]
