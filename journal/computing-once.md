@@ -65,4 +65,4 @@ The last two verdicts are by reasoning. We ran no swarm without those watchers.
 ## What remains
 
 - A flaky machine's first wrong result counts if the front of its line is hostile and copies it. That is noise which nobody aimed, and it is clipped.
-- A machine that always errs alike is banned if it goes offline before its verdict, and returns once it can no longer replay that step.
+- A marked machine that [has no case to try](bugs/marked-without-its-case.md) is tested on only four gradients.

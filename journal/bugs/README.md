@@ -39,6 +39,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
 - [An honest owner that crashed was suspended, and still is if it loses its disk](crashed-owner-suspended.md)
 - [A flaky machine signed wrong results, and one whose fault repeats still does](flaky-machine-signs.md)
+- [A marked machine that could not try its case was banned, and still can be if it differs only rarely](marked-without-its-case.md)
 - [The only voter can vouch for an old disk of its own, and train a second ledger](folder-vouches-for-itself.md)
 - [Whoever follows a migration must trust the steps that it never saw](followers-trust-a-migration.md)
 - [A run whose founders leave before its first step cannot begin](founders-leave-before-the-start.md)

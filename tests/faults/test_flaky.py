@@ -176,6 +176,25 @@ def test_a_device_that_always_differs_is_stopped_with_advice_until_it_is_mended(
     assert swarm.run_until(lambda: swarm.contributed(victim), 60) and not victim.store.packs(RETEST)
 
 
+@pytest.mark.parametrize("past", ["lost its disk", "passed its case"])
+def test_a_marked_device_that_differs_and_has_no_case_to_try_is_stopped_with_advice(exact, past):
+    swarm = started(8)
+    victim, others = swarm.hosts[7], swarm.hosts[:7]
+    alter(victim, lambda gradient, _: -gradient)
+    assert swarm.run_until(lambda: swarm.noted("accused"), 60)
+    swarm.advance(8, others)
+    if past == "passed its case":
+        swarm.restart([victim])
+    swarm.advance(80, others)
+    swarm.notes.clear()
+    swarm.restart([victim], wipe=past == "lost its disk")
+    alter(victim, lambda gradient, _: -gradient)
+    swarm.advance(30, swarm.hosts)
+    assert marks(swarm).keys() == {7} and "library versions" in swarm.noted("unfit", victim)[0]["reason"]
+    swarm.restart([victim])
+    assert swarm.run_until(lambda: swarm.contributed(victim), 60)
+
+
 def test_a_liar_is_banned_at_its_second_conviction(exact):
     swarm = WatchedSwarm(14, hostile=[12, 13], attack="drift")
     assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned == {12, 13}, 60)

@@ -1,6 +1,6 @@
 """Whether this machine can be trusted with gradients. One that cannot only votes and aggregates."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from swarmgrad.crypto.hashing import Blob
@@ -16,11 +16,13 @@ from swarmgrad.protocol.types.statements import Fitness
 
 UNSTEADY = "Check the task for unseeded randomness, and this machine's memory and device, and then restart"
 DIFFERS = (
-    "a jury has got another result than this machine for a gradient of step {step}, and so would again. "
+    "others have got another result than this machine for a gradient of step {step}, and so would again. "
     "Use the founder's files, settings and library versions and the cpu device, and then restart"
 )
 EXHIBIT_STEPS = 8
 """How long I look for the bytes behind my conviction."""
+SAMPLING_EXCHANGES = 8
+"""How long I look for confirmed gradients to repeat. The swarm may have none without mine."""
 
 
 class Health:
@@ -28,11 +30,11 @@ class Health:
         self._ctx, self._exhibits, self._on_change = ctx, exhibits, on_change
         self._sound, self._testing = True, False
         self._mark: Mark | None = None
-        self._has_begun = False
+        self._has_begun, self._sampling = False, 0
 
     @property
     def fit(self) -> bool:
-        return self._sound and not self._testing
+        return self._sound and not (self._testing or self._sampling)
 
     def on_unsteady(self, reason: str) -> None:
         self._give_up(f"{reason}. {UNSTEADY}")
@@ -42,6 +44,8 @@ class Health:
         mark = self._ctx.view.state.trials.marks.get(self._ctx.me)
         if mark and mark.case and mark != self._mark and self._sound:
             self._retest(mark.case, restarted=not self._has_begun)
+        elif mark and not self._has_begun:
+            self._sampling = SAMPLING_EXCHANGES
         self._mark, self._has_begun, self._ctx.marked = mark, True, mark is not None
 
     def _retest(self, case: Case, *, restarted: bool) -> None:
@@ -53,7 +57,9 @@ class Health:
             self._testing = False
             if isinstance(agrees, Unsteady):
                 self.on_unsteady(agrees.reason)
-            elif not (restarted if agrees is None else agrees):
+            elif agrees is None and restarted:
+                self._sampling = SAMPLING_EXCHANGES
+            elif not agrees:
                 self._give_up(DIFFERS.format(step=case.step))
             self._on_change()
 
@@ -66,6 +72,30 @@ class Health:
 
         search.after(EXHIBIT_STEPS * ctx.step_seconds + 10, partial(obtained, None))
         self._exhibits.collect(case, search, obtained, (case.accuser, *juries.called(case)))
+
+    def wants_samples(self) -> bool:
+        """Call once in each exchange that trains. A step that needs the marked waits for no test."""
+        view = self._ctx.view
+        if self._testing or not self._sampling:
+            return False
+        spared = len(view.likely_contributors - view.state.trials.marks.keys()) >= view.min_contributors
+        self._sampling = self._sampling - 1 if spared and self._sound else 0
+        return self._sampling > 0
+
+    def test(self, step: int, tests: Sequence[Callable[[Callable[[bool | None], None]], None]]) -> None:
+        """Each test tells whether I get a gradient that `step` has confirmed, or None if it cannot."""
+        self._testing, results = True, []
+
+        def told(agrees: bool | None) -> None:
+            results.append(agrees)
+            if agrees is False:
+                self._give_up(DIFFERS.format(step=step))
+            if len(results) == len(tests):
+                self._testing, self._sampling = False, 0 if any(results) else self._sampling
+                self._on_change()
+
+        for test in tests:
+            test(told)
 
     def _give_up(self, reason: str) -> None:
         if self._sound:

@@ -12,6 +12,7 @@ from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
 from swarmgrad.protocol.rules.state import clock
 from swarmgrad.protocol.rules.training import bounds
 from swarmgrad.protocol.step.attester import Attester
+from swarmgrad.protocol.step.audition import Audition
 from swarmgrad.protocol.step.checker import Checker
 from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.step.column import Column, tile_duties
@@ -100,6 +101,7 @@ class Cell:
         self.coin = Coin(stage)
         self._reports = Reports(stage, self.coin)
         self.checker = Checker(stage, self._reports, repeats, court.health, self._roots_of, on_change)
+        self._audition = Audition(stage, court.health, self.checker.showing)
         self.referee, self.proofs = Referee(stage, self._reports, on_change), Proofs(stage, self._reports)
         self._hurried: set[tuple[int, int]] = set()
         self._timed = self._report_timed = self._sampled = self._halfway = False
@@ -171,6 +173,7 @@ class Cell:
             self.slices.subscribe()
             for column in self.columns.values():
                 column.begin()
+            self._audition.begin()
             self._contributor.begin(self.stage, self._contributed, self._health)
         # Behind my checks, a trial would outlast the step and make me late for the next.
         self._juror.begin()
@@ -342,6 +345,7 @@ class Cell:
     def close(self, work: Work | None = None) -> None:
         """`work` is the step that was committed."""
         self.slices.close(work.digests if work else ())
+        self._audition.close(work)
         self.stage.close()
         self.checker.showing.close()
         self._attester.close()
