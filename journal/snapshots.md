@@ -49,18 +49,18 @@ A peer sends its roll to three others. Each offers the latest base that this rol
 | Keep every block that changes the voters | It grows with each night |
 | Keep such a block until a later one has all its signers | Whoever would believe the first believes the second, so a path to the present voters always remains. A block also stays if an offered base lies between the two |
 
+At first, voters whose keys the sleeper could not know counted as having signed. A liar that sat with one newcomer could then still forge. So the seal of a handover now names the keys.
 A peer that jumps stores the handovers that it was shown, or it could not prove the night that it slept through to the next sleeper. Their signatures are all checked, so that a liar's cannot displace true ones.
 In 80 random schedules of sleeping, joining and leaving among up to six members, all of 171 snapshots were taken, and no peer ended with over 12 handovers.
 
 ## What remains
 
 - A forgery takes about 18% of a roll's keys, where a chain of blocks takes two-thirds of its voters. That is the price of skipping. An archive replays while anybody has the blocks.
-- Only a state proves the key of a member who joined later, and a forger makes the state. So such voters count as having signed. Once one known member and those are a quorum, that member can forge a base.
 - A peer that is not to be fooled by a liar that once was alone on the roll still needs [a late invitation](bugs/lost-disk-follows-a-past-only-voter.md).
 - Two bases of one step stop a peer. A forger that has enough keys just picks another step, so this catches accidents.
 - A copy of an only voter that has pruned all the heights which the others hold is not told that it is a copy. They refuse its state.
 - A false offer shows only after its download, which is at most 128 MiB. That liar's offers then go last. A size in the seal would not help, since a forger makes the seal.
-- If everybody whom a peer knows leaves before a base lists their heirs, no hop exists. The peer asks for a renewed invitation.
+- If everybody whom a peer of a larger roll knows leaves before a base lists their heirs, no hop exists. The peer asks for a renewed invitation.
 
 ## Tests
 

@@ -399,3 +399,15 @@ def test_a_state_that_everybody_sends_slowly_arrives_in_the_end():
     swarm.feed = slowly
     swarm.start(sleeper)
     assert swarm.run_until(lambda: swarm.noted("snapshot", sleeper), 60) and swarm.noted("rejected", sleeper)
+
+
+def test_a_liar_cannot_speak_for_those_who_joined_while_a_member_slept():
+    swarm, sleeper = left_behind(4)
+    heir = swarm.join(Profile())
+    assert swarm.run_until(lambda: heir.peer.ctx.me in swarm.checker.view.grid.voters, 60)
+    for host in swarm.hosts[2:4]:
+        swarm.leave([host], 60)
+    outrun(swarm, swarm.checker.view.height)
+    assert not lead_astray(swarm, swarm.hosts[0], sleeper)
+    swarm.heal()
+    assert takes_part(swarm, sleeper)

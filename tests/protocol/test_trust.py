@@ -9,9 +9,9 @@ from swarmgrad.errors import Invalid
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import trust
-from swarmgrad.protocol.rules.state.seals import seal_of
+from swarmgrad.protocol.rules.state.seals import digest_of, seal_of
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Certificate, Commit, Phase, encode
+from swarmgrad.protocol.types.blocks import Certificate, Commit, Phase, Seal, encode
 from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.messages import Base
 from swarmgrad.protocol.types.signing import member_of
@@ -35,9 +35,8 @@ def prove():
         return Commit(block, None, Certificate(0, bitmap.pack(named or group), signature))
 
     def handover(group, voters, height=50, named=None):
-        return commit(
-            group, named, height=height, seal=replace(seal_of(view.state), voters=bitmap.pack(voters))
-        )
+        seal = Seal(bitmap.pack(voters), b"", bytes(32), digest_of(MEMBERS[: max(voters) + 1]))
+        return commit(group, named, height=height, seal=seal)
 
     def check(
         *signers, members=MEMBERS, since=0, sent=bytes, order=list, first=100, roll=KNOWN, handovers=(), **how
@@ -118,3 +117,10 @@ def test_one_of_four_proves_a_base_once_the_others_have_handed_over(prove):
 def test_one_of_four_proves_nothing_without_a_true_handover(prove, handovers):
     with pytest.raises(Invalid, match=r"too few|forged"):
         prove([0], [0, 8, 9], roll=4, handovers=handovers)
+
+
+def test_a_handover_proves_the_keys_of_the_newcomers_that_it_seats(prove):
+    heir = {"roll": 4, "handovers": [([0, 1, 2], [4])]}
+    prove([4], [4], **heir)
+    with pytest.raises(Invalid, match="too few"):
+        prove([9], [9], named=[4], members=[*MEMBERS[:4], MEMBERS[9]], **heir)

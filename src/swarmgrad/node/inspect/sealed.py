@@ -61,6 +61,7 @@ class _Seal(_Row, frozen=True):
     voters: bytes
     banned: bytes
     state: bytes
+    keys: bytes | None
 
 
 class _Entry(_Row, frozen=True):

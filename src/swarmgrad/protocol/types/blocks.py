@@ -218,6 +218,8 @@ class Seal(Record, frozen=True):
     """Of the next block."""
     banned: Bitmap
     state: Digest
+    keys: Digest | None
+    """Of the members up to the last voter, if the block may have changed the voters."""
 
 
 class Block(Record, frozen=True):

@@ -16,7 +16,7 @@ from msgspec.structs import asdict, replace
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.protocol.rules.parts.grid import fewest_voters, quorum, tolerated
 from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.rules.state.seals import seal_of
+from swarmgrad.protocol.rules.state.seals import digest_of, seal_of
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types import bitmap
@@ -43,16 +43,12 @@ class _Keys(Struct):
 _KEYS, _STATE = msgspec.msgpack.Decoder(_Keys), msgspec.msgpack.Decoder(State)
 
 
-def _digest_of(members: Iterable[Member]) -> bytes:
-    return digest(b"".join(member.key + member.bls_key for member in members))
-
-
 def _roll_of(rules: Rules, state: State) -> Roll:
     members, layout, banned = state.membership.members, state.membership.layout, state.membership.banned
     voters = set(layout.seats) - banned
     signers = bitmap.pack(roll.members(state) | voters)
     faulty = tolerated(max(roll.hostile(rules, state), layout.hostile))
-    return Roll(state.height, len(members), _digest_of(members), signers, faulty, bitmap.pack(voters))
+    return Roll(state.height, len(members), digest_of(members), signers, faulty, bitmap.pack(voters))
 
 
 def trust_in(rules: Rules, state: State, base: State | None = None) -> Trust:
@@ -67,7 +63,7 @@ def _roll_for(trust: Trust, base: Commit) -> Roll:
 
 def lists(known: Roll, members: Sequence[Member]) -> bool:
     """Whether these begin with the known members, as those of every later state do."""
-    return _digest_of(members[: known.members]) == known.keys
+    return digest_of(members[: known.members]) == known.keys
 
 
 def _signers(commit: Commit) -> list[PeerId]:
@@ -79,27 +75,35 @@ def checkable(commits: Iterable[Commit], members: float) -> list[Commit]:
     return [commit for commit in commits if max(_signers(commit), default=members) < members]
 
 
-def _suffice(known: Roll, signed: set[PeerId], groups: Iterable[bytes]) -> bool:
-    """Under three must be a quorum of one of these sets of voters, with those whose keys I cannot know."""
-    return len(bitmap.among(known.signers, signed)) >= FEWEST_SIGNERS or any(
-        sum(peer in signed or peer >= known.members for peer in voters) >= quorum(len(voters))
-        for voters in map(bitmap.unpack, groups)
-    )
+def _seated_by(commit: Commit) -> list[PeerId]:
+    return bitmap.unpack(seal.voters) if (seal := decode_block(commit.block).seal) else []
+
+
+def _names_keys(handover: Commit, members: Sequence[Member]) -> bool:
+    seal, last = decode_block(handover.block).seal, max(_seated_by(handover), default=0)
+    return seal is not None and seal.keys == digest_of(members[: last + 1])
 
 
 def witnesses(trust: Trust, offer: Base, members: float = inf) -> list[Commit]:
     """The first descendants that together prove the base, or none. It has the keys of so many `members`."""
     known = _roll_for(trust, offer.commits[0])
-    groups, signed, found = [known.voters], set[PeerId](), []
+    trusted = {peer for peer in bitmap.unpack(known.signers) if peer < known.members}
+    groups, signed, found = [bitmap.unpack(known.voters)], set[PeerId](), []
+
+    def suffice(peers: set[PeerId]) -> bool:
+        seated = any(len(peers.intersection(voters)) >= quorum(len(voters)) for voters in groups)
+        return len(peers) > known.faulty and (seated or len(peers) >= FEWEST_SIGNERS)
+
     for commit in checkable(() if known.faulty else offer.handovers, members):
-        block, signers = decode_block(commit.block), {p for p in _signers(commit) if p < known.members}
-        if block.seal and block.height > known.height and _suffice(known, signers, groups):
-            groups.append(block.seal.voters)
+        voters, later = _seated_by(commit), decode_block(commit.block).height > known.height
+        if later and max(voters, default=0) < members and suffice(trusted.intersection(_signers(commit))):
+            groups.append(voters)
+            trusted.update(voters)
     for commit in checkable(offer.commits[1:], members):
-        if new := {peer for peer in _signers(commit) if peer < known.members} - signed:
+        if new := trusted.intersection(_signers(commit)) - signed:
             signed |= new
             found.append(commit)
-            if len(bitmap.among(known.signers, signed)) > known.faulty and _suffice(known, signed, groups):
+            if suffice(signed):
                 return found
     return []
 
@@ -124,7 +128,8 @@ def proved(view: View, trust: Trust, offer: Base, data: bytes) -> State:
     require(base.seal and base.seal.state == hashed, "its block names another state")
     members = parse(_KEYS, data).membership.members
     require(lists(known, members), "it has other members")
-    proofs = witnesses(trust, offer, len(members))
+    fitting = tuple(commit for commit in offer.handovers if _names_keys(commit, members))
+    proofs = witnesses(trust, replace(offer, handovers=fitting), len(members))
     require(proofs, "too few known members have signed it")
     proofs += checkable(offer.handovers, len(members))
     # One made-up key could cancel the known ones in a sum.
@@ -150,7 +155,7 @@ def could_follow(old: State, new: State) -> bool:
     before, after = old.membership, new.membership
     return (
         old.first_step in (b"", new.first_step)
-        and _digest_of(before.members) == _digest_of(after.members[: len(before.members)])
+        and digest_of(before.members) == digest_of(after.members[: len(before.members)])
         and before.banned <= after.banned
         and all(then <= now for then, now in zip(before.seen, after.seen, strict=False))
     )
