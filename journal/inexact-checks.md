@@ -72,6 +72,10 @@ When all members missed in one step, they met the same batches after each veto, 
 |---|---|---|---|---|
 | plain | 200 | 599 | 30 | 0.016 |
 | float64 | 200 | 21 | 0 | 0.0075 |
+| float64 | 2,000 | 27 | 0 | 0.00021 |
+| plain | 2,000 | 5,996 | 300 | 0.46 |
+
+These runs came before gradients were computed once, and 6,000 steps were not run.
 
 Seven real peers on three kinds of processor trained a script with transposed convolutions, BatchNorm, ReLU and dropout for 150 steps. `init` chose float64 by itself. All 905 checks of honest gradients confirmed them. `imprecise` was refuted at each of its tries, and sat out 4, 16, 64 and then 256 blocks.
 
