@@ -258,6 +258,8 @@ def test_those_who_may_not_take_over_say_whom_they_wait_for(waiter):
 
 def test_a_run_whose_founders_go_before_its_first_step_pauses_until_they_are_back():
     schedule = RoundsSchedule(300719)
+    for founder in schedule.simulation.hosts:
+        founder.profile.gradient_seconds = 60  # Or the block with their notices would hold that step.
     schedule.run()
     assert any("come back" in line for line in schedule.mishaps.log)
 
