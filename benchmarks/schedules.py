@@ -2,7 +2,7 @@
 
 `--lifetimes` runs the long ones, of a collective's life, and `--rounds` those of runs with local rounds.
 `--pledges` takes swarms that are large enough for late lines.
-`--volunteers` mixes sleep, breaks and leaving for good with lost disks and restores.
+`--volunteers` mixes sleep, breaks and leaving for good with lost disks and restores, and `--beats` in long steps.
 `--show SEED` prints one schedule's faults and every peer's log.
 """
 
@@ -17,7 +17,7 @@ from functools import partial
 from swarmgrad.lab.lifetimes import Lifetime
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.schedules import PledgingSchedule, RoundsSchedule, Schedule
-from swarmgrad.lab.volunteers import VolunteersSchedule
+from swarmgrad.lab.volunteers import BeatsSchedule, VolunteersSchedule
 from swarmgrad.protocol.sync import stripes
 
 
@@ -64,6 +64,7 @@ def main() -> None:
     parser.add_argument("--rounds", dest="kind", action="store_const", const=RoundsSchedule)
     parser.add_argument("--pledges", dest="kind", action="store_const", const=PledgingSchedule)
     parser.add_argument("--volunteers", dest="kind", action="store_const", const=VolunteersSchedule)
+    parser.add_argument("--beats", dest="kind", action="store_const", const=BeatsSchedule)
     parser.add_argument("--show", type=int, metavar="SEED")
     parser.add_argument("--piece-bytes", type=int, default=stripes.CHUNK_BYTES, help="try 64")
     options = parser.parse_args()

@@ -76,6 +76,8 @@ def _draw_setting(chance: random.Random) -> Setting:
 
 class Schedule:
     kind_of_mishaps = Mishaps
+    patience = 1
+    """A factor on the time and the blocks for healing."""
 
     def __init__(self, seed: int) -> None:
         self._random = random.Random(f"schedule {seed}")
@@ -189,10 +191,10 @@ class Schedule:
         def done() -> bool:
             while waiting and self._is_well(waiting[-1], start):
                 waiting.pop()
-            return not waiting or checker.view.height > start + HEALING_BLOCKS
+            return not waiting or checker.view.height > start + self.patience * HEALING_BLOCKS
 
         healed_at = simulation.now
-        for _ in range(HEALING_SECONDS // OWNER_SECONDS):
+        for _ in range(self.patience * HEALING_SECONDS // OWNER_SECONDS):
             if simulation.run_until(done, OWNER_SECONDS):
                 break
             if hosts := self.mishaps.awaiting_owners():

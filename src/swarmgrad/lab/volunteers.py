@@ -130,3 +130,19 @@ class VolunteersSchedule(Schedule):
             own.ambush: 1,
         }
         return chance.choices(list(faults), list(faults.values()))[0]()
+
+
+class BeatsSchedule(VolunteersSchedule):
+    """The same faults at any time of steps that are long enough for beats."""
+
+    patience = 4
+
+    def _draw(self) -> Setting:
+        setting = super()._draw()
+        return replace(
+            setting, usual=replace(setting.usual, gradient_seconds=self._random.choice([7, 15, 30]))
+        )
+
+    def _wait(self) -> None:
+        chance = self._random
+        self.simulation.run_until(lambda: False, chance.uniform(0, chance.choice([1, 5, 30, 90, 200])))
