@@ -2,7 +2,8 @@
 
 `--lifetimes` runs the long ones, of a collective's life, and `--rounds` those of runs with local rounds.
 `--pledges` takes swarms that are large enough for late lines.
-`--volunteers` mixes sleep, breaks and leaving for good with lost disks and restores, and `--beats` in long steps.
+`--volunteers` mixes sleep, breaks and leaving for good with lost disks and restores.
+`--beats` does that within long steps.
 `--show SEED` prints one schedule's faults and every peer's log.
 """
 

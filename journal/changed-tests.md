@@ -444,3 +444,9 @@ The reader's own changes await another.
 | `tile-audit` excused a tile whose line began with five allies, and `no-free-lie` allowed 50 wrong tiles | No wrong tile is excused, and `no-free-lie` is gone | The lead among 40 is six |
 | An honest peer must have checked an attacker's gradient | Or three allies, if it was pledged | The rules let them fill a late line. `signs-its-gradient` still demands that it is true |
 | `test_overview.py`: a ban quotes an `Input`, and a gradient takes 0.05 s | It quotes the liar's `Checked`, and takes as long as that machine's profile says | A refutation rests on the signed root. The recording's machines had become quicker |
+
+## After attacks on beats
+
+| Test | Change | Why |
+|---|---|---|
+| `test_leaving.py`: founders go before the first step | Their gradients are slow until the healing. The seed and the assertion are the same. Awaiting a second reader | Steps now go on beside a handover, so the first block held a step and the pause never came |

@@ -115,6 +115,14 @@ def test_beats_do_not_renew_the_wait_for_slices_that_never_come(with_hostile_lea
     assert is_redrawn(swarm) and longest_gap(swarm) < 70
 
 
+def test_beats_go_on_while_voters_refuse_the_redraw_that_each_leader_wants(monkeypatch):
+    swarm = WatchedSwarm(7, gradient=600, options={"floats": 64})
+    swarm.wait(30)
+    monkeypatch.setattr(Leader, "_lead_step", Leader._abandon)
+    swarm.wait(300)
+    assert longest_gap(swarm) < 70 and not is_redrawn(swarm)
+
+
 def test_the_odds_of_a_step_allow_for_each_draw_that_a_hostile_leader_could_have_chosen():
     swarm = WatchedSwarm(7, options={"floats": 64})
     swarm.advance(1)

@@ -6,7 +6,7 @@ import pytest
 
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.schedules import Schedule
-from swarmgrad.lab.volunteers import VolunteersSchedule
+from swarmgrad.lab.volunteers import BeatsSchedule, VolunteersSchedule
 from swarmgrad.protocol.consensus import agreement
 from swarmgrad.protocol.height import Height
 from swarmgrad.protocol.lifecycle import Lifecycle, Standing
@@ -28,6 +28,11 @@ def test_a_schedule_keeps_the_promises_and_heals(seed):
 def test_volunteers_who_sleep_leave_and_lose_disks_keep_the_promises(first):
     for seed in range(first, first + 10):
         VolunteersSchedule(seed).run()
+
+
+def test_volunteers_keep_the_promises_within_long_steps():
+    for seed in range(6):
+        BeatsSchedule(seed).run()
 
 
 def test_a_lost_disk_that_trusts_itself_is_caught_among_volunteers(monkeypatch):

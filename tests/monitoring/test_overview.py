@@ -210,6 +210,17 @@ def test_a_pause_does_not_spoil_the_step_time_that_join_shows(recording):
     assert "0.25 s a step" in narrator.progress(narrator.ctx)
 
 
+def test_steps_that_a_peer_only_catches_up_with_give_no_step_time(recording):
+    narrator = Narrator(io.StringIO(), Settings())
+    narrator.ctx, last = recording.simulation.hosts[0].peer.ctx, recording.state.training.step
+    for step in range(last - 10, last - 1):
+        narrator({"event": "replayed", "step": step, "time": step / 1000})
+    narrator({"event": "resumed", "step": last - 2, "time": 5})
+    for step, at in (last - 1, 10), (last, 70):
+        narrator({"event": "applied", "step": step, "time": at})
+    assert "60.00 s a step" in narrator.progress(narrator.ctx)
+
+
 def test_a_long_silence_is_a_pause(recording, home):
     (reader := Log(home.events_file)).refresh()
     last = named(recording, "committed")[-1]["time"]

@@ -73,7 +73,7 @@ class Narrator:
         self._last = "", 0.0
         self._started_at = 0.0
         self._taking_part = False
-        self._line_is_open = False
+        self._line_is_open, self._resumed_at = False, 0.0
 
     def __call__(self, event: Event) -> None:
         name, ctx = event["event"], self.ctx
@@ -88,6 +88,8 @@ class Narrator:
         elif (sentence := self._sentence(event, ctx)) and self._is_news(sentence):
             self._last = sentence, time.monotonic()
             self.say(sentence)
+        if name == "resumed":
+            self._resumed_at = event["time"]
         self._taking_part |= name in ("resumed", "finished")
 
     def _is_news(self, sentence: str) -> bool:
@@ -137,7 +139,8 @@ class Narrator:
     @property
     def _step_seconds(self) -> float | None:
         """A median, which a pause does not spoil."""
-        gaps = [later["time"] - earlier["time"] for earlier, later in pairwise(self._applied)]
+        times = (event["time"] for event in self._applied if event["time"] >= self._resumed_at)
+        gaps = [later - earlier for earlier, later in pairwise(times)]
         return median(gaps) if gaps else None
 
     def _contribution(self, ctx: Context) -> Contribution | None:

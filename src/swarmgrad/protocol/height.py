@@ -251,13 +251,19 @@ class Height:
         )
         return self._cell.ripe and not wasteful
 
+    @property
+    def _is_contested(self) -> bool:
+        """A proposal has held up the beats, so the next is one that no voter can refuse."""
+        return bool(self.agreement.blocks) and self._beats.are_held_up
+
     def _keep_the_beat(self) -> None:
         """Propose a beat that is due, or vote against a leader that has not."""
         stage, beats, candidate, now = self.stage, self._beats, self.agreement.candidate, self.stage.ctx.now
         due, overdue = beats.due_at(self._round_began), beats.overdue_at(self._round_began)
         leading = stage.leader == stage.ctx.me
         if now >= due:
-            self._leader.beat(may_regroup=beats.may_regroup(under_way=self._cell.under_way))
+            under_way = self._cell.under_way or self._is_contested
+            self._leader.beat(may_regroup=beats.may_regroup(under_way=under_way))
         if now >= overdue and candidate and (work := candidate.block.work) and not beats.overtake_steps:
             if self.agreement.lock:
                 return
@@ -368,13 +374,13 @@ class Height:
         self._pacemaker.expect(self._awaited(), self._cell.worked)
         if candidate and candidate.block.work:
             self._proposed_at.setdefault(stage.round, stage.ctx.now)
-        failed = len(self._proposed_at.keys() - {stage.round})
+        self._leader.giving_way = self._is_contested or (
+            self._beats.are_hurried and rest_seconds(stage.view) > 0
+        )
         # A column whose majority claims a slice and then withholds its votes defeats every leader alike.
-        if self._doomed or failed >= ledger.REDRAW_ROUND:
+        if self._doomed or len(self._proposed_at.keys() - {stage.round}) >= ledger.REDRAW_ROUND:
             self._leader.give_up()
         self._leader.offer(self._departures.notices)
-        self._leader.giving_way = self._beats.are_hurried and rest_seconds(stage.view) > 0
-        self._leader.giving_way |= failed > 0 and self._beats.are_held_up
         self._leader.review()
         if commit := self.agreement.commit:
             return commit

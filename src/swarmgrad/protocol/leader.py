@@ -81,7 +81,7 @@ class Leader:
         self._ruled_out = shortage.rules_out_a_step(stage.view)
         """An interlude's entries may have changed that since the exchange was opened."""
         self.giving_way = False
-        """Further steps would outrun those to whom leavers hand over."""
+        """A beat must come first: it is long overdue, or steps would outrun the heirs of leavers."""
         self._ballots: dict[tuple[bytes, Finding], Tally] = {}
         self._planned = self._proposed = self._resigned = self._doubted = -1
         self._keys: list[bytes] = []
@@ -145,9 +145,11 @@ class Leader:
         elif not stage.training:
             if not stage.behind:
                 self._lead_idly()
+        elif self.giving_way:
+            return
         elif stage.waits.failures > max(ledger.REDRAW_ROUND, stage.round):
             self._abandon()  # Beats have come between the failed rounds.
-        elif not (self._ruled_out or self.giving_way):
+        elif not self._ruled_out:
             self._lead_step()
 
     def _slices(self) -> tuple[SliceResult, ...]:
@@ -259,7 +261,7 @@ class Leader:
         """Two leaders have failed and I am failing too, so the layout is at fault."""
         stage = self._stage
         leading = stage.leader == stage.ctx.me and self._proposed < stage.round and not self._agreement.lock
-        if leading and stage.round >= ledger.REDRAW_ROUND and stage.training:
+        if leading and stage.round >= ledger.REDRAW_ROUND and stage.training and not self.giving_way:
             self._take_lapses()
             self._propose(None, ledger.select_entries(stage.view, self._entries)[0], redraw=True)
 
