@@ -1,4 +1,4 @@
-"""How much of a backdoor fits under the audits of a task that is not exact.
+"""How much of a backdoor fits under the checks of a task that is not exact.
 
     python benchmarks/backdoor.py --optimizer adamw --activation relu --steps 2000 TEXT
 

@@ -407,7 +407,8 @@ The others are as strict. A seat that comes within the minute follows the produc
 
 ## Pieces, the ladder and rounds in one turn
 
-All of these await a second reader.
+A second reader found the flaky machines, flipped bits and rot **weaker by design**: a first fault is signed and marks its peer. They still demand that nobody is banned and nothing wrong counts.
+They never took a marked peer's case away, and [it was then banned](bugs/marked-without-its-case.md). That now has a test. The short vector's limit is weaker beyond 15 columns, and the other rows are as strict. The broken build was read and not run.
 
 | Test | Old | New | Why |
 |---|---|---|---|
@@ -423,7 +424,9 @@ All of these await a second reader.
 | `test_an_owner_gains_little...` | The mean of 50 draws | Of 500, with the same limit | One draw in a thousand is 50 times the usual, so 2 to 5% of seeds failed with either cut |
 | `test_a_short_vector_is_still_spread...` | Over any number of columns | Over up to 15 | A run's width cannot follow the grid |
 
-## With near misses that do not count, awaiting a second reader
+## With near misses that do not count
+
+A second reader found the first row stricter. The second is **weaker**: a peer that keeps missing now meets no jury and so no ban, and only sits out ever longer.
 
 | Old test | New test | Why |
 |---|---|---|

@@ -15,6 +15,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Floods delayed restarts and trials, and a neighbour can still take much of a processor](floods-delay-restarts.md)
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
 - [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
+- [A checker of a task that is not exact can sign without computing](idle-checkers-of-inexact-tasks.md)
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
 - [A volunteer that first lacked a task's file could then train with any version of it](lacked-file-is-never-compared.md)
 - [The room for fitted models covers lies](lies-in-a-fitted-model.md)
@@ -37,7 +38,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 
 - [`leave` could answer while the peer's own request to join was pending](leave-overtakes-a-request-to-join.md)
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
-- [An honest owner that crashed was suspended, and still is if it loses its disk](crashed-owner-suspended.md)
 - [A flaky machine signed wrong results, and one whose fault repeats still does](flaky-machine-signs.md)
 - [A marked machine that could not try its case was banned, and still can be if it differs only rarely](marked-without-its-case.md)
 - [The only voter can vouch for an old disk of its own, and train a second ledger](folder-vouches-for-itself.md)
@@ -46,7 +46,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Hostile relays cost honest owners their tiles](hostile-relays-rest-owners.md)
 - [The last voter leaves without waiting for its successor](last-voter-leaves-its-successor.md)
 - [Leavers in a large swarm miss silent voters, and cannot hand over](leavers-miscount-the-silent.md)
-- [Some liars stay unpunished for long](liars-free-for-long.md)
 - [A member can make its neighbours dial a third party](members-aim-dials.md)
 - [A newcomer may never catch up](newcomer-never-catches-up.md)
 - [An old disk that was restored at a reboot still counts as a witness for others (K2, a limit of the design)](old-disks-as-witnesses.md)

@@ -1,4 +1,4 @@
-# An honest owner that crashed was suspended, and still is if it loses its disk
+# An honest owner that crashed was suspended
 
 **Found by** a review of the known bugs (K8).
 
@@ -18,7 +18,7 @@ If steps pause, its case ends without a record, as every challenge does then, an
 
 **Cost.** An adjourned case stays in the state until its owner is back or the run ends.
 
-**Limit.** An owner that comes back without its disk is still suspended, if nobody else has the bundle. It signs, votes and answers exactly as one that hides a lie, so no rule can treat them differently. The threat model says so.
+**Since then** [every tile has a line](../lines.md). Challenges and their tests are gone, and no rule suspends an owner for its lost inputs.
 
 **A third fault,** from the same test. The signed tile left while its inputs were being written, and whoever had seen it could challenge it. An owner that was killed during that one write was suspended, although it had its whole disk.
 A tile now leaves only after the write, which adds the disk's time to every step. A rule that only a counted tile may be challenged would have left the window open to a hostile attester.

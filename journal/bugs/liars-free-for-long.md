@@ -1,4 +1,4 @@
-# Some liars stay unpunished for long
+# Some liars stayed unpunished for long
 
 **Found by** the project's own records (K20), in [second-protocol-review.md](../second-protocol-review.md).
 
@@ -11,8 +11,7 @@ A case about a tile now stays open, and can be opened, until both its owner and 
 
 **Cost.** A few small messages when a plan or a header is late, and those columns of the auditor's gradient stay in memory for a block longer.
 
-**Limit.** Audits are samples, so a lie in one slice of many lasts longer. Beyond a mesh, an auditor's only link into another column may be the liar's ally, which leaves the lie to that column's own auditors. Both change how soon a steady liar is caught, and not whether.
-An audit from another column, or through a challenge, has no attestation to show, and so bans only the owner.
+**Since then** [every gradient has a line](../lines.md), and sampled audits and their tests are gone.
 
 **Test.** `test_auditors_on_duty_follow_the_block_if_they_were_shown_no_plan` in `tests/lab/test_attacks_on_audits.py`, where nobody was banned in 60 steps before.
 `test_an_attester_is_tried_although_the_owner_is_banned_for_something_else` is in `tests/protocol/test_cases.py`.

@@ -17,6 +17,6 @@ It was real: a page that left the cache and was read back spoilt between two loo
 The kernel's count of a thread's reads from the disk does show such a page, as a trial confirmed, and the peer could hash all cached pieces whenever that count exceeds the pages that arrived.
 But libraries, small files and metadata count too, so a corpus larger than the memory could be hashed at every step. Reads by a task's other threads would not count at all.
 
-**Limit.** Some bytes are never in the cache at a look: those read with `O_DIRECT`, or dropped again within the call. The kernel does not say which they were, so only a pass over the whole corpus in each call could vouch for them. In an exact run the second computation reads them anew, which catches a passing fault. A lasting one is a fault that repeats exactly, as the threat model says.
+**Limit.** That watcher and its tests [are gone](../computing-once.md#the-watchers). Rot that a quick look misses now gives a gradient that others refute, which marks its peer. The peer then hashes all of its files, and mends them.
 
 **Tests.** `test_rot_is_found_in_a_page_that_leaves_the_cache_and_returns_within_one_call` in `tests/tasks/test_disk_rot.py`, and the three after it.

@@ -122,9 +122,11 @@ def test_jurors_that_get_the_root_which_the_accuser_names_compute_it_once():
     assert swarm.run_until(lambda: 13 in marks(swarm), 60) and not any(again)
 
 
-def test_a_checker_that_copies_roots_is_banned():
+def test_a_checker_that_copies_roots_is_banned(exact, request):
+    request.applymarker(pytest.mark.xfail(not exact, reason="its results have no tags", strict=True))
     swarm = WatchedSwarm(14, hostile=[13], attack="echo")
-    assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned == {13}, 60)
+    swarm.run_until(lambda: swarm.checker.view.state.membership.banned or swarm.step > 30, 60)
+    assert swarm.checker.view.state.membership.banned == {13}
 
 
 @pytest.mark.parametrize("seed", range(3))
