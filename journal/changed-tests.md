@@ -453,3 +453,5 @@ The reader's own changes await another.
 | Test | Change | Why |
 |---|---|---|
 | `test_leaving.py`: founders go before the first step | Their gradients are slow until the healing. The seed and the assertion are the same. Awaiting a second reader | Steps now go on beside a handover, so the first block held a step and the pause never came |
+| `test_verify.py`: a liar in rounds is banned in 6 steps | In 40, and with `verify`'s present sentence, as in `test_large_rounds.py` | It trains in three steps of seven, and must be convicted twice |
+| `test_noise.py`: sure of only some examples, an expected failure | The unsure values are 0.06, not 0.1, and the error is 1e-6, not 3e-7. A wholly fitted model allows that too | The bug stayed hidden in one draw of five |

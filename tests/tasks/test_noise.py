@@ -118,7 +118,8 @@ def test_a_task_whose_own_start_is_fitted_allows_them_too(suspended_with, instal
     strict=True, raises=AssertionError, reason="the whole gradient is too long to get any room"
 )
 def test_a_model_that_is_sure_of_only_some_examples_allows_them_too(suspended_with):
-    assert not suspended_with(np.repeat([0.1, 1e-6], 2048), 3e-7, steps=48)
+    """A wholly fitted model allows this error. With a smaller one, the batches would decide."""
+    assert not suspended_with(np.repeat([0.06, 1e-6], 2048), 1e-6, steps=48)
 
 
 def test_a_lie_that_a_juror_would_barely_convict_draws_no_accusation(suspended_with):
