@@ -56,5 +56,9 @@ By default there are 20 peers, 200 steps and a width of 64. These ran on c0aee74
 | seed 0 | 0.0002 | 0.0008 | 0.00008 |
 | seed 1 | 0.00002 | 0.0002 | 0.00005 |
 | the trigger "zqj" | 0.000002 | 0.000003 | 0.000005 |
+| width 128 | 0.00003 | 0.0002 | |
+| Muon | 0.0004 | 0.0002 | |
+| 7 peers | 0.00007 | 0.00008 | |
+| 1,000 steps | | 0.00005 | |
 
-None comes near 0.01, where one lie gave 0.05. This attack is a lower bound, and most cells are one seed.
+None comes near 0.01, where one lie gave 0.05. `greedy` does keep out a fifth of all slices, and raises the loss by about 0.04. This attack is a lower bound, most cells are one seed, and no swarm was over 20.

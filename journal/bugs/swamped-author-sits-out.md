@@ -6,6 +6,7 @@
 So a hostile leader needed just one honest checker to give up. In an exact task among 20, one full device was enough. Each such refutation also fails a pledge, and costs the account.
 
 **Fix.** Dissent from anywhere in the line now takes more voters than may be faulty, which allows for a sixth as many failing machines as liars.
+We tried it against authors who show nothing, just after 15 to 30% of the members had crashed. Among 60 that step took as long as before. Among 20, in one run, the first two took 32 s in place of 16.
 
 **Open.** In a task that is not exact, a leader can make sound checkers give up. It calls them all for one author, who must upload its gradient to each.
 With uplinks of 20 Mbit/s and gradients of a few megabytes, the author sits out 4 tries, and four times as many at each repeat. It is not marked or banned.
