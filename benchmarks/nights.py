@@ -9,18 +9,37 @@ swarmgrad local --peers 14 --task synthetic --floats 4096 --scenario nights.toml
 
 import argparse
 import random
+import resource
+import sys
+import time
 from dataclasses import fields
 from functools import partial
 from unittest.mock import patch
 
 from swarmgrad.lab.nights import Habits, Nights, timeline
+from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import peer
 
 VANISHING_SECONDS = 60
+LINES_PER_DAY = 24
+
+
+def show_progress(swarm: WatchedSwarm, every: float) -> None:
+    """It also drops the peers' notes, which nobody reads."""
+    view, awake = swarm.checker.view, sum(host.peer is not None for host in swarm.hosts)
+    print(
+        f"{swarm.now / 3600:6.2f} h: step {swarm.step}, block {view.state.height}, {awake} awake, "
+        f"{len(view.grid.voters)} seated, {len(view.state.membership.banned)} banned; "
+        f"{time.process_time():.0f} CPU s, {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10} MB",
+        file=sys.stderr,
+    )
+    swarm.notes.clear()
+    swarm.at(every, partial(show_progress, swarm, every))
 
 
 def measure(habits: Habits, days: float, calm_steps: int, vanish: float) -> str:
-    nights, chance = Nights(habits), random.Random(habits.seed)
+    nights = Nights(habits, partial(show_progress, every=habits.day_seconds / LINES_PER_DAY))
+    chance = random.Random(habits.seed)
     swarm = nights.swarm
     usual = swarm.advance(calm_steps, seconds=calm_steps * (60 + 40 * habits.gradient_seconds)) / calm_steps
     if vanish:

@@ -1,8 +1,14 @@
-"""Members who switch their machines off without notice."""
+"""Members who sleep, with notice or without."""
+
+import gc
+import weakref
 
 import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.messages import Poll, Routed, read_sent
 
 
 @pytest.mark.parametrize("seconds", [120, 3600])
@@ -17,3 +23,105 @@ def test_slow_steps_go_on_while_members_fall_asleep_one_by_one(seconds, monkeypa
         swarm.crash(host)
         swarm.wait(3600)
     swarm.advance(1, seconds=4 * seconds)
+
+
+def polls_in(swarm, seconds, hosts=None):
+    """Those that go through relays."""
+    sent = swarm.sent(Routed)
+    swarm.wait(seconds)
+    own = (told for host, _, told in sent if host in (hosts or swarm.hosts))
+    return sum(isinstance(read_sent(told.signed), Poll) for told in own)
+
+
+def test_a_long_round_does_not_keep_the_state_after_each_beat(monkeypatch):
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 20)
+    swarm, views = WatchedSwarm(4, gradient=3600, options={"floats": 64, "local_steps": 8}), weakref.WeakSet()
+    for _ in range(60):
+        swarm.wait(21)
+        views.add(swarm.hosts[0].peer.ctx.view)
+    gc.collect()
+    assert len(swarm.checker.blocks) >= 60
+    assert len(views) <= 12
+
+
+def test_nobody_takes_the_wait_for_a_beat_for_a_pause():
+    swarm = WatchedSwarm(7, hidden=range(2, 7), gradient=3600, options={"floats": 64})
+    swarm.wait(70)
+    assert not polls_in(swarm, 60)
+
+
+def test_polls_grow_rare_in_a_long_pause_which_still_ends_at_once():
+    swarm = WatchedSwarm(7, hidden=range(2, 7), options={"floats": 64})
+    swarm.advance(2)
+    asker, sleepers = swarm.hosts[2], swarm.hosts[3:]
+    for host in sleepers:
+        swarm.crash(host)
+    swarm.restart([asker])
+    polls = [polls_in(swarm, seconds, [asker]) / seconds for seconds in (15, 465, 120)]
+    assert polls[2] < polls[0] / 20
+    swarm.restart(sleepers)
+    swarm.advance(1, [asker], seconds=10)
+
+
+def test_a_relay_that_has_slept_for_hours_is_dialled_as_soon_as_it_is_back(monkeypatch):
+    """Those behind NAT have dialled it all night, and it cannot dial them."""
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 10)
+    swarm = WatchedSwarm(20, hidden=range(4, 20), gradient=1e5, options={"floats": 64})
+    for host in swarm.hosts:
+        host.profile.backs_off = True
+    relay, hidden = swarm.hosts[3], swarm.hosts[4:13]
+    swarm.wait(5)
+    swarm.leave([relay, *swarm.hosts[13:]], 60)
+    swarm.wait(7200)
+    swarm.restart([relay])
+    assert swarm.run_until(lambda: relay.number not in swarm.checker.view.state.membership.away, 120)
+    swarm.wait(5)
+    assert all(host.number in relay.links for host in hidden)
+
+
+def at_the_floor(members, awake, **options):
+    swarm = WatchedSwarm(members, delay=0.04, gradient=1, options={"floats": 64}, **options)
+    for host in swarm.hosts:
+        host.profile.backs_off, host.profile.punch_odds = True, 0.8
+    swarm.advance(1)
+    swarm.leave(swarm.hosts[awake:], 60)
+    return swarm
+
+
+def test_a_bare_quorum_behind_nat_takes_steps_whose_inputs_are_mostly_honest():
+    swarm = at_the_floor(40, 15, hidden=range(3, 40))
+    swarm.advance(4)
+    view, works = swarm.checker.view, [block.work for block in swarm.checker.blocks if block.work]
+    assert view.quorum == 15
+    assert all(bitmap.count(part.contributors) > 2 * view.hostile for work in works for part in work.slices)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_leavers_stay_while_silent_attackers_make_their_votes_needed(seed):
+    """Of 16 voters three are silent and three leave, so the quorum of 11 goes unless the seats change."""
+    swarm = at_the_floor(20, 16, hidden=range(5, 20), hostile=[1, 2, 3], attack="silent", seed=seed)
+    swarm.leave(swarm.hosts[13:16], 60)
+    swarm.advance(2)
+
+
+@pytest.mark.parametrize(
+    "seconds",
+    [
+        15,
+        pytest.param(
+            5, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="each change regroups")
+        ),
+    ],
+)
+def test_eleven_of_twenty_take_steps_while_they_relieve_each_other(seconds):
+    """A calm step takes about 20 s."""
+    swarm = at_the_floor(20, 11)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 4
+    swarm.advance(1)
+    first = swarm.step
+    for turn in range(180 // seconds):
+        swarm.restart([swarm.hosts[(11 + turn) % 20]])
+        swarm.feed(swarm.hosts[turn % 20], fx.Leave())
+        swarm.wait(seconds)
+    assert swarm.step - first >= 4

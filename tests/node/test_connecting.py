@@ -153,3 +153,16 @@ def test_a_peer_does_not_dial_its_own_router_by_its_public_address():
     script = Path(__file__).with_name("behind_router.py")
     found = json.loads(subprocess.check_output(["unshare", "-rn", sys.executable, script], timeout=120))
     assert found == {"at first": "OWN_ROUTER", "beyond": "linked", "later": "OWN_ROUTER", "calls": 0}
+
+
+def test_a_member_that_keeps_saying_that_it_is_back_only_doubles_the_dials():
+    clock = SimpleNamespace(now=0.0)
+    waits, gaps = backoff.Backoff(lambda: clock.now), []
+    for dial in range(220):
+        if dial >= 200:
+            waits.hasten(b"key")
+        gaps.append(max(0, waits.wait_s(b"key", "host:1")))
+        clock.now += gaps[-1]
+        waits.failed(b"key", "host:1")
+    assert max(gaps[200::2]) <= backoff.STEADY_S
+    assert min(gaps[199::2]) > 10 * backoff.SEARCHING_S

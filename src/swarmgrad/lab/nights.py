@@ -47,7 +47,7 @@ def timeline(habits: Habits, seconds: float) -> list[tuple[float, int, str]]:
 
 
 class Nights:
-    def __init__(self, habits: Habits) -> None:
+    def __init__(self, habits: Habits, on_founding: Callable[[WatchedSwarm], None] = lambda _: None) -> None:
         """Returns after the first step, with those asleep whose night it is."""
         self._habits, chance = habits, random.Random(f"habits {habits.seed}")
         honest = habits.honest
@@ -63,6 +63,8 @@ class Nights:
         )
         for host in swarm.hosts:
             host.profile.gradient_seconds, host.profile.punch_odds = habits.gradient_seconds, 0.8
+            host.profile.backs_off = True
+        on_founding(swarm)
         swarm.wait(5)
         swarm.leave([swarm.hosts[number] for _, number, _ in timeline(habits, 0)], 60)
         swarm.advance(1, seconds=600 + 40 * habits.gradient_seconds)

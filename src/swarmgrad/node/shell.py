@@ -248,6 +248,8 @@ class Shell:
                 spare = listed | {key: wanted[key] for key in given if key in wanted}
                 spare |= {key: address for key, address in later.items() if address != given[key]}
                 self.transport.want(wanted | given, searching=effect.searching, spare=spare)
+                for key in effect.returned:
+                    self.transport.hasten(key)
             case fx.Probe() if effect.peer in self._keys:
                 self.transport.call_back(self._keys[effect.peer], effect.address)
             case fx.OpenPort(peer) if peer in self._keys:

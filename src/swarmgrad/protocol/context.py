@@ -10,6 +10,7 @@ from contextlib import nullcontext
 from dataclasses import dataclass
 from math import inf
 from typing import Any, TypeVar
+from weakref import WeakSet
 
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.crypto.keys import Identity
@@ -58,6 +59,8 @@ R = TypeVar("R")
 _FOR_ANYBODY = Status | Pruned | Want | WantBase | WantCommits | Lack | Apply | Refusal | CallBack
 """What a stranger may be sent, besides the run file. Its key may be in a later ledger than mine."""
 NOBODY = PeerId(-1)
+LINKED_VIEWS = 8
+"""Each view keeps the next, and a round keeps its own for an hour of beats. So older ones are cut loose."""
 MISHAP_SECONDS = 10.0
 """The least time between two reports of errors that I have survived. A member may cause any number."""
 
@@ -91,6 +94,7 @@ class Context:
         self.options = options
         self.life = Lifecycle(lost=lost)
         self.view = view
+        self._earlier_views = WeakSet([view])
         self.me = NOBODY
         self.now = 0.0
         self.committed_at = 0.0
@@ -273,6 +277,10 @@ class Context:
     def sweep(self) -> None:
         """Forget what the last commit made useless."""
         self.committed_at = self.now
+        self._earlier_views.add(self.view)
+        for view in [view for view in self._earlier_views if view.height + LINKED_VIEWS < self.view.height]:
+            view.successors.clear()
+            self._earlier_views.remove(view)
         self.blobs.sweep(self.view.opened, self._is_residue)
         self.detector.forget(self.exchanges)
         for peer, (_, since) in self.view.state.training.efforts.items():

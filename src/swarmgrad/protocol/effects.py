@@ -44,6 +44,8 @@ class Connect:
     members: list[Member]
     searching: bool
     """I am out of touch with the swarm, so any other contacts are worth dialling too."""
+    returned: frozenset[bytes] = frozenset()
+    """The keys of those who have just said that they are back, however long my dials have failed."""
 
 
 @dataclass(slots=True)

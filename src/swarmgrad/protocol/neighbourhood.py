@@ -12,6 +12,7 @@ from swarmgrad.protocol.net.routing import stand_ins
 from swarmgrad.protocol.rules.membership.membership import cause_of_wait
 from swarmgrad.protocol.rules.membership.shortage import cause_of_shortage
 from swarmgrad.protocol.rules.parts.grid import Grid, Layout, quorum
+from swarmgrad.protocol.rules.state import clock
 from swarmgrad.protocol.sync.recovery import cause_in_lost_disks
 from swarmgrad.protocol.sync.status_poll import STUCK_SECONDS, StatusPoll
 from swarmgrad.protocol.types.run import PeerId, name_peers
@@ -20,6 +21,8 @@ GUEST_LINKS = 12
 """The members that I dial while I have no seat."""
 CALLERS = 3
 """The voters that keep dialling an absent organizer."""
+RETURN_BLOCKS = 12
+"""For so long after its presence, a member counts as having just come back."""
 CENSUS_VOTERS = 100
 """Up to so many, I poll every voter once one has given notice. Those polls grow with their square."""
 REJECTS_PER_BEAT = 200
@@ -46,6 +49,8 @@ class Neighbourhood:
         self._paused = ""
         self._cut_off = False
         """Too few of my own neighbours are linked."""
+        self._census = False
+        """I am polling every voter. No block may end that, or the silent would never be found out."""
         self._rejects = Quota(REJECTS_PER_BEAT)
         self.ignored: set[PeerId] = set()
         """Peers that have made me check a forgery since the last heartbeat."""
@@ -100,11 +105,20 @@ class Neighbourhood:
         members = [self.addresses.member(peer) for peer in sorted(wanted)]
         # The only member that can be dialled may be a contact that has expired.
         unreachable = view.dialable.isdisjoint({ctx.me, *ctx.links})
-        request = Connect(frozenset(wanted), members, unreachable or not self._in_place())
+        request = Connect(
+            frozenset(wanted), members, unreachable or not self._in_place(), self._returned(wanted)
+        )
         if request != self._request:
             ctx.down &= wanted
             self._request = request
             ctx.effects.append(request)
+
+    def _returned(self, peers: set[PeerId]) -> frozenset[bytes]:
+        state, unlinked = self._ctx.view.state, peers & self._ctx.view.dialable - self._ctx.links
+        roll, oldest = state.membership, max(state.height - RETURN_BLOCKS, 0)
+        return frozenset(
+            roll.members[peer].key for peer in unlinked - roll.away if roll.announced.get(peer, 0) > oldest
+        )
 
     def _in_place(self) -> bool:
         return self._ctx.seated and not (self._paused or self._cut_off)
@@ -170,11 +184,12 @@ class Neighbourhood:
         # Behind NAT or on a large grid I have links to few of the voters, so I ask after the others.
         # Their answers may be lost to load or to hostile relays, which a certificate is not.
         quiet = min(still, ctx.now - ctx.certified_at)
-        overdue = quiet > max(STUCK_SECONDS, 1 + 1.5 * ctx.block_seconds)
+        overdue = quiet > max(STUCK_SECONDS, 1 + 1.5 * max(ctx.block_seconds, clock.pace(ctx.view.state)))
         stuck = ctx.seated and (overdue or (cut_off and quiet > PAUSE_SECONDS))
         sought, counting = set(voters - near - ctx.links), counting and ctx.seated
         # The silent hold up a handover like the dead, and voters that count differently call for none.
-        thorough = counting and still > PAUSE_SECONDS and len(voters) <= CENSUS_VOTERS
+        slow = self._census or still > PAUSE_SECONDS
+        self._census = thorough = counting and slow and len(voters) <= CENSUS_VOTERS
         sought |= voters & ctx.links if thorough else set()
         self.unanswered = status_poll.look_for(sought if stuck or counting else set(), thorough)
         missing = (near | self.unanswered) - ctx.links

@@ -38,6 +38,8 @@ class Profile:
     """Two peers behind NAT can punch a link with the product of their odds, drawn once for the pair."""
     closed: bool = False
     """It gives its address, but the port takes no calls. This may change while it runs."""
+    backs_off: bool = False
+    """It dials the absent ever more rarely, as a real peer does. Otherwise a night is mostly failed dials."""
     data_bytes: int | None = None
     """Its room for training data. Without a limit, a founder starts with all the data."""
     stays: bool = True

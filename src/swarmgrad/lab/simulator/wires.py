@@ -11,6 +11,7 @@ from math import inf
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.links import lets_through
 from swarmgrad.lab.simulator.hosts import Action, Clock, Host, Upload
+from swarmgrad.node.net.backoff import SEARCHING_S, STEADY_S, Backoff
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.run import PeerId
@@ -48,6 +49,9 @@ class Wires:
         self._serials = itertools.count(1)
         self._stalled: defaultdict[tuple[int, int], list[Action]] = defaultdict(list)
         self._dialling: set[tuple[int, int]] = set()
+        self._backoffs = defaultdict[int, Backoff](lambda: Backoff(lambda: clock.now, chance))
+        self._resting: dict[tuple[int, int], float] = {}
+        """When each dial that backs off is looked at again."""
 
     def add(self, host: Host) -> None:
         self.hosts.append(host)
@@ -74,6 +78,7 @@ class Wires:
         host.wanted.clear()
         host.uploads.clear()
         host.punching.clear()
+        self._backoffs.pop(host.number, None)
         for number, serial in list(host.links.items()):
             self._drop(host, self.hosts[number], serial)
             drop = partial(self._drop, self.hosts[number], host, serial)
@@ -81,12 +86,18 @@ class Wires:
 
     def connect(self, host: Host, request: fx.Connect) -> None:
         """A searching host's contacts are the first host and the latest ones, wherever they are now."""
+        earlier = host.wanted
+        self._backoffs[host.number].search(request.searching)
         host.wanted = {self._by_key[member.key].number: member.address for member in request.members}
         if request.searching:
             dialable = [other for other in self.hosts if other.takes_calls and other is not host]
             host.wanted.update((other.number, other.address) for other in dialable[:1] + dialable[-CONTACTS:])
+        for key in request.returned:
+            self._backoffs[host.number].hasten(key)
+            self._resting.pop((host.number, self._by_key[key].number), None)
         for number in sorted(host.wanted):
-            self._dial(host, self.hosts[number], 0)
+            if earlier.get(number) != host.wanted[number] or (host.number, number) not in self._resting:
+                self._dial(host, self.hosts[number], 0)
 
     def disconnect(self, host: Host, peer: PeerId) -> None:
         if other := self._host_of(host, peer):
@@ -120,9 +131,26 @@ class Wires:
 
     def _dial(self, a: Host, b: Host, delay: float) -> None:
         pair = a.number, b.number
-        if b.number not in a.links and pair not in self._dialling and a.wanted.get(b.number):
+        if b.number not in a.links and pair not in self._dialling and (address := a.wanted.get(b.number)):
+            if (wait := self._backoffs[a.number].wait_s(b.identity.key, address)) > STEADY_S:
+                self._resting[pair] = due = self._clock.now + min(wait, SEARCHING_S)
+                self._clock.later(a, due - self._clock.now, self._end_rest, a, b, due)
+                if not delay:
+                    self._clock.later(a, 0, self._report_failure, a, b)
+                return
+            self._resting.pop(pair, None)
             self._dialling.add(pair)
-            self._clock.at(delay + 2 * (a.profile.delay_seconds + b.profile.delay_seconds), self._link, a, b)
+            delay = max(delay, wait) + 2 * (a.profile.delay_seconds + b.profile.delay_seconds)
+            self._clock.at(delay, self._link, a, b)
+
+    def _end_rest(self, a: Host, b: Host, due: float) -> None:
+        if self._resting.get((a.number, b.number)) == due:
+            del self._resting[a.number, b.number]
+            self._dial(a, b, REDIAL_SECONDS)
+
+    def _report_failure(self, a: Host, b: Host) -> None:
+        if a.paused is None and b.number not in a.links:
+            self._feed(a, fx.LinkDown(self._name(a, b)))
 
     def _hear(self, a: Host, b: Host) -> bool:
         cut = (a.number, b.number) in self.cut or (b.number, a.number) in self.cut
@@ -166,12 +194,14 @@ class Wires:
         self._dialling.discard(pair)
         if b.number in a.links or b.number not in a.wanted:
             return
-        if not self._answers(a, b, a.wanted[b.number]):
-            if a.paused is None:
-                self._feed(a, fx.LinkDown(self._name(a, b)))
-            self._dial(a, b, REDIAL_SECONDS)
-        else:
+        answered, backoff = self._answers(a, b, a.wanted[b.number]), self._backoffs[a.number]
+        if a.profile.backs_off:
+            (backoff.answered if answered else backoff.failed)(b.identity.key, a.wanted[b.number])
+        if answered:
             self._join(a, b, called=True)
+        else:
+            self._report_failure(a, b)
+            self._dial(a, b, REDIAL_SECONDS)
 
     def _join(self, a: Host, b: Host, *, called: bool) -> None:
         if a.number in b.links:

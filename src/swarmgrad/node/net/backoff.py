@@ -2,9 +2,10 @@
 
 import time
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from math import inf
-from random import SystemRandom
+from random import Random, SystemRandom
 
 FIRST_S, STEADY_S = 0.05, 2.0
 SEARCHING_S = 30.0
@@ -28,12 +29,16 @@ class _History:
     first: float = 0.0
     last: float = 0.0
     jitter: float = 1.0
+    early: int = -2
+    """The count of failures at which it was last granted an early dial."""
 
 
 class Backoff:
     """A member's failures count together, whatever addresses it names, until it answers at one of them."""
 
-    def __init__(self) -> None:
+    def __init__(self, now: Callable[[], float] | None = None, chance: Random | None = None) -> None:
+        """The simulator gives its own clock and chance."""
+        self._now, self._jitter = now or time.monotonic, chance.uniform if chance else jitter
         self._members: defaultdict[bytes, _History] = defaultdict(_History)
         self._searching_since: float | None = None
 
@@ -43,9 +48,17 @@ class Backoff:
         They stay there for an address at which its member has answered, and grow again for any other.
         """
         if not searching or self._searching_since is None:
-            self._searching_since = time.monotonic() if searching else None
+            self._searching_since = self._now() if searching else None
+
+    def hasten(self, key: bytes) -> None:
+        """The member says that it is back. It may lie, so only every other dial can come early."""
+        history = self._members[key]
+        if (failures := history.failures.total()) not in (history.early, history.early + 1):
+            history.early = failures
 
     def _longest_s(self, history: _History, address: str) -> float:
+        if history.failures.total() == history.early:
+            return STEADY_S
         if self._searching_since is None:
             return inf
         searched_s = 0 if address in history.true else history.last - self._searching_since
@@ -53,7 +66,7 @@ class Backoff:
 
     def failed(self, key: bytes, address: str) -> None:
         history = self._members[key]
-        history.last, history.jitter = time.monotonic(), jitter(0.5, 1)
+        history.last, history.jitter = self._now(), self._jitter(0.5, 1)
         if not history.failures:
             history.first = history.last
         history.failures[address] += 1
@@ -72,4 +85,4 @@ class Backoff:
         grown = short_wait_s(failures) * (1 + PATIENCE) ** min(max(0, failures - STEADY_FAILURES), 1000)
         longest_s = self._longest_s(history, address)
         wait_s = min(grown, longest_s, max(STEADY_S, PATIENCE * (history.last - history.first)))
-        return history.last + history.jitter * wait_s - time.monotonic()
+        return history.last + history.jitter * wait_s - self._now()

@@ -42,6 +42,13 @@ class Dialer:
         self._spare = spare
         self._backoff.search(searching)
 
+    def hasten(self, key: bytes) -> None:
+        """Cut short a long wait for a member that says that it is back."""
+        dial = self._dials.get(key)
+        if dial and not dial.link and self._backoff.wait_s(key, dial.address) > STEADY_S:
+            self._backoff.hasten(key)
+            self.start(key, dial.address, 0)
+
     def start(self, key: bytes, address: str, delay_s: float) -> None:
         self.stop(key)
         task = asyncio.get_running_loop().create_task(self._persist(key, address, delay_s))

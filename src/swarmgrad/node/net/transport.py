@@ -159,6 +159,10 @@ class Transport:
             else:
                 self._redial(key)
 
+    def hasten(self, key: bytes) -> None:
+        """Dial a wanted peer soon, although it has long failed to answer."""
+        self._dialer.hasten(key)
+
     def call_back(self, key: bytes, address: str) -> None:
         """Let a peer find out whether it can be dialled at an address."""
         if not self._closing and (link := self._links.get(key)):

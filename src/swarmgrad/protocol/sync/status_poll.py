@@ -1,6 +1,7 @@
 """Where the other voters stand. Neighbours say so on their links, and the rest are polled through relays."""
 
 from collections.abc import Callable, Iterable
+from itertools import filterfalse
 from math import inf
 from statistics import median
 
@@ -20,6 +21,8 @@ ANSWER_LIFE_SECONDS = 60.0
 """How long an answer shows that a voter is there."""
 STUCK_SECONDS = 10
 """The least time without a block that counts as a pause, if no cause is known."""
+SILENCE_SHARE, BRIEF_SECONDS, RAREST_SECONDS = 1 / 16, 1.0, 30.0
+"""In a pause, a silent member is polled again after this share of its silence, once that is not brief."""
 SOUGHT_AT_ONCE = 16
 """The new voters that one search polls. Silence may come of overload, so they are few."""
 
@@ -35,19 +38,28 @@ class StatusPoll:
         self._sought: dict[PeerId, float] = {}
         """When I began to look for each distant voter."""
         self._asked_at = 0.0
+        self._in_vain: dict[PeerId, tuple[float, float]] = {}
+        """The times of the first and the last poll that each member has left unanswered."""
 
     def hear(self, peer: PeerId, status: Status) -> None:
         if peer >= 0:
             self.latest[peer], self._heard_at[peer] = status, self._ctx.now
+            self._in_vain.pop(peer, None)
             if status.muted_through >= 0:
                 self._muted[peer] = status
 
+    def _rests(self, peer: PeerId) -> bool:
+        first, last = self._in_vain.get(peer, (0, 0))
+        rest = min(SILENCE_SHARE * (last - max(first, self._ctx.committed_at)), RAREST_SECONDS)
+        return rest > max(BRIEF_SECONDS, self._ctx.now - last)
+
     def poll(self, peers: Iterable[PeerId], *, detour: bool, dialled_too: bool = True) -> None:
-        ctx, distant = self._ctx, sorted(set(peers) - self._ctx.links)
+        ctx, distant = self._ctx, sorted(filterfalse(self._rests, set(peers) - self._ctx.links))
         if not dialled_too:
             distant = [peer for peer in distant if not self._router.is_dialled(peer)]
         signed = ctx.sign(Poll(ctx.view.height))
         for peer in ctx.random.sample(distant, min(len(distant), POLLS_PER_LINK * len(ctx.links))):
+            self._in_vain[peer] = self._in_vain.get(peer, (ctx.now,))[0], ctx.now
             if self._router.routes.star:
                 # I need only most of the answers, and soon ask again.
                 self._router.scatter(peer, signed, MIN_RELAYS)
@@ -103,6 +115,7 @@ class StatusPoll:
     def answer(self, sender: PeerId, poll: Signed) -> None:
         """The answer starts back the way that the poll came, which is known to work."""
         ctx, status = self._ctx, self._status()
+        self._in_vain.pop(poll.signer, None)
         signed = ctx.sign(StatusReply(status.height, poll.nonce, status))
         ctx.send([sender], signed if sender == poll.signer else Routed(poll.signer, signed, detour=True))
 

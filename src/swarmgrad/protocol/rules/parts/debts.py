@@ -187,7 +187,12 @@ class Dues:
 
     def busy_rows(self, column: int) -> int:
         """How many can have a tile. In a run of rounds, the trainers may sit in few."""
-        return sum(bool(self.senders(row, column)) for row in range(self.rows)) if self.idle else self.rows
+        return self._busy_rows[column] if self.idle else self.rows
+
+    @cached_property
+    def _busy_rows(self) -> list[int]:
+        rows, columns = range(self.rows), range(self._grid.columns)
+        return [sum(bool(self.senders(row, column)) for row in rows) for column in columns]
 
     @cached_property
     def _moved(self) -> dict[tuple[int, int], set[PeerId]]:
