@@ -117,8 +117,9 @@ def test_a_peer_raises_its_limit_on_open_files():
 
 def dials(monkeypatch, seconds, address_of, searching=False, answering=(), once_true=()):
     """The times of the failed dials, on a clock that jumps over each wait."""
-    clock, waits, times = SimpleNamespace(now=0.0), backoff.Backoff(), []
+    clock, times = SimpleNamespace(now=0.0), []
     monkeypatch.setattr(backoff, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    waits = backoff.Backoff()
     for true in once_true:
         waits.answered(b"key", true)
     while clock.now < seconds:
@@ -166,3 +167,17 @@ def test_a_member_that_keeps_saying_that_it_is_back_only_doubles_the_dials():
         waits.failed(b"key", "host:1")
     assert max(gaps[200::2]) <= backoff.STEADY_S
     assert min(gaps[199::2]) > 10 * backoff.SEARCHING_S
+
+
+@on_uvloop
+async def test_a_member_that_is_back_is_dialled_in_the_middle_of_a_long_wait(monkeypatch):
+    monkeypatch.setattr(backoff, "STEADY_S", 0.01)
+    monkeypatch.setattr(backoff, "STEADY_FAILURES", 0)
+    monkeypatch.setattr(backoff, "PATIENCE", 1e9)
+    caller, sleeper = Peer(1), await Peer(2).listen()
+    await sleeper.transport.close()
+    caller.want(sleeper)
+    await until(lambda: len(caller.failures) == 2)
+    await Peer(2).listen(sleeper.port)
+    caller.transport.hasten(sleeper.key)
+    await until(lambda: sleeper.key in caller.up)
