@@ -79,6 +79,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | **Checking the protocol** | | |
 | [Model checking](model-checking.md) | Do the locking and membership rules hold? | changed in part |
 | [Lifecycle](lifecycle.md) | How soon must a sleeper's seat go, and when may a peer vote or stop? | built, except for the load |
+| [Days and nights](nights.md) | What did whole simulated days show, and how few can make a step? | current |
 | [Beats](beats.md) | How do seats change while a step is computed, and what may its 180 leaders do? | current |
 | [Recovery](recovery.md) | When may a peer that lost its disk vote again? | changed in part |
 | [Steering by choice](steering.md) | How far can attackers move the model without a lie, and what stops them? | changed in part |

@@ -99,7 +99,7 @@ About 30 constants count blocks, and beats would shorten each. They must each ch
 | blocks | luck with leaders | the wait between a roster and its deal, and the order of leaders |
 
 **Few awake.** A slice needs 2f + 1 inputs, and the floor's quorum is 2t + 1. With 39 of 100 awake that leaves 8 to spare, and a tile holds 6 or 7, so one or two missing tiles fail a step.
-The bound must stay while inputs are unchecked. Once each input is checked before it counts, the rule of checked rounds serves all: over a third of those asked. Until then, a row whose owner is silent sends to its stand-in within the step.
+We meant to ask for only a third once each input is checked. [The bound stays](nights.md#how-few-can-make-a-step), and those 39 take steps with it.
 
 **Contributors without a vote** are limited to a tenth of the seats only because a layout takes so long. With beats a crowd is seated in minutes, and the limit need only hold for probation.
 

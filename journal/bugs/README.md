@@ -30,6 +30,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Training resumes slowly after faults](slow-resumption.md)
 - [A view of a weight kept its first values](stale-view-of-a-weight.md)
 - [A hostile leader can make an honest author sit out](swamped-author-sits-out.md)
+- [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
 - [Three hangs or exits were never explained](unexplained-hangs.md)
 - [Weight decay erased unused weights, and is still wrong for those that few batches reach (M10)](unused-weights-decay.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)

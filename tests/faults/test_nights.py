@@ -125,3 +125,14 @@ def test_eleven_of_twenty_take_steps_while_they_relieve_each_other(seconds):
         swarm.feed(swarm.hosts[turn % 20], fx.Leave())
         swarm.wait(seconds)
     assert swarm.step - first >= 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its stand-in begins the round again")
+def test_a_round_is_hardly_late_when_one_checker_goes_near_its_end(monkeypatch):
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 10)
+    swarm = WatchedSwarm(8, gradient=600, options={"floats": 64, "local_steps": 8})
+    swarm.advance(1, seconds=9000)
+    calm, view = swarm.advance(1, seconds=9000), swarm.checker.view
+    swarm.wait(500)
+    swarm.crash(swarm.hosts[next(view.lines.line(min(view.authors)))])
+    assert 500 + swarm.advance(1, seconds=9000) < calm / 0.85

@@ -1,0 +1,12 @@
+# Members that come and go slow rounds down, and very quick changes stop steps
+
+**Found by** simulated [days and nights](../nights.md).
+
+**Open.** With 60 members who sleep half of the day, hour-long rounds took 62% of their calm steps, where the aim is 85%. Nine steps of twelve took over 1.2 times the calm one, and most of those 1.8.
+Nearly every member trains or checks, so about three of them go in each round, and a stand-in must begin from the start.
+Spare checkers would help, at the cost of trainers. To drop the unconfirmed round would give checkers a say in whose work counts.
+
+With 11 of 20 awake and one relieved every 5 s, steps of about 20 s came once or never in four minutes. Nearly every change then needs new seats, which begins the exchange again and loses the reports of those who have gone.
+With a change every 15 s, steps go on.
+
+**Tests.** `test_a_round_is_hardly_late_when_one_checker_goes_near_its_end` and `test_eleven_of_twenty_take_steps_while_they_relieve_each_other` in `tests/faults/test_nights.py` are expected to fail, the second only at 5 s.
