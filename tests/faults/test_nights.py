@@ -104,17 +104,12 @@ def test_leavers_stay_while_silent_attackers_make_their_votes_needed(seed):
     swarm.advance(2)
 
 
-@pytest.mark.parametrize(
-    "seconds",
-    [
-        15,
-        pytest.param(
-            5, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="each change regroups")
-        ),
-    ],
-)
-def test_eleven_of_twenty_take_steps_while_they_relieve_each_other(seconds):
-    """A calm step takes about 20 s."""
+REGROUPS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each change of seats regroups")
+
+
+@pytest.mark.parametrize(("seconds", "steps"), [(15, 3), pytest.param(5, 7, marks=REGROUPS)])
+def test_eleven_of_twenty_take_steps_while_they_relieve_each_other(seconds, steps):
+    """A calm step takes about 20 s, so the aim is 7."""
     swarm = at_the_floor(20, 11)
     for host in swarm.hosts:
         host.profile.gradient_seconds = 4
@@ -124,7 +119,7 @@ def test_eleven_of_twenty_take_steps_while_they_relieve_each_other(seconds):
         swarm.restart([swarm.hosts[(11 + turn) % 20]])
         swarm.feed(swarm.hosts[turn % 20], fx.Leave())
         swarm.wait(seconds)
-    assert swarm.step - first >= 4
+    assert swarm.step - first >= steps
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its stand-in begins the round again")

@@ -49,8 +49,6 @@ class Neighbourhood:
         self._paused = ""
         self._cut_off = False
         """Too few of my own neighbours are linked."""
-        self._census = False
-        """I am polling every voter. No block may end that, or the silent would never be found out."""
         self._rejects = Quota(REJECTS_PER_BEAT)
         self.ignored: set[PeerId] = set()
         """Peers that have made me check a forgery since the last heartbeat."""
@@ -188,9 +186,10 @@ class Neighbourhood:
         stuck = ctx.seated and (overdue or (cut_off and quiet > PAUSE_SECONDS))
         sought, counting = set(voters - near - ctx.links), counting and ctx.seated
         # The silent hold up a handover like the dead, and voters that count differently call for none.
-        slow = self._census or still > PAUSE_SECONDS
-        self._census = thorough = counting and slow and len(voters) <= CENSUS_VOTERS
+        thorough = counting and still > PAUSE_SECONDS and len(voters) <= CENSUS_VOTERS
         sought |= voters & ctx.links if thorough else set()
+        # No block may end a poll of them, or they would never be found out.
+        sought |= voters & ctx.links & status_poll.awaited if counting else set()
         self.unanswered = status_poll.look_for(sought if stuck or counting else set(), thorough)
         missing = (near | self.unanswered) - ctx.links
         if not ctx.seated and (ctx.me != NOBODY or ctx.membership.applied_at):

@@ -107,6 +107,11 @@ class StatusPoll:
         return {peer for peer, said in self.latest.items() if said.blank} & self._ctx.view.grid.voters
 
     @property
+    def awaited(self) -> set[PeerId]:
+        """Those that have not answered since I began to look for them."""
+        return {peer for peer, since in self._sought.items() if self._heard_at.get(peer, -inf) < since}
+
+    @property
     def searching(self) -> bool:
         """Some voter that I look for has neither answered nor failed to."""
         early = self._ctx.now - SEARCH_SECONDS
