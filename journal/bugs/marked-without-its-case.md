@@ -4,7 +4,7 @@
 
 **Cause.** Two passes agree on a wrong file or device, so the peer's own case was its only guard. Without that step's parameters it went on untested, as it did in every successor.
 
-**Fix.** At such a start it first repeats up to four gradients that the next step confirms (`step/audition`). It skips that if the step needs the marked, or after eight exchanges without a sample.
+**Fix.** At such a start it first repeats up to four gradients that the next step confirms (`step/audition`). It skips that if the step needs the marked, after a redraw, or after eight exchanges without a sample. We first counted only contributors, so a pair of peers stood still for eight redraws.
 We could have kept it stopped until it passes its own case. But an owner who mends a machine by installing it anew would then never train again.
 
 **Limit.** Four gradients miss a difference that only rare batches show, and its second wrong result is then a ban.

@@ -197,6 +197,20 @@ def test_a_marked_device_that_differs_and_has_no_case_to_try_is_stopped_with_adv
     assert swarm.run_until(lambda: swarm.contributed(victim), 60)
 
 
+def test_a_marked_peer_that_is_the_only_checker_waits_for_no_confirmed_gradient():
+    swarm = started(4)
+    victim = swarm.hosts[0]
+    alter(victim, lambda gradient, _: -gradient)
+    assert swarm.run_until(lambda: marks(swarm), 60)
+    swarm.restart([victim])
+    swarm.leave(swarm.hosts[2:], 60)
+    swarm.advance(80, [victim])
+    swarm.restart([victim])
+    blocks = len(swarm.checker.blocks)
+    swarm.advance(4, [victim], 10)
+    assert all(block.work for block in swarm.checker.blocks[blocks:])
+
+
 def test_a_liar_is_banned_at_its_second_conviction(exact):
     swarm = WatchedSwarm(14, hostile=[12, 13], attack="drift")
     assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned == {12, 13}, 60)

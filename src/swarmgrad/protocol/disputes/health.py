@@ -46,6 +46,7 @@ class Health:
             self._retest(mark.case, restarted=not self._has_begun)
         elif mark and not self._has_begun:
             self._sampling = SAMPLING_EXCHANGES
+        self._sampling = self._sampling - 1 if self._sampling and self._is_spared else 0
         self._mark, self._has_begun, self._ctx.marked = mark, True, mark is not None
 
     def _retest(self, case: Case, *, restarted: bool) -> None:
@@ -58,7 +59,7 @@ class Health:
             if isinstance(agrees, Unsteady):
                 self.on_unsteady(agrees.reason)
             elif agrees is None and restarted:
-                self._sampling = SAMPLING_EXCHANGES
+                self._sampling = SAMPLING_EXCHANGES if self._is_spared else 0
             elif not agrees:
                 self._give_up(DIFFERS.format(step=case.step))
             self._on_change()
@@ -73,14 +74,16 @@ class Health:
         search.after(EXHIBIT_STEPS * ctx.step_seconds + 10, partial(obtained, None))
         self._exhibits.collect(case, search, obtained, (case.accuser, *juries.called(case)))
 
-    def wants_samples(self) -> bool:
-        """Call once in each exchange that trains. A step that needs the marked waits for no test."""
+    @property
+    def _is_spared(self) -> bool:
+        """Whether steps can be made and confirmed without the marked."""
         view = self._ctx.view
-        if self._testing or not self._sampling:
-            return False
-        spared = len(view.likely_contributors - view.state.trials.marks.keys()) >= view.min_contributors
-        self._sampling = self._sampling - 1 if spared and self._sound else 0
-        return self._sampling > 0
+        others = len((view.likely_contributors & view.lines.checkers) - view.state.trials.marks.keys())
+        return others >= max(view.min_contributors, view.hostile + 2) and not view.state.membership.redraws
+
+    @property
+    def wants_samples(self) -> bool:
+        return self._sampling > 0 and self._sound and not self._testing
 
     def test(self, step: int, tests: Sequence[Callable[[Callable[[bool | None], None]], None]]) -> None:
         """Each test tells whether I get a gradient that `step` has confirmed, or None if it cannot."""

@@ -30,7 +30,7 @@ class Audition:
 
     def begin(self) -> None:
         stage, view = self._stage, self._stage.view
-        if self._health.wants_samples():
+        if self._health.wants_samples:
             others = sorted(view.likely_contributors & view.authors - {stage.ctx.me})
             authors = stage.ctx.random.sample(
                 others, min(len(others), 1 if view.run.task.has_rounds else SAMPLES)
