@@ -592,6 +592,25 @@ up. The twelfth had joined in block 173 and was seated from 178, since another l
 Reading the fix for leavers behind NAT showed that they trusted answers from before their notice. A crash later in a slow step then stopped the simulated run in 6 of 6 tries, which 9b0f735 mends.
 No design has steps that slow, so only the simulator has tried this.
 
+## Five swarms with beats
+
+Five swarms of 8 to 10 real peers, each with an attacker, ran once through `init`, `invite` and `join` on an overloaded machine. Steps took about 20 to 60 s. Two ran before [the fixes of beats](beats.md#a-step-with-180-leaders),
+two on 31eb8fd2, and one with the rules of 68fa44d0. They met 144 faults in 87 recorded steps: kills, freezes, partitions, power cuts, breaks, leaves, and old, empty and damaged disks.
+None forked, lost a saved step, banned or suspended an honest peer, or exported a wrong model. But:
+
+- Two ended paused, and asked for `--moved`. In each, three voters had lost their disks within 22 s, which left the others no quorum. The word was not given.
+  In one, the others were also told to ask back a member that had left for good. That advice is not mended.
+- Two of 34 polite exits took over 20 s: 22 s, and 28 s while seven of ten peers had no power.
+- In a run of rounds, a restarted peer's work was not used for ten steps. A missed duty costs eight.
+
+Six peers, five of them behind NAT, handed over three times to an heir that was killed meanwhile and restarted. The heirs went on each time. Leaves before the first step and during partitions all told the truth.
+
+No trial had had a beat. The first with one failed `two-thirds` on 5 of 11 blocks, since an interlude's event named no votes. It now does. No schedule had had beats either.
+About 350 with long steps found one failure, a time out that grew too fast, and 160 of `--beats` found none. All built-in attacks ran with gradients of 1 s and of 100 s. Only `flood` gained from the beats:
+one step in five took 16 gradients' time in place of 4, until a redraw. That is not explained.
+
+By reading, a hostile leader can keep back a spare presence for `absence_blocks`, and so keep a member that died just after its return seated for up to about 21 minutes. That was not tried.
+
 ## What is left
 
 - Of 2,250 seeded schedules, 350 of them with rounds, and 200 lifetimes, run as the code changed, one failed: schedule 1547, just after d9db88e. All six founders
