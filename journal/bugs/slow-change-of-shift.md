@@ -14,6 +14,8 @@ A second attempt had voters count unlinked leavers as down whenever somebody sit
 **Fix.** The leavers went too soon. While blocks come quickly, one whose seat is kept now stays until the ledger shows that a quorum of the others has voted in this layout, for at most 10 s.
 In eight seeds the next step then came 0.2 to 5.3 s after the last exit. The second attempt added nothing to that, and was dropped.
 
+With both of those leavers behind NAT, 4 seeds of 20 now take 12 to 19 s.
+
 **Cost.** Those leaves took 9 to 10 s in place of 4 to 5 s.
 
 A peer that starts only as the leavers go still gets no seat. The run then pauses below its floor until a leaver returns, and the pause names them.

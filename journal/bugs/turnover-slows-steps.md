@@ -9,4 +9,8 @@ Spare checkers would help, at the cost of trainers. To drop the unconfirmed roun
 With 11 of 20 awake and one relieved every 5 s, steps of about 20 s came once or never in four minutes. Nearly every change then needs new seats, which begins the exchange again and loses the reports of those who have gone.
 With a change every 15 s, steps go on.
 
-**Tests.** `test_a_round_is_hardly_late_when_one_checker_goes_near_its_end` and `test_eleven_of_twenty_take_steps_while_they_relieve_each_other` in `tests/faults/test_nights.py` are expected to fail, the second only at 5 s.
+Where members are awake for a sixth of the day, `init` allows few hostile, so committees have four to six members. Steps of 9 s then had gaps of up to 9 steps, which ended with a redraw.
+Most likely a committee had lost its majority, which members without links to it learn only by timeouts. A test of that alone gives 2.4 to 3.2 steps, so the rest is not explained.
+In another run the only dialable member awake was the attacker, and the run stopped. `init` does not count relays in its margin.
+
+**Tests.** `test_a_small_committee_behind_nat_that_loses_its_majority_costs_at_most_one_step`, `test_a_round_is_hardly_late_when_one_checker_goes_near_its_end` and `test_eleven_of_twenty_take_steps_while_they_relieve_each_other` in `tests/faults/test_nights.py` are expected to fail, the last only at 5 s.

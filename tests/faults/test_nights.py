@@ -131,3 +131,17 @@ def test_a_round_is_hardly_late_when_one_checker_goes_near_its_end(monkeypatch):
     swarm.wait(500)
     swarm.crash(swarm.hosts[next(view.lines.line(min(view.authors)))])
     assert 500 + swarm.advance(1, seconds=9000) < calm / 0.85
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only timeouts lead to the redraw")
+def test_a_small_committee_behind_nat_that_loses_its_majority_costs_at_most_one_step():
+    for seed in range(3):
+        rules = {"hostile_percent": 5}
+        swarm = WatchedSwarm(24, hidden=range(4, 24), delay=0.04, gradient=3, seed=seed, rules=rules)
+        for host in swarm.hosts:
+            host.profile.punch_odds = 0.8
+        swarm.advance(3)
+        calm, committee = swarm.advance(3) / 3, min(swarm.checker.view.grid.committees, key=len)
+        for peer in sorted(committee)[len(committee) // 2 :]:
+            swarm.crash(swarm.hosts[peer], power=True)
+        assert swarm.advance(1, seconds=600) < 2 * calm
