@@ -163,3 +163,20 @@ def test_two_members_that_take_turns_at_a_seat_do_not_stop_a_thin_swarm(monkeypa
     assert swarm.run_until(lambda: len(swarm.checker.view.state.membership.returned_at) == 2, 2 * usual)
     swarm.advance(2, seconds=8 * usual)
     assert len(swarm.noted("readmitted", swarm.hosts[0])) > 8, "they did not take turns"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a presence lasts for blocks, however slow")
+def test_a_presence_that_was_kept_back_for_ten_minutes_seats_no_dead_member(monkeypatch):
+    swarm, own = WatchedSwarm(8, options={"floats": 64}), Mempool._own
+    swarm.advance(2)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 3600
+    swarm.wait(60)
+    ctx = swarm.hosts[6].peer.ctx
+    spare = ctx.sign(ctx.membership.presence)
+    swarm.crash(swarm.hosts[6])
+    swarm.wait(600)
+    if 6 in swarm.checker.view.grid.voters:
+        pytest.fail("it never lost its seat")
+    monkeypatch.setattr(Mempool, "_own", lambda pool: own(pool) + [spare] * (pool._ctx.me == 7))
+    assert not swarm.run_until(lambda: 6 in swarm.checker.view.grid.voters, 200)

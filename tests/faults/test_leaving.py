@@ -373,3 +373,17 @@ def test_all_the_others_resume_although_their_heir_died_after_its_roll_call():
     swarm.restart(others)
     goal = swarm.step + 3
     assert swarm.run_until(lambda: swarm.step >= goal, 120)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the advice names every silent voter")
+def test_a_pause_does_not_ask_back_a_member_that_has_left_for_good():
+    swarm = WatchedSwarm(4)
+    swarm.advance(3)
+    witness, *lost, leaver = swarm.hosts
+    swarm.feed(leaver, fx.Leave(for_good=True))
+    if not swarm.run_until(lambda: swarm.noted("left", witness), 30):
+        pytest.fail("the leave was not recorded")
+    swarm.crash(leaver)
+    swarm.restart(lost, wipe=True)
+    swarm.wait(30)
+    assert "peer 3 to come back" not in last_pause(swarm, witness)

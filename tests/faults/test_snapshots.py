@@ -411,3 +411,24 @@ def test_a_liar_cannot_speak_for_those_who_joined_while_a_member_slept():
     assert not lead_astray(swarm, swarm.hosts[0], sleeper)
     swarm.heal()
     assert takes_part(swarm, sleeper)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each piece of a false offer has its own wait")
+def test_a_liar_that_is_heard_first_cannot_stall_a_return_by_sending_slowly():
+    swarm, sleeper = left_behind(4)
+    swarm.stop_running_peers_at(swarm.step + 2)
+    liar, junk = swarm.hosts[0], [Blob.of(bytes([n]) * MAX_PIECE_BYTES) for n in range(12)]
+    liar.store.write_pack("initial", 1, junk)
+    pieces = tuple((piece.digest, piece.size) for piece in junk)
+    answer_with(liar, lambda _, got: structs.replace(got, pieces=pieces) if isinstance(got, Base) else got)
+
+    def slowly(host, event, feed=swarm.feed):
+        given = host is liar and isinstance(event, fx.Done) and isinstance(event.request.job, jobs.ReadBlobs)
+        return swarm.at(9, lambda: feed(host, event)) if given else feed(host, event)
+
+    swarm.feed, offers = slowly, swarm.sent(Base)
+    swarm.partition([1], [2, 3])
+    swarm.start(sleeper)
+    swarm.run_until(lambda: offers, 30)
+    swarm.heal()
+    assert swarm.run_until(lambda: swarm.noted("snapshot", sleeper), 60)
