@@ -324,7 +324,8 @@ A leave for good whose heir never saves its block had lost its case of four memb
 ## With pruning
 
 A second reader compared the first four rows with their old forms, and found each as strict. The first fails if nothing is pruned. The relay's tests now count more bytes against the same limits.
-The test at the least disk still demands that step 1 is pruned. The last row is that reader's own, and awaits another.
+The test at the least disk still demands that step 1 is pruned. The last row is that reader's own. Another found it as strict: both old assertions remain, and it fails if `could_follow` passes every state.
+Under today's rule it does not look at what the member says. That member pauses and asks for a renewed invitation, with no word of a second ledger.
 
 | Old test | New test | Why |
 |---|---|---|
@@ -440,7 +441,8 @@ A second reader found the first row stricter. The second is **weaker**: a peer t
 | `one_attester` no longer expects bans, and `no_second_audits` is gone | Sound. Both tested what follows a wrong tile that has counted, and nothing follows now. `tile-audit` still fails on the first such tile |
 | `gradients_passed_unseen` has no checkers | Sound, but **not enough:** `gradient-audit` was content with one checker, so it passed a build in which one ally confirms a lie. It now counts them, and fails the new build `one_checker` on 295 of 342 gradients |
 
-The reader's own changes await another.
+Another reader read that reader's own changes, and did not run them. The first row is stricter, and the third as strict.
+The second is **weaker by design** for a pledged attacker, whose gradient no honest peer need have checked, and the checker takes the product's word for who was pledged. It is stricter for honest authors, whose checkers are now counted.
 
 | Old | New | Why |
 |---|---|---|
@@ -450,8 +452,14 @@ The reader's own changes await another.
 
 ## After attacks on beats
 
+A second reader found the first row as strict, and it hides no fault. With the old gradients the schedule still keeps every promise, but its first block holds a step, so it no longer reaches the pause.
+With the slow ones it pauses until the founders are back, and the test fails if the roll has no floor.
+
+The second row is **weaker**, by reading: a ban may take 40 steps, and `verify` prints the new sentence for every sound run, so it says nothing of rounds.
+The third shows its bug with an error three times as large, and so asks more of a fix. A wholly fitted model did pass 48 steps with that error.
+
 | Test | Change | Why |
 |---|---|---|
-| `test_leaving.py`: founders go before the first step | Their gradients are slow until the healing. The seed and the assertion are the same. Awaiting a second reader | Steps now go on beside a handover, so the first block held a step and the pause never came |
+| `test_leaving.py`: founders go before the first step | Their gradients are slow until the healing. The seed and the assertion are the same | Steps now go on beside a handover, so the first block held a step and the pause never came |
 | `test_verify.py`: a liar in rounds is banned in 6 steps | In 40, and with `verify`'s present sentence, as in `test_large_rounds.py` | It trains in three steps of seven, and must be convicted twice |
 | `test_noise.py`: sure of only some examples, an expected failure | The unsure values are 0.06, not 0.1, and the error is 1e-6, not 3e-7. A wholly fitted model allows that too | The bug stayed hidden in one draw of five |

@@ -599,7 +599,7 @@ two on 31eb8fd2, and one with the rules of 68fa44d0. They met 144 faults in 87 r
 None forked, lost a saved step, banned or suspended an honest peer, or exported a wrong model. But:
 
 - Two ended paused, and asked for `--moved`. In each, three voters had lost their disks within 22 s, which left the others no quorum. The word was not given.
-  In one, the others were also told to ask back a member that had left for good. That advice is not mended.
+  In one, the others were also told to ask back a member that had left for good. That advice is [not mended](bugs/pause-asks-back-a-leaver.md).
 - Two of 34 polite exits took over 20 s: 22 s, and 28 s while seven of ten peers had no power.
 - In a run of rounds, a restarted peer's work was not used for ten steps. A missed duty costs eight.
 
@@ -607,9 +607,9 @@ Six peers, five of them behind NAT, handed over three times to an heir that was 
 
 No trial had had a beat. The first with one failed `two-thirds` on 5 of 11 blocks, since an interlude's event named no votes. It now does. No schedule had had beats either.
 About 350 with long steps found one failure, a time out that grew too fast, and 160 of `--beats` found none. All built-in attacks ran with gradients of 1 s and of 100 s. Only `flood` gained from the beats:
-one step in five took 16 gradients' time in place of 4, until a redraw. That is not explained.
+one step in five took 16 gradients' time in place of 4, until a redraw. That is [not explained](bugs/flood-prolongs-a-long-step.md).
 
-By reading, a hostile leader can keep back a spare presence for `absence_blocks`, and so keep a member that died just after its return seated for up to about 21 minutes. That was not tried.
+By reading, a hostile leader can keep back a spare presence for `absence_blocks`, and so keep a member that died just after its return seated for up to about 21 minutes. That was [tried later](bugs/withheld-presence-seats-the-dead.md).
 
 ## What is left
 

@@ -12,6 +12,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
 - [A few quick peers can make a run begin with a redraw](first-step-redraws.md)
 - [A classifier that fits its data gets honest peers suspended](fitted-models-suspend-honest-peers.md)
+- [Under a flood, a long step took four times as long](flood-prolongs-a-long-step.md)
 - [Floods delayed restarts and trials, and a neighbour can still take much of a processor](floods-delay-restarts.md)
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
 - [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
@@ -22,11 +23,13 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)
 - [A lost disk follows the ledger of a liar that once was the only voter](lost-disk-follows-a-past-only-voter.md)
 - [Members never found each other, and an expired one is still not called](members-never-dialled.md)
+- [A pause asks back a member that has left for good](pause-asks-back-a-leaver.md)
 - [Quantization-aware training crashed `init`, and a fused quantizer can still stop a run](quantizer-crashes-init.md)
 - [A calm swarm learns rare classes worse than one process](rare-classes-are-clipped.md)
 - [A record's aggregate is up to twice what braking SGD took](records-ignore-the-brakes.md)
 - [A schedule for accumulated gradients ended after a quarter of the run](schedule-ends-early.md)
 - [A SIGTERM as a break begins or ends kills the peer, or is lost](sigterm-around-a-break.md)
+- [A liar that is heard first can stall a join from a snapshot](slow-liar-stalls-a-snapshot.md)
 - [Training resumes slowly after faults](slow-resumption.md)
 - [A view of a weight kept its first values](stale-view-of-a-weight.md)
 - [A hostile leader can make an honest author sit out](swamped-author-sits-out.md)
@@ -34,6 +37,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Three hangs or exits were never explained](unexplained-hangs.md)
 - [Weight decay erased unused weights, and is still wrong for those that few batches reach (M10)](unused-weights-decay.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
+- [A presence that is kept back can seat a dead member](withheld-presence-seats-the-dead.md)
 
 ## Limits of the design
 
