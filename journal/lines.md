@@ -21,6 +21,13 @@ The last two rows show that the attack still works. Everywhere else, whoever sig
 The benchmark first showed weights of 0.1 and 0.012 in two runs. It went by author and step, and allies had signed lies that their authors never told. It now goes by the roots in the blocks, and the first run then gave 0.
 The second, with 100 peers, was not repeated. Its 0 rests on the promise checker, by which an honest peer had got every root of a liar that counted.
 
+With the ladder and computing once (2491149), 3 liars of 20 told seven lies in each burst. None counted, and all three were banned. The trigger, for one seed:
+
+| Width | 64 | 128 | 256 |
+|---|---|---|---|
+| AdamW | 0.00025 | 0.000083 | 0.00015 |
+| Muon | 0.00056 | 0.00002 | not finished |
+
 ## What it costs
 
 `benchmarks/check_cost.py`: honest gradients a simulated second over 12 steps with one seed, before and after. The simulator never charged for the second pass that exact peers made, which flatters the first figure wherever processors set the pace.
