@@ -167,6 +167,22 @@ def test_a_newcomer_with_a_slow_disk_does_not_use_up_its_requests_for_a_page_of_
     assert swarm.run_until(lambda: newcomer.peer.ctx.view.height > 600, 25)
 
 
+def test_a_peer_that_closes_slowly_does_not_use_up_its_requests_for_its_next_page():
+    """It discards blocks while it saves its last steps, and needs that very page when it starts again."""
+    swarm = WatchedSwarm(2, gradient=0.2)
+    swarm.advance(3, swarm.hosts)
+    swarm.leave([host := swarm.hosts[1]], 60)
+    swarm.advance(6)
+    swarm.start(host)
+    height = host.peer.ctx.view.height
+    assert swarm.run_until(lambda: host.peer.ctx.view.height > height, 5)
+    host.profile.disk_seconds = 1
+    assert swarm.leave([host], 60) > 4
+    host.profile.disk_seconds = Profile.disk_seconds
+    swarm.start(host)
+    swarm.advance(2, [host], seconds=10)
+
+
 def quick_swarm(peers, gradient_seconds, **options):
     swarm = WatchedSwarm(peers, delay=0.001, **options)
     for host in swarm.hosts:

@@ -56,7 +56,8 @@ class Sync:
         peers: list[PeerId],
         urgency: Urgency = "control",
     ) -> None:
-        if mode in ("ask", "follow") and (self._backlogged or self._yields()):
+        discarding = self._backlogged or not self._ctx.life.takes_blocks
+        if mode in ("ask", "follow") and (discarding or self._yields()):
             mode = "hello"
         elif mode in ("ask", "follow"):
             peers = [peer for peer in peers if self._may_ask(peer)]
