@@ -120,7 +120,7 @@ def _draft(view: View) -> State:
 def _defer(view: View, state: State, signed: Signed, deferral: Deferral) -> list[LedgerEvent]:
     """Only before the step that asks for the batch again, or its member could choose between two values."""
     peer, turn = signed.signer, deferral.step + LANES - state.training.step - 1
-    require(0 < turn < LANES and not view.run.task.has_rounds, "a deferral out of turn")
+    require(0 < turn < LANES and not view.few_train, "a deferral out of turn")
     source = state.training.lanes[turn].missed.get(peer)
     require(source and source.step == deferral.step, "a deferral of no unused gradient")
     view.check_signed(signed)
@@ -302,9 +302,7 @@ def _cast(view: View, state: State, block: Block) -> Cast:
     }
     earlier = state.training.cast
     picks = (earlier.picks if earlier else {}) | view.picks
-    authors = (
-        view.authors.union(earlier.authors if earlier else ()) if view.run.task.has_rounds else frozenset()
-    )
+    authors = view.authors.union(earlier.authors if earlier else ()) if view.few_train else frozenset()
     checkers = view.lines.regulars if view.hostile else frozenset()
     return Cast(view.first_beacon, authors, checkers, efforts, picks)
 

@@ -32,9 +32,7 @@ class Audition:
         stage, view = self._stage, self._stage.view
         if self._health.wants_samples:
             others = sorted(view.likely_contributors & view.authors - {stage.ctx.me})
-            authors = stage.ctx.random.sample(
-                others, min(len(others), 1 if view.run.task.has_rounds else SAMPLES)
-            )
+            authors = stage.ctx.random.sample(others, min(len(others), 1 if view.few_train else SAMPLES))
             self._specs = [gradients.due(view, author, stage.model.state_hash) for author in authors]
             for spec in () if self._exact else self._specs:
                 self._showing.get(spec)

@@ -79,7 +79,7 @@ class Contributor:
             unserved = {self._owner(stage, column) for column in columns if column not in debts}
             stage.outbox.post(sorted(unserved), Abstain(stage.height), relay=True)
             self._send(stage, debts)
-            self._misses -= not view.run.task.has_rounds
+            self._misses -= not view.few_train
             if ctx.me in view.dues.idle and not benched:
                 ctx.note("abstained", step=stage.step)
             return then()
@@ -214,7 +214,7 @@ class Contributor:
         """Shrink my batch while computing it is what makes me late, and grow it when there is room."""
         ctx = self._ctx
         used = work.share_of(ctx.me)
-        if ctx.view.run.task.has_rounds:
+        if ctx.view.few_train:
             self._misses, self._training = 0 if used >= 0.5 else self._misses + self._training, False
             return self._fit_round()
         self._misses = 0 if used >= 0.5 else self._misses + 1

@@ -48,7 +48,7 @@ class StandIns:
     def _enough_have_reported(self) -> bool:
         """Rounds have so few checkers that those of one short round could be a third of them."""
         view, words = self._stage.view, self._reports.words
-        if view.run.task.has_rounds and 2 * sum(bool(words[a]) for a in view.authors) <= len(view.authors):
+        if view.few_train and 2 * sum(bool(words[a]) for a in view.authors) <= len(view.authors):
             return False
         return 3 * len(self._reports.checking & self._expected) >= len(self._expected)
 

@@ -207,7 +207,7 @@ class View:
     @cached_property
     def sampled(self) -> list[PeerId]:
         """The members whose inputs the radii follow."""
-        return radius.sample(self.gauges, self.authors if self.run.task.has_rounds else self.grid.place)
+        return radius.sample(self.gauges, self.authors if self.few_train else self.grid.place)
 
     @property
     def settled(self) -> bool:
@@ -243,9 +243,14 @@ class View:
         return step_odds(run.steps - run.start, training.step + 1 - run.start) / training.choices
 
     @cached_property
+    def few_train(self) -> bool:
+        """Whether this step draws trainers, whose lines do not meet. Otherwise everybody is an author."""
+        return self.run.task.has_rounds
+
+    @cached_property
     def places(self) -> int:
         """How many compute a gradient for this step, if as many can."""
-        if not self.run.task.has_rounds:
+        if not self.few_train:
             return len(self.grid.place)
         present = len(self.grid.voters - self.terms.unfit - self._reserves)
         count = trainer_count(present, self.hostile, self.run.rules.trainers, self.odds)
@@ -282,7 +287,7 @@ class View:
     @cached_property
     def checks_saved(self) -> int:
         """By a late line. Rounds are checked while they are trained, and inexact work needs its author."""
-        if self.run.task.has_rounds or not self.run.calibration.exact:
+        if self.few_train or not self.run.calibration.exact:
             return 0
         late = self.state.training.pledges.account.lead(len(self.lines.regulars), self.hostile)
         return max(self.lines.confirming.lead - late, 0)
@@ -311,7 +316,7 @@ class View:
     def authors(self) -> frozenset[PeerId]:
         """Those whose new gradients this step accepts."""
         able = self.grid.place.keys() - self.benched
-        if not self.run.task.has_rounds:
+        if not self.few_train:
             return frozenset(able)
         rows = {peer: row for peer, (row, _) in self.grid.place.items()}
         kept = self.state.training.cast.authors & able if self.state.training.cast else frozenset()
@@ -334,7 +339,7 @@ class View:
         return self._dues({peer: pick.number for peer, pick in self.picks.items()})
 
     def _dues(self, numbers: dict[PeerId, bytes]) -> Dues:
-        idle = frozenset(self.grid.place.keys() - self.authors if self.run.task.has_rounds else ())
+        idle = frozenset(self.grid.place.keys() - self.authors if self.few_train else ())
         return Dues(
             self.state.training.lanes[0],
             self.state.training.step + 1,
@@ -361,7 +366,7 @@ class View:
     @property
     def share_of_effort(self) -> float:
         """How much of a whole round the trainers compute, on average."""
-        trainers = self.authors if self.run.task.has_rounds else ()
+        trainers = self.authors if self.few_train else ()
         return sum(map(self.effort, trainers)) / (FULL_EFFORT * len(trainers)) if trainers else 1
 
     def effort(self, peer: PeerId) -> int:
@@ -375,7 +380,7 @@ class View:
         A run of rounds has too few trainers for that.
         """
         voters = len(self.grid.voters)
-        if self.run.task.has_rounds:
+        if self.few_train:
             return min(voters, self.places) // 3 + 1
         # A quorum is the smaller only once bans have thinned the hostile of this layout.
         return max(voters // 3 + 1, min(2 * self.hostile + 1, self.quorum))
@@ -392,7 +397,7 @@ class View:
     @cached_property
     def inputs_are_scarce(self) -> bool:
         """A third of each row would not make a slice, as at the floor of seats."""
-        return not self.run.task.has_rounds and self.min_contributors > len(self.grid.voters) // 3 + 1
+        return not self.few_train and self.min_contributors > len(self.grid.voters) // 3 + 1
 
     @cached_property
     def quiet(self) -> frozenset[PeerId]:

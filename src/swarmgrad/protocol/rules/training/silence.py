@@ -29,7 +29,7 @@ def _slow(view: View, state: State) -> set[PeerId]:
 
 def owing(view: View, confirmed: Iterable[PeerId]) -> set[PeerId]:
     """The trainers, and the fronts of confirmed rounds' lines."""
-    if not view.run.task.has_rounds:
+    if not view.few_train:
         return set()
     lines, authors = view.lines, view.authors
     fronts = (islice(lines.line(author), lines.standard(author).lead) for author in confirmed)
@@ -40,7 +40,7 @@ def note(view: View, state: State, work: Work, confirmed: Iterable[PeerId]) -> N
     """Call once the step is counted."""
     training, owed, named = state.training, owing(view, confirmed), set(bitmap.unpack(work.silent))
     require(named <= owed and not work.silent.endswith(b"\0"), "a silent member that owed nothing")
-    if not view.run.task.has_rounds:
+    if not view.few_train:
         return
     records, step = training.silences, training.step
     for peer in records.keys() - view.grid.voters:
