@@ -155,7 +155,10 @@ class Processors:
         if isinstance(message, Certified):
             return seconds + PAIRING_SECONDS * process.is_new(message.certificate)
         if isinstance(message, Signed):
-            if isinstance(told := messages.read_sent(message), Proof):
+            told = None
+            with suppress(Invalid):
+                told = messages.read_sent(message)
+            if isinstance(told, Proof):
                 seconds += SIGNATURE_SECONDS * len(told.reports) * process.is_new(message.signature)
             elif isinstance(told, Proposal):
                 if not process.is_new(message.signature):
