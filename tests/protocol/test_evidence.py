@@ -245,4 +245,6 @@ def test_an_exact_input_is_wrong_if_one_bit_is(court):
         made = Contribution.of(codec, spec, [data, *true[1:]])
         lie = Accusation(1, Charge.GRADIENT, court.sign(1, made.statement(1, 0)))
         guilty = check(claims.Claim(court.view, lie, expected=Answer(read(signed).root))) is Finding.GUILTY
-        assert guilty == (codec.pieces(0, data) != codec.pieces(0, blob.data) or place < 8)
+        assert guilty == (
+            place < 8 or (codec._packed_blocks(0, data) != codec._packed_blocks(0, blob.data)).any()
+        )

@@ -6,7 +6,7 @@ to the root.
 """
 
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from blake3 import blake3
@@ -18,8 +18,9 @@ ROOT_BYTES = 22
 _TAG = b"\0mkl"
 _HEAD = struct.Struct("<32sII")
 """The name, the size of a leaf, and how many leaves follow."""
-_EMPTY = bytes(32)
+EMPTY = bytes(32)
 """The hash of a node without leaves."""
+NODE_KEY = b"swarmgrad merkle tree node, v. 1"
 MAX_OVERHEAD = _HEAD.size + 40 * 32
 """The most that an encoded part holds beside its leaves."""
 
@@ -43,17 +44,12 @@ def part_named(name: bytes) -> Part | None:
     return Part(name[10:], name[4], int.from_bytes(name[5:10])) if name.startswith(_TAG) else None
 
 
-def _leaf(data: Buffer) -> bytes:
+def hash_leaf(data: Buffer) -> bytes:
     return blake3(data, key=b"swarmgrad merkle tree leaf, v. 1").digest()
 
 
-def salted_leaves(leaves: Iterable[Buffer], salt: bytes) -> list[bytes]:
-    key = _leaf(salt)
-    return [blake3(data, key=key).digest() for data in leaves]
-
-
 def _node(left: bytes, right: bytes) -> bytes:
-    return blake3(left + right, key=b"swarmgrad merkle tree node, v. 1").digest()
+    return blake3(left + right, key=NODE_KEY).digest()
 
 
 class Tree:
@@ -61,13 +57,13 @@ class Tree:
         """`hashes` are its lowest nodes. By default it is as low as they allow."""
         self._layers = [hashes]
         for _ in range((len(hashes) - 1).bit_length() if height is None else height):
-            below = [*self._layers[-1], _EMPTY]
+            below = [*self._layers[-1], EMPTY]
             self._layers.append([_node(below[at], below[at + 1]) for at in range(0, len(below) - 1, 2)])
 
     @classmethod
     def over(cls, leaves: Buffer, leaf_bytes: int, height: int) -> "Tree":
         data = memoryview(leaves)
-        return cls([_leaf(data[at : at + leaf_bytes]) for at in range(0, len(data), leaf_bytes)], height)
+        return cls([hash_leaf(data[at : at + leaf_bytes]) for at in range(0, len(data), leaf_bytes)], height)
 
     @property
     def top(self) -> bytes:
@@ -76,29 +72,7 @@ class Tree:
     def path(self, number: int) -> bytes:
         """The hashes beside the way up from one of the lowest nodes."""
         places = ((layer, (number >> up) ^ 1) for up, layer in enumerate(self._layers[:-1]))
-        return b"".join(layer[place] if place < len(layer) else _EMPTY for layer, place in places)
-
-    def around(self, span: range) -> bytes:
-        """The hashes that `top_of` needs beside a range of the lowest nodes."""
-        found, start, stop = [], span.start, span.stop
-        for layer in self._layers[:-1] if span else ():
-            found += [*layer[start & ~1 : start], *layer[stop : stop + (stop & 1)]]
-            start, stop = start >> 1, stop + 1 >> 1
-        return b"".join(found)
-
-
-def top_of(hashes: list[bytes], start: int, count: int, path: bytes) -> bytes | None:
-    """Of a tree with `count` lowest nodes, from some at `start`. None if the path has another length."""
-    used = 0
-    while count > 1:
-        stop = start + len(hashes)
-        if start & 1:
-            hashes, used = [path[used : used + 32], *hashes], used + 32
-        if stop & 1:
-            beside = path[used : (used := used + 32)] if stop < count else _EMPTY
-            hashes = [*hashes, beside]
-        hashes, start, count = list(map(_node, hashes[::2], hashes[1::2])), start >> 1, count + 1 >> 1
-    return hashes[0] if used == len(path) else None
+        return b"".join(layer[place] if place < len(layer) else EMPTY for layer, place in places)
 
 
 def head(part: Part, leaf_bytes: int, leaves: int) -> bytes:

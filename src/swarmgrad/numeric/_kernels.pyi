@@ -46,6 +46,15 @@ def update(updates: tuple[Update, ...], on_piece: Callable[[memoryview], object]
     `on_piece` is shown each piece's new parameters, in memory that it must not keep.
     """
 
+def leaves(shape: Shape, first: int, bits: int, inputs: tuple[tuple[Buffer, bytes], ...], /) -> bytes:
+    """The BLAKE3 digest of each piece in the inputs to the columns from `first` on, under its input's key."""
+
+def nodes(pairs: bytes, key: bytes, /) -> bytes:
+    """The keyed BLAKE3 digest of each 64 bytes."""
+
+def checksum(words: Buffer, first: int, /) -> int:
+    """Of 32-bit words, numbered from `first`. Those of a vector's parts add up to its own, modulo 2**64."""
+
 def builds() -> list[str]:
     """The builds that this processor can run. The last is the fastest, and the default."""
 

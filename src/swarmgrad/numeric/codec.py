@@ -9,6 +9,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.numeric import _kernels
 from swarmgrad.numeric.aggregation import Rule
@@ -100,10 +101,13 @@ class Codec:
         wanted = tuple(range(self.columns) if columns is None else columns)
         return _kernels.encode(self.shape, self.bits["input"], _flat(gradient), _key("input", seed), wanted)
 
-    def pieces(self, column: int, packed_input: Buffer) -> list[memoryview]:
-        """The bytes of each of an input's pieces."""
-        blocks = self._packed_blocks(column, packed_input)
-        return [piece.data for piece in np.ascontiguousarray(blocks.T).view(np.uint8)]
+    def leaves(self, first: int, inputs: Sequence[Buffer]) -> bytes:
+        """A digest for each piece in one gradient's inputs to the columns from `first` on.
+
+        The same codes would stand for other values under another key of noise, so each covers that key.
+        """
+        keyed = tuple((data, merkle.hash_leaf(data[:KEY_BYTES])) for data in inputs)
+        return _kernels.leaves(self.shape, first, self.bits["input"], keyed)
 
     def recut(self, other: "Codec", inputs: Sequence[Buffer]) -> list[Buffer]:
         """What `encode` would give, from its result for another number of columns."""

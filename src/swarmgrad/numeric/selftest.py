@@ -6,9 +6,12 @@ from blake3 import blake3
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.codec import Codec, Floats
 from swarmgrad.numeric.model import Model
+from swarmgrad.numeric.pieces import BLOCK_FLOATS, Shape
 from swarmgrad.numeric.specs import FITTED_BITS, OptimizerSpec, Precision
+from swarmgrad.numeric.trees import top_and_paths
 
 EXPECTED = "16d7a1b6e3ddb94b", "ec15ffa6a07cc5ca", "20fbe0a3273bbc9a"
+EXPECTED_TOP = "871187cd08701bbc"
 _CASES = (
     (Precision(3, 4, 8), OptimizerSpec(warmup_steps=2, decay_steps=4)),
     (Precision(2, 2, 2), OptimizerSpec("sgd", nesterov=True)),
@@ -19,7 +22,8 @@ _RADII = (1e9, 30.0, 0.25, 1e9)
 
 def check_arithmetic() -> None:
     """Call once before signing anything. It takes a few milliseconds."""
-    if tuple(transcript(Codec(4201, 2, bits), spec) for bits, spec in _CASES) != EXPECTED:
+    steps = tuple(transcript(Codec(4201, 2, bits), spec) for bits, spec in _CASES)
+    if steps != EXPECTED or top_of_pieces() != EXPECTED_TOP:
         raise UserError(
             "this build's arithmetic differs from other peers': reinstall swarmgrad with CFLAGS unset"
         )
@@ -50,6 +54,12 @@ def transcript(codec: Codec, spec: OptimizerSpec) -> str:
     for array in model.arrays:
         record.update(array.tobytes())
     return record.hexdigest(8)
+
+
+def top_of_pieces() -> str:
+    """Of the tree over 19 pieces, each of three chunks of BLAKE3."""
+    codec = Codec(100_000, 1, Precision(4, 4, 4), cut=lambda floats, _: Shape(floats, 1, 19, BLOCK_FLOATS))
+    return top_and_paths(codec.leaves(0, [blake3().digest(codec.size("input"))]), ())[0][:8].hex()
 
 
 def _awkward_vector(floats: int, label: bytes, scale: int) -> Floats:

@@ -39,6 +39,12 @@ static int to_radius(PyObject *number, void *target) {
     return *(double *)target >= 0 || refuse("a radius cannot be negative or NaN");
 }
 
+static int to_hash_key(PyObject *key, void *target) {
+    if (!PyBytes_Check(key) || PyBytes_Size(key) != DIGEST) return refuse("a hash's key has 32 bytes");
+    memcpy(target, PyBytes_AsString(key), DIGEST);
+    return true;
+}
+
 /* The buffers that one call has borrowed. They cannot move or shrink while the GIL is released. */
 typedef struct Loan {
     Py_buffer view;

@@ -1,6 +1,8 @@
 /* One build of all the kernels. The including file defines WIDTH, NAME and KERNELS. */
+#include "hashing.h"
 #include "inputs.h"
 #include "mixing.h"
 #include "update.h"
 
-const Kernels KERNELS = {NAME, encode, mix, gaps, decode, project, aggregate, length_of, update};
+const Kernels KERNELS = {NAME, encode, mix, gaps, decode, project, aggregate, length_of, update,
+                         leaves, nodes, checksum};

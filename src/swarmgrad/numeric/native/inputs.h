@@ -6,15 +6,18 @@
 
 static void encode(const Layout *layout, const float *vector, const Slice *slices, int64_t count) {
     float padded[BLOCK] ALIGNED;
+    Packer packer = {0};
     for (int64_t first = 0; first < layout->blocks; first += layout->widest) {
         for (int64_t i = 0; i < count; i++) {
             for (int64_t block = first; block < first + layout->widest; block++) {
                 int64_t start = run_start(layout, slices[i], block);
-                if (start < layout->floats) fetch_ahead(vector + start, 2048, sizeof padded);
-                pack_block(layout, block_at(layout, vector, start, padded), slices[i], block);
+                const float *values = block_at(layout, vector, start, padded);
+                add_to_packer(&packer, layout, values, slices[i], block);
+                if (packer.count && packer.values[packer.count - 1] == padded) flush_packer(&packer);
             }
         }
     }
+    flush_packer(&packer);
 }
 
 INLINE Floats magnitudes(Floats values) { return (Floats)((Ints)values & INT32_MAX); }
@@ -36,17 +39,15 @@ INLINE Floats outside_levels(const float *values, Ints logs, Floats sizes, Words
 
 static void block_gaps(const Layout *layout, const float *values, Slice input, int64_t block, float *outside) {
     float claimed[BLOCK] ALIGNED;
-    int32_t logs[BLOCK] ALIGNED;
     const uint8_t *packed = packed_block(input, block);
     const float *noise = block_noise(layout, input, block);
     unpack_block(layout, input, block, claimed);
     for (int group = 0; group < 2; group++) {
-        take_logarithms(values + group * GROUP, logs + group * GROUP);
         EACH_LANE(lane) {
             Words half = read_half(packed + HEADER_BYTES + lane, input.bits, group);
             for (int row = 0; row < GROUP_ROWS; row++) {
                 int at = group * GROUP + row * LANES + lane;
-                Ints log = load_ints(logs + at);
+                Ints log = (Ints)logarithms_of(values + at);
                 Floats size = (Floats)((Ints)powers(log, (Words){0}) & (log != 0));
                 store(outside + at, outside_levels(values + at, log, size, half >> row * input.bits,
                                                    load(claimed + at), noise + at, packed + 2 * group, input.bits));

@@ -21,6 +21,8 @@
 
 enum { BLOCK = 128, KEY_BYTES = 8, HEADER_BYTES = 4, FITTED_BITS = 2, MIN_BITS = 3, MAX_BITS = 8 };
 
+enum { DIGEST = 32 }; /* The bytes of a hash, and of its key. */
+
 /* Half a block, with a header of two bytes. */
 enum { GROUP = BLOCK / 2 };
 
@@ -94,12 +96,6 @@ static inline int lowest_level(uint32_t code) { return !(code & 1); }
 enum { SPAN_CODES = 128, SPAN_BITS_BASE = (127 + 22) << 23, SPAN_SHIFT = 19 };
 
 static inline float span_of(uint32_t code) { return bits_float(SPAN_BITS_BASE + (code << SPAN_SHIFT)); }
-
-/* A code whose span exceeds `needed` by more than floats can err, so that no value falls under its levels. */
-static inline uint32_t code_of_span(int32_t needed) {
-    uint32_t bits = float_bits((float)needed * 1.001f);
-    return bits < SPAN_BITS_BASE ? 0 : ((bits - SPAN_BITS_BASE) >> SPAN_SHIFT) + 1;
-}
 
 /* The step between a group's levels, and the offset from its top at which a reader puts level 0. */
 typedef struct {
@@ -185,6 +181,9 @@ typedef struct {
     void (*aggregate)(const Aggregate *, float *vector);
     double (*length)(const Aggregate *, int64_t floats);
     void (*update)(const Update *, int64_t start, int64_t stop, float *piece);
+    bool (*leaves)(const Layout *, Slice, const uint32_t *key, uint8_t *digests);
+    void (*nodes)(const uint32_t *key, uint8_t *pairs, int64_t count, uint8_t *digests);
+    uint64_t (*checksum)(const uint8_t *bytes, int64_t words, int64_t first);
 } Kernels;
 
 extern const Kernels scalar_kernels, vector128_kernels, avx2_kernels, avx512_kernels;

@@ -82,6 +82,51 @@ INLINE Floats look_up(Table table, Words indexes) {
 }
 #endif
 
+/* The lanes of one half of two vectors, in turn. */
+#ifdef __clang__
+#define SHUFFLE __builtin_shufflevector
+#else
+#define SHUFFLE(a, b, ...) __builtin_shuffle(a, b, (Words){__VA_ARGS__})
+#endif
+#define TURNS_1(i) i
+#define TURNS_4(i) i, WIDTH + i, i + 1, WIDTH + i + 1
+#define TURNS_8(i) TURNS_4(i), TURNS_4(i + 2)
+#define TURNS_16(i) TURNS_8(i), TURNS_8(i + 4)
+#define TURNS_OF(width, i) TURNS_##width(i)
+#define TURNS(width, i) TURNS_OF(width, i)
+#define ZIP(a, b, half) SHUFFLE(a, b, TURNS(WIDTH, half * WIDTH / 2))
+
+/* Of WIDTH rows. */
+INLINE void transpose(Words *rows) {
+    UNROLLED_FOR(int done = 1; done < WIDTH; done *= 2) {
+        Words zipped[WIDTH];
+        UNROLLED_FOR(int i = 0; i < WIDTH / 2; i++) {
+            zipped[2 * i] = ZIP(rows[i], rows[WIDTH / 2 + i], 0);
+            zipped[2 * i + 1] = ZIP(rows[i], rows[WIDTH / 2 + i], 1);
+        }
+        UNROLLED_FOR(int i = 0; i < WIDTH; i++) rows[i] = zipped[i];
+    }
+}
+
+#ifdef LEAST
+INLINE Words least(Words a, Words b) { return (Words)LEAST(a, b); }
+
+INLINE Words most(Words a, Words b) { return (Words)MOST(a, b); }
+#else
+INLINE Words least(Words a, Words b) { return b ^ ((a ^ b) & (Words)(a < b)); }
+
+INLINE Words most(Words a, Words b) { return a ^ b ^ least(a, b); }
+#endif
+
+/* Lane i gets the least word of row i. The WIDTH rows are lost. */
+INLINE Words least_of_each(Words *rows) {
+    UNROLLED_FOR(int half = WIDTH / 2; half; half /= 2) {
+        UNROLLED_FOR(int i = 0; i < half; i++)
+            rows[i] = least(ZIP(rows[i], rows[half + i], 0), ZIP(rows[i], rows[half + i], 1));
+    }
+    return rows[0];
+}
+
 /* Asks early for memory that a pass will reach soon. It may lie past the end of the buffer. */
 INLINE void fetch_ahead(const void *now, int lead_bytes, int bytes) {
     UNROLLED_FOR(int line = 0; line < bytes; line += 64)

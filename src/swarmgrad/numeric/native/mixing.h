@@ -21,23 +21,27 @@ INLINE void add_products(const Floats *a, const Floats *b, float *restrict sums)
     store(sums, load(sums) + (even + odd));
 }
 
-/* What rounding took from `exact` in a block of the result, as a multiple of `gain`. */
-static void pack_residue(const Layout *layout, const Mix *mix, const float *exact, int64_t block) {
-    float lost[BLOCK] ALIGNED;
-    unpack_block(layout, mix->result, block, lost);
+/* Turns `exact` into what rounding took from it in a block of the result, as a multiple of `gain`. */
+static void find_residue(const Layout *layout, const Mix *mix, float *exact, int64_t block) {
+    float kept[BLOCK] ALIGNED;
+    unpack_block(layout, mix->result, block, kept);
     for (int group = 0; group < 2; group++) {
         const uint8_t *header = packed_block(mix->result, block) + 2 * group;
         float step = mix->result.bits == FITTED_BITS ? 0 : spacing_for(header, mix->result.bits).step;
         float gain = step > WIDEST_CARRIED_STEP ? 0 : (float)mix->residue_gain;
-        for (int i = group * GROUP; i < (group + 1) * GROUP; i++) lost[i] = (exact[i] - lost[i]) * gain;
+        for (int i = group * GROUP; i < (group + 1) * GROUP; i++) exact[i] = (exact[i] - kept[i]) * gain;
     }
-    pack_block(layout, lost, mix->residue, block);
+}
+
+static void pack_blocks(const Layout *layout, const float *values, Slice slice, int64_t first, int64_t count) {
+    Packer packer = {0};
+    for (int64_t i = 0; i < count; i++) add_to_packer(&packer, layout, values + i * BLOCK, slice, first + i);
+    flush_packer(&packer);
 }
 
 /* `blocks` has room for one block of each part, and `sums` has LANES floats for each of the products. */
 INLINE void mix_block(const Layout *layout, const Mix *mix, int64_t block, float *restrict blocks,
-                      float *restrict sums) {
-    float total[BLOCK] ALIGNED;
+                      float *restrict sums, float *restrict total) {
     for (int64_t i = 0; i < mix->count; i++) unpack_block(layout, mix->parts[i], block, blocks + i * BLOCK);
     /* One lane's rows at a time, which stay in registers. */
     EACH_LANE(lane) {
@@ -56,8 +60,6 @@ INLINE void mix_block(const Layout *layout, const Mix *mix, int64_t block, float
         }
         add_products(sum, sum, sums + 2 * mix->count * LANES + lane);
     }
-    pack_block(layout, total, mix->result, block);
-    if (mix->residue.bytes) pack_residue(layout, mix, total, block);
 }
 
 /* Part i gets its square in `products[2 * i]`, and then its product with the sum. The sum's square is last. */
@@ -70,8 +72,14 @@ static bool mix(const Layout *layout, const Mix *mix, double *products) {
     memset(products, 0, (size_t)wanted * sizeof(double));
     for (int64_t first = 0; allocated && first < layout->blocks; first += BLOCKS_PER_SUM) {
         memset(sums, 0, sum_bytes);
-        for (int64_t block = first; block < first + BLOCKS_PER_SUM && block < layout->blocks; block++)
-            mix_block(layout, mix, block, blocks, sums);
+        float totals[BLOCKS_PER_SUM * BLOCK] ALIGNED;
+        int64_t count = layout->blocks - first < BLOCKS_PER_SUM ? layout->blocks - first : BLOCKS_PER_SUM;
+        for (int64_t i = 0; i < count; i++) mix_block(layout, mix, first + i, blocks, sums, totals + i * BLOCK);
+        pack_blocks(layout, totals, mix->result, first, count);
+        if (mix->residue.bytes) {
+            for (int64_t i = 0; i < count; i++) find_residue(layout, mix, totals + i * BLOCK, first + i);
+            pack_blocks(layout, totals, mix->residue, first, count);
+        }
         for (int64_t i = 0; i < wanted; i++) products[i] += sum_lanes(sums + i * LANES);
     }
     free(blocks);

@@ -240,6 +240,78 @@ static PyObject *update(PyObject *self, PyObject *args) {
     return going ? Py_NewRef(Py_None) : NULL;
 }
 
+/* To get the GIL back from a busy thread takes far longer than to hash so many bytes. */
+enum { BRIEF_BYTES = 1 << 16 };
+
+static PyObject *leaves(PyObject *self, PyObject *args) {
+    Layout layout;
+    long long first;
+    int bits;
+    PyObject *listed, *owner;
+    if (!PyArg_ParseTuple(args, "O&LO&O!", to_layout, &layout, &first, to_bits, &bits, &PyTuple_Type,
+                          &listed)) {
+        return NULL;
+    }
+    Loan *loans = NULL;
+    int64_t count = PyTuple_Size(listed), pieces = 0;
+    Slice *slices = scratch(&loans, count, sizeof(Slice));
+    uint32_t (*keys)[DIGEST / 4] = slices ? scratch(&loans, count, DIGEST) : NULL;
+    bool ready = keys;
+    for (int64_t i = 0; ready && i < count; i++) {
+        ready = PyArg_Parse(PyTuple_GetItem(listed, i), "(OO&)", &owner, to_hash_key, keys[i]) &&
+                borrow_slice(&loans, owner, &layout, first + i, bits, &slices[i]);
+        pieces += ready ? slices[i].count : 0;
+    }
+    PyObject *result = ready ? PyBytes_FromStringAndSize(NULL, pieces * DIGEST) : NULL;
+    if (result) {
+        uint8_t *digests = (uint8_t *)PyBytes_AsString(result);
+        bool brief = count * packed_bytes(layout.blocks, bits) <= BRIEF_BYTES;
+        PyThreadState *thread = brief ? NULL : PyEval_SaveThread();
+        for (int64_t i = 0; ready && i < count; digests += slices[i++].count * DIGEST)
+            ready = chosen->leaves(&layout, slices[i], keys[i], digests);
+        if (thread) PyEval_RestoreThread(thread);
+        if (!ready) {
+            Py_DECREF(result);
+            result = PyErr_NoMemory();
+        }
+    }
+    give_back(loans);
+    return result;
+}
+
+static PyObject *nodes(PyObject *self, PyObject *args) {
+    uint32_t key[DIGEST / 4];
+    PyObject *below;
+    if (!PyArg_ParseTuple(args, "SO&", &below, to_hash_key, key)) return NULL;
+    Loan *loans = NULL;
+    int64_t size = PyBytes_Size(below);
+    bool paired = size % (2 * DIGEST) == 0 || refuse("expected pairs of digests");
+    uint8_t *pairs = paired ? scratch(&loans, size, 1) : NULL;
+    PyObject *result = pairs ? PyBytes_FromStringAndSize(NULL, size / 2) : NULL;
+    if (result) {
+        memcpy(pairs, PyBytes_AsString(below), (size_t)size);
+        chosen->nodes(key, pairs, size / (2 * DIGEST), (uint8_t *)PyBytes_AsString(result));
+    }
+    give_back(loans);
+    return result;
+}
+
+static PyObject *checksum(PyObject *self, PyObject *args) {
+    PyObject *owner, *result = NULL;
+    long long first;
+    if (!PyArg_ParseTuple(args, "OL", &owner, &first)) return NULL;
+    Loan *loans = NULL;
+    Py_buffer *view = borrow(&loans, owner, PyBUF_SIMPLE);
+    if (view) {
+        PyThreadState *thread = view->len / 4 <= PIECE_FLOATS ? NULL : PyEval_SaveThread();
+        uint64_t sum = chosen->checksum(view->buf, view->len / 4, first);
+        if (thread) PyEval_RestoreThread(thread);
+        result = PyLong_FromUnsignedLongLong(sum);
+    }
+    give_back(loans);
+    return result;
+}
+
 static PyObject *list_builds(PyObject *self, PyObject *unused) {
     PyObject *names = PyList_New(build_count);
     for (int i = 0; names && i < build_count; i++) {
@@ -267,7 +339,9 @@ static PyMethodDef methods[] = {
     {"decode", decode, METH_VARARGS, NULL},       {"project", project, METH_VARARGS, NULL},
     {"aggregate", aggregate, METH_VARARGS, NULL}, {"update", update, METH_VARARGS, NULL},
     {"builds", list_builds, METH_NOARGS, NULL},   {"use_build", use_build, METH_VARARGS, NULL},
-    {"length", length, METH_VARARGS, NULL},       {NULL, NULL, 0, NULL},
+    {"length", length, METH_VARARGS, NULL},       {"leaves", leaves, METH_VARARGS, NULL},
+    {"nodes", nodes, METH_VARARGS, NULL},         {"checksum", checksum, METH_VARARGS, NULL},
+    {NULL, NULL, 0, NULL},
 };
 
 static PyModuleDef module = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = methods};

@@ -33,28 +33,43 @@ INLINE Floats powers(Ints logs, Words signs) {
     return scale * (((0.07802429f * m - 0.00800646f) * m + 0.47777448f) * m + 0.45213276f);
 }
 
-/* The logarithm of each value of a group, or 0 for one that counts as zero. */
-INLINE void take_logarithms(const float *values, int32_t *logs) {
-    UNROLLED_FOR(int at = 0; at < GROUP; at += WIDTH) {
-        Ints size = (Ints)load(values + at) & INT32_MAX, huge = size > LARGEST;
-        Ints counts = (Words)(size - SMALLEST) < NOT_FINITE - SMALLEST;
-        store_ints(logs + at, logarithms((size & ~huge) | (LARGEST & huge)) & counts);
-    }
+/* The logarithm of each value, or 0 for one that counts as zero. */
+INLINE Words logarithms_of(const float *values) {
+    Words size = (Words)load(values) & INT32_MAX;
+    Ints counts = size - SMALLEST < NOT_FINITE - SMALLEST;
+    return (Words)(logarithms((Ints)least(size, (Words){0} + LARGEST)) & counts);
 }
 
-INLINE void write_header(const int32_t *logs, uint8_t *header) {
-    int32_t largest = 0, smallest = INT32_MAX;
-    uint32_t under_least = UINT32_MAX; /* A zero wraps around, and so is never the least. */
-    for (int i = 0; i < GROUP; i++) {
-        uint32_t under = (uint32_t)logs[i] - 1;
-        largest = logs[i] > largest ? logs[i] : largest;
-        smallest = logs[i] < smallest ? logs[i] : smallest;
-        under_least = under < under_least ? under : under_least;
+/* Codes whose spans exceed `needed` by more than floats can err, so that no value falls under its levels. */
+INLINE Words codes_of_spans(Ints needed) {
+    Ints above = (Ints)((Words)(to_floats(needed) * 1.001f) - SPAN_BITS_BASE);
+    return (Words)(((above >> SPAN_SHIFT) + 1) & (above >= 0));
+}
+
+/* Finds the logarithms and headers of WIDTH groups of these blocks. */
+INLINE void measure_groups(const float *const *values, int first, int32_t *logs, uint8_t *const *packed) {
+    Words inverted[WIDTH], smallest[WIDTH], unders[WIDTH];
+    for (int i = 0, group = first; i < WIDTH; i++, group++) {
+        const float *source = values[group / 2] + group % 2 * GROUP;
+        fetch_ahead(source, 6144, GROUP * sizeof(float));
+        /* Less one, a zero wraps around, and so is never the least. */
+        Words high = {0}, low = ~high, under = ~high;
+        UNROLLED_FOR(int at = 0; at < GROUP; at += WIDTH) {
+            Words row = logarithms_of(source + at);
+            store_ints(logs + group * GROUP + at, (Ints)row);
+            high = most(high, row), low = least(low, row), under = least(under, row - 1);
+        }
+        inverted[i] = ~high, smallest[i] = low, unders[i] = under;
     }
-    header[0] = header[1] = 0;
-    if (!largest) return;
-    header[0] = (uint8_t)((uint32_t)(largest - SMALLEST + TOP_STRIDE - 1) / TOP_STRIDE);
-    header[1] = (uint8_t)(2 * code_of_span(top_of(header) - (int32_t)under_least) + (smallest > 0));
+    Words largest = ~least_of_each(inverted);
+    Words top = (largest - SMALLEST + TOP_STRIDE - 1) / TOP_STRIDE;
+    Words span = codes_of_spans((Ints)(SMALLEST + top * TOP_STRIDE - least_of_each(unders)));
+    Words no_zero = (Words)(least_of_each(smallest) != 0) & 1;
+    Words headers = (top | (2 * span + no_zero) << 8) & (Words)(largest != 0);
+    UNROLLED_FOR(int i = 0; i < WIDTH; i++) {
+        uint16_t header = (uint16_t)headers[i];
+        memcpy(packed[(first + i) / 2] + (first + i) % 2 * 2, &header, 2);
+    }
 }
 
 /* A group's levels, as a reader needs them. */
@@ -190,27 +205,42 @@ INLINE void read_levels(const uint8_t *packed, uint64_t window, int bits, float 
         __builtin_unreachable();                                                                             \
     }
 
-INLINE void measure_block(const float *values, int32_t *logs, uint8_t *headers) {
-    UNROLLED_FOR(int group = 0; group < 2; group++) {
-        take_logarithms(values + group * GROUP, logs + group * GROUP);
-        write_header(logs + group * GROUP, headers + 2 * group);
-    }
+/* Blocks that wait until their groups fill a register's lanes. Their values must stay in place until then. */
+enum { BATCH = (WIDTH + 1) / 2 };
+typedef struct {
+    int bits, count;
+    const float *values[BATCH], *noise[BATCH];
+    uint8_t *packed[BATCH];
+} Packer;
+
+APART void flush_packer(Packer *packer) {
+    if (!packer->count) return;
+    int32_t logs[BATCH * BLOCK] ALIGNED;
+    for (unsigned i = (unsigned)packer->count; i < BATCH; i++)
+        packer->values[i] = packer->values[0], packer->packed[i] = packer->packed[0];
+    for (int first = 0; first < 2 * BATCH; first += WIDTH)
+        measure_groups(packer->values, first, logs, packer->packed);
+    WITH_CONSTANT(bits, packer->bits, for (int i = 0; i < packer->count; i++) {
+        uint8_t *packed = packer->packed[i];
+        write_levels(packer->values[i], logs + i * BLOCK, packer->noise[i], bits, packed, packed + HEADER_BYTES);
+    })
+    packer->count = 0;
 }
 
-APART void pack_block(const Layout *layout, const float *values, Slice slice, int64_t block) {
-    int32_t logs[BLOCK] ALIGNED;
+INLINE void add_to_packer(Packer *packer, const Layout *layout, const float *values, Slice slice,
+                          int64_t block) {
     uint8_t *packed = packed_block(slice, block);
     if (run_of(layout, &slice, block) < 0) {
         memset(packed, 0, (size_t)(packed_block(slice, block + 1) - packed));
-        return;
-    }
-    if (slice.bits == FITTED_BITS) {
+    } else if (slice.bits == FITTED_BITS) {
         write_fitted(values, packed);
-        return;
+    } else {
+        packer->bits = slice.bits;
+        packer->values[packer->count] = values;
+        packer->noise[packer->count] = block_noise(layout, slice, block);
+        packer->packed[packer->count] = packed;
+        if (++packer->count == BATCH) flush_packer(packer);
     }
-    measure_block(values, logs, packed);
-    const float *noise = block_noise(layout, slice, block);
-    WITH_CONSTANT(bits, slice.bits, write_levels(values, logs, noise, bits, packed, packed + HEADER_BYTES))
 }
 
 APART void unpack_block(const Layout *layout, Slice slice, int64_t block, float *values) {

@@ -3,9 +3,9 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Buffer, derive
-from swarmgrad.numeric.codec import KEY_BYTES, Codec
+from swarmgrad.numeric import trees
+from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import TAG_BYTES, Input
@@ -24,21 +24,15 @@ class Answer(NamedTuple):
         return derive("tag", self.secret, checker)[:TAG_BYTES]
 
 
-def _leaves(codec: Codec, column: int, packed: Buffer) -> list[bytes]:
-    """The same codes would stand for other values under another key of noise, so each leaf covers the key."""
-    return merkle.salted_leaves(codec.pieces(column, packed), bytes(packed[:KEY_BYTES]))
-
-
 def of_inputs(codec: Codec, spec: GradientSpec, inputs: Sequence[Buffer]) -> tuple[bytes, list[bytes]]:
     """The root over one input for each column, and each input's path."""
-    tree = merkle.Tree([leaf for column, data in enumerate(inputs) for leaf in _leaves(codec, column, data)])
-    paths = [tree.around(codec.shape.span(column)) for column in range(codec.columns)]
-    return derive("root", spec.name, tree.top), paths
+    top, paths = trees.top_and_paths(codec.leaves(0, inputs), map(codec.shape.span, range(codec.columns)))
+    return derive("root", spec.name, top), paths
 
 
 def opens(codec: Codec, sender: PeerId, given: Input, packed: Buffer) -> bool:
     """Whether bytes of an input's size are that column of the result which the input names."""
     if not (span := codec.shape.span(given.column)):
         return True
-    top = merkle.top_of(_leaves(codec, given.column, packed), span.start, codec.shape.pieces, given.path)
+    top = trees.top_of(codec.leaves(given.column, [packed]), span.start, codec.shape.pieces, given.path)
     return top is not None and derive("root", GradientSpec.of(sender, given).name, top) == given.root
