@@ -47,6 +47,35 @@ class Preview(NamedTuple):
     update: Update
     parameters: Floats
     state_hash: bytes
+    checksum: int
+
+
+class Hasher:
+    """Takes parameters piece by piece, so that their hash and their checksum come of one read of memory."""
+
+    def __init__(self) -> None:
+        self._hash, self._floats, self.checksum = blake3(), 0, 0
+
+    @classmethod
+    def of(cls, parameters: Floats) -> "Hasher":
+        hasher = cls()
+        for start in range(0, len(parameters), PIECE_FLOATS):
+            hasher.update(parameters[start : start + PIECE_FLOATS].view(np.uint8).data)
+        return hasher
+
+    def update(self, piece: memoryview) -> None:
+        self.checksum = (self.checksum + _kernels.checksum(piece, self._floats)) % 2**64
+        self._hash.update(piece)
+        self._floats += len(piece) // 4
+
+    @property
+    def state_hash(self) -> bytes:
+        return self._hash.digest()
+
+
+def checksum_of(parameters: Floats) -> int:
+    """It finds bad memory five times as fast as the hash, but anybody could forge it."""
+    return _kernels.checksum(parameters.data, 0)
 
 
 def state_arrays(spec: OptimizerSpec) -> int:
@@ -93,6 +122,8 @@ class Model:
         self._average[:] = self.parameters[: len(self._average)]
         self._owed: tuple[Update, ...] = ()
         """An adopted step that the moments have yet to take. They take it in the next pass over them."""
+        self.checksum = 0
+        """Of the parameters as the last step left them."""
 
     @property
     def arrays(self) -> list[Floats]:
@@ -121,15 +152,13 @@ class Model:
         """Take one step with the committed aggregate, in place, and return the new state hash."""
         aggregate = unbraked(self.spec, codec, slices, radii)
         self._fold_into(self._average)
-        state_hash = self._update(codec, aggregate, self.parameters, moves_moments=True)[1]
-        self.step += 1
-        return state_hash
+        made = self._update(codec, aggregate, self.parameters, moves_moments=True)
+        self.step, self.checksum = self.step + 1, made.checksum
+        return made.state_hash
 
     def preview(self, codec: Codec, slices: Sequence[Buffer], radii: Radii, out: Floats) -> Preview:
         """Write into `out` the parameters that `apply` would give, and leave the model as it is."""
-        aggregate = unbraked(self.spec, codec, slices, radii)
-        update, state_hash = self._update(codec, aggregate, out, moves_moments=False)
-        return Preview(update, out, state_hash)
+        return self._update(codec, unbraked(self.spec, codec, slices, radii), out, moves_moments=False)
 
     def adopt(self, preview: Preview) -> None:
         """Take a previewed step at no cost. The old parameters may change only as the next `out`."""
@@ -137,7 +166,7 @@ class Model:
             raise ValueError("this preview is of another model or step")
         self._fold_into(self._average)
         self._owed = (preview.update._replace(after=None, moves_moments=True),)
-        self.parameters = preview.parameters
+        self.parameters, self.checksum = preview.parameters, preview.checksum
         self.step += 1
 
     def settle(self) -> None:
@@ -145,9 +174,7 @@ class Model:
         _kernels.update(self._owed, lambda piece: None)
         self._owed = ()
 
-    def _update(
-        self, codec: Codec, aggregate: Aggregate, out: Floats, *, moves_moments: bool
-    ) -> tuple[Update, bytes]:
+    def _update(self, codec: Codec, aggregate: Aggregate, out: Floats, *, moves_moments: bool) -> Preview:
         spec, gain, gains = self.spec, 1.0, no_gains(codec)
         if spec.brakes and np.frombuffer(aggregate.factors).min() < 1:
             gains = braking_gains(codec, aggregate, self._velocity(), momentum(spec, self.step))
@@ -161,7 +188,7 @@ class Model:
         if matrices:  # The kernel keeps their momentum, and at a rate of 0 leaves their weights.
             pairs = zip(spec.spans, spans, strict=True)
             spans = tuple((span.stop, 0.0, 0.0) if span.rows else rates for span, rates in pairs)
-        update, hasher = Update(aggregate, settings, spans, *state, out, moves_moments), blake3()
+        update, hasher = Update(aggregate, settings, spans, *state, out, moves_moments), Hasher()
         flags = [(slice(*span), self.parameters[slice(*span)].copy()) for span in spec.flags]
         _kernels.update((*self._owed, update), hasher.update)
         self._owed = ()
@@ -169,7 +196,8 @@ class Model:
             out[place] = weights
         for place, before in flags:
             _round_flags(before, out[place])
-        return update, _hash_of(out) if matrices or flags else hasher.digest()
+        hasher = Hasher.of(out) if matrices or flags else hasher
+        return Preview(update, out, hasher.state_hash, hasher.checksum)
 
     def _velocity(self) -> Floats:
         """SGD's momentum."""

@@ -180,7 +180,7 @@ class Engine:
         made = self._while_wanted(job.wanted, spec, make, passes=1 + job.twice)
         if not isinstance(made, jobs.Contribution):
             return made
-        if _hash_of(version.parameters) != spec.state_hash:
+        if not version.is_intact():
             return claims.Failure("the parameters in memory no longer match their hash")
         self._last = made
         return made
@@ -295,7 +295,7 @@ class Engine:
             return None
         result = work(version.parameters)
         # Memory that has gone bad since its hash was taken would make every honest peer look guilty.
-        return result if _hash_of(version.parameters) == spec.state_hash else None
+        return result if version.is_intact() else None
 
     @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:

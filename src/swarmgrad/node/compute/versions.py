@@ -8,7 +8,7 @@ import numpy as np
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.node.compute.history import History
 from swarmgrad.numeric.codec import Codec, Floats
-from swarmgrad.numeric.model import Model, Preview
+from swarmgrad.numeric.model import Hasher, Model, Preview, checksum_of
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.types.blocks import Work
 
@@ -19,6 +19,16 @@ class Version(NamedTuple):
     step: int
     state_hash: bytes
     parameters: Floats
+    checksum: int
+
+    @classmethod
+    def of(cls, model: Model) -> "Version":
+        hasher = Hasher.of(model.parameters)
+        return cls(model.step, hasher.state_hash, model.parameters, hasher.checksum)
+
+    def is_intact(self) -> bool:
+        """Whether memory still holds the parameters that were hashed."""
+        return checksum_of(self.parameters) == self.checksum
 
 
 class Versions:
@@ -30,7 +40,7 @@ class Versions:
 
     def __init__(self, model: Model, history: History, precision: Precision) -> None:
         self.model, self._history, self._precision = model, history, precision
-        self.current = Version(model.step, model.state_hash(), model.parameters)
+        self.current = Version.of(model)
         self._mapper = history.mapper
         self._spare: Version | None = None if self._mapper.limit else self._copy_of(self.current)
         self._pinned: Version | None = None
@@ -57,7 +67,7 @@ class Versions:
             self.model.settle()
             self._pinned = self._spare = self._preview = None
             if past := self._history.model_at(step):
-                self._pinned = Version(step, past.state_hash(), past.parameters)
+                self._pinned = Version.of(past)
         return self.held(step)
 
     def preview(self, work: Work, slices: Sequence[Blob]) -> None:
@@ -68,7 +78,7 @@ class Versions:
         out = spare.parameters if spare and spare is not self._pinned else np.empty_like(model.parameters)
         codec = Codec(len(out), len(slices), self._precision)
         preview = model.preview(codec, [blob.data for blob in slices], work.radii, out)
-        self._spare = Version(model.step + 1, preview.state_hash, out)
+        self._spare = Version(model.step + 1, preview.state_hash, out, preview.checksum)
         self._preview = work.digests, work.radii, preview
 
     def apply(self, work: Work, slices: Sequence[Blob | None]) -> bool:
@@ -85,7 +95,7 @@ class Versions:
             state_hash = applied
             if self._preview:
                 self._spare = None
-        self.current, self._preview = Version(model.step, state_hash, model.parameters), None
+        self.current, self._preview = Version(model.step, state_hash, model.parameters, model.checksum), None
         if self._pinned and self._pinned.step < model.step - PINNED_STEPS:
             self._pinned = None
         return True
