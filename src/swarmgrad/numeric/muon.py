@@ -41,6 +41,15 @@ class Arithmetic:
         (left, left_unit), (right, right_unit) = self._whole(left, -1), self._whole(right, -2)
         return (left @ right) * left_unit * right_unit
 
+    def iterated(self, x: Array) -> Array:
+        """The Newton-Schulz iterations, on a matrix of length 1."""
+        tall, (linear, cubic, quintic) = x.shape[-2] > x.shape[-1], TERMS
+        x = x.swapaxes(-1, -2) if tall else x
+        for _ in range(ITERATIONS):
+            gram = self.product(x, x.swapaxes(-1, -2))
+            x = x * linear + self.product(gram * cubic + self.product(gram, gram) * quintic, x)
+        return x.swapaxes(-1, -2) if tall else x
+
     def _whole(self, x: Array, axis: int) -> tuple[Array, Array]:
         """Lines of whole numbers and their units. None is 2^12 long, so float32 holds their dot products."""
         count, top = x.shape[axis], _peak(x, (axis,))
@@ -57,11 +66,5 @@ def _peak(x: Array, axes: tuple[int, ...]) -> Array:
 def orthogonalized(x: Array, arithmetic: Arithmetic) -> Array:
     """The step for a matrix whose momentum is `x`, in units of the rate."""
     rows, columns = x.shape[-2:]
-    if rows > columns:
-        return orthogonalized(x.swapaxes(-1, -2), arithmetic).swapaxes(-1, -2)
     x = x / arithmetic.sqrt((arithmetic.mean(x * x, MATRIX) + LEAST_SQUARE) * (rows * columns))
-    linear, cubic, quintic = TERMS
-    for _ in range(ITERATIONS):
-        gram = arithmetic.product(x, x.swapaxes(-1, -2))
-        x = x * linear + arithmetic.product(gram * cubic + arithmetic.product(gram, gram) * quintic, x)
-    return x * (ADAM_RMS * math.sqrt(columns))
+    return arithmetic.iterated(x) * (ADAM_RMS * math.sqrt(max(rows, columns)))

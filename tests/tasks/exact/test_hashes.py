@@ -11,8 +11,9 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from swarmgrad.errors import UserError  # noqa: E402
+from swarmgrad.numeric.muon import Arithmetic  # noqa: E402
 from swarmgrad.tasks.exact import device_test  # noqa: E402
-from swarmgrad.tasks.exact.compute import fastest, using  # noqa: E402
+from swarmgrad.tasks.exact.compute import fastest, kernels_for, product, using  # noqa: E402
 from swarmgrad.tasks.exact.cpu import BUILDS, CpuKernels  # noqa: E402
 from swarmgrad.tasks.exact.kernels import Kernels  # noqa: E402
 from swarmgrad.tasks.twin import OLD_PROCESSOR  # noqa: E402
@@ -45,6 +46,34 @@ def test_the_hard_cases_give_their_pinned_hashes(device):
 @pytest.mark.parametrize("model", trainings.MODELS)
 def test_a_few_steps_of_training_give_their_pinned_hash(model, device):
     assert trainings.train(model, trainings.PINNED_STEPS, device)[0] == trainings.PINNED[model]
+
+
+class OneProductAtATime(Arithmetic):
+    def product(self, left, right):
+        with using(Kernels()):
+            return product(left, right, parts=1)
+
+
+@pytest.mark.parametrize("shape", [(2, 3), (37, 130), (200, 97), (64, 64)])
+def test_muons_iterations_in_one_kernel_match_their_products(shape):
+    x = torch.randn(shape, generator=torch.Generator().manual_seed(0))
+    due = OneProductAtATime().iterated(x := x / x.norm())
+    assert all(torch.equal(CpuKernels(build).iterated(x, 1), due) for build in BUILDS)
+
+
+@pytest.mark.parametrize("poison", [0, 1e-42, 3e38, torch.inf, torch.nan])
+def test_norms_and_gathered_rows_match_the_specification(device, poison):
+    draws = torch.Generator().manual_seed(0)
+    x, slope = (torch.randn(2, 500, 37, generator=draws) ** 9).to(device)
+    places, weight = torch.randint(300, (500,), generator=draws).to(device), slope[0] if poison else None
+    x[7, 5] = poison
+
+    def results(kernels):
+        y, centre, gain = kernels.normalize(x, weight, weight, 1e-5)
+        slopes = kernels.normalize_backward(slope, x, centre, gain, weight)
+        return device_test.fingerprint([y, *slopes, kernels.gathered(x, places, 301)])
+
+    assert results(kernels_for(x)) == results(Kernels())
 
 
 @pytest.mark.parametrize("settings", [OLD_PROCESSOR, {"ATEN_CPU_CAPABILITY": "avx2"}], ids=["old", "avx2"])

@@ -6,22 +6,24 @@ from enum import IntEnum
 import torch
 from torch import Tensor
 
+from swarmgrad.numeric.muon import ITERATIONS, TERMS
 from swarmgrad.tasks.exact import _native
 from swarmgrad.tasks.exact.attention import Attention
 from swarmgrad.tasks.exact.functions import CURVES
 from swarmgrad.tasks.exact.kernels import Kernels
 from swarmgrad.tasks.exact.noise import Dropout
-from swarmgrad.tasks.exact.products import signs
+from swarmgrad.tasks.exact.products import LONGEST, signs
 
 BUILDS = _native.builds()
 """What this processor can run, from the slowest to the fastest."""
 _CURVE_NUMBERS = {name: number for number, name in enumerate(CURVES)}
 
 Field = Tensor | int | float | None
+_PLAIN = int, float, type(None)
 
 
 class _Kernel(IntEnum):
-    CURVE, TOTAL, DROP, EXP_SUMS, SCALED_EXP, PRODUCT, ATTEND = range(7)
+    CURVE, TOTAL, DROP, EXP_SUMS, SCALED_EXP, PRODUCT, ATTEND, NORMALIZE, GATHER, ITERATE = range(10)
 
 
 class CpuKernels(Kernels):
@@ -56,11 +58,37 @@ class CpuKernels(Kernels):
         return out
 
     def product(self, left: Tensor, right: Tensor, parts: int, out: Tensor, start: Tensor | None) -> None:
-        operands: list[Field] = [left, len(left), *left.stride(), right, len(right), *right.stride()]
+        operands: list[Field] = [left, left.shape[0], *left.stride(), right, right.shape[0], *right.stride()]
         start_stride = 0 if start is None else start.stride(0)
         self._call(
             _Kernel.PRODUCT, *operands, left.shape[1], parts, signs(left.device), start, start_stride, out
         )
+
+    def normalize(
+        self, x: Tensor, weight: Tensor | None, bias: Tensor | None, eps: float
+    ) -> tuple[Tensor, Tensor, Tensor]:
+        out, centre, gain = torch.empty_like(x), x.new_empty(len(x), 1), x.new_empty(len(x), 1)
+        self._call(_Kernel.NORMALIZE, *x.shape, x, weight, bias, None, float(eps), centre, gain, out, None)
+        return out, centre, gain
+
+    def normalize_backward(
+        self, slope: Tensor, x: Tensor, centre: Tensor, gain: Tensor, weight: Tensor | None
+    ) -> tuple[Tensor, Tensor]:
+        out, terms = torch.empty_like(x), torch.empty_like(x)
+        self._call(_Kernel.NORMALIZE, *x.shape, x, weight, None, slope, 0.0, centre, gain, out, terms)
+        return out, terms
+
+    def gathered(self, x: Tensor, places: Tensor, count: int) -> Tensor:
+        out, ends = x.new_empty(count, x.shape[1]), places.bincount(minlength=count).cumsum(0)
+        self._call(_Kernel.GATHER, *out.shape, x, places.argsort(), ends, out)
+        return out
+
+    def iterated(self, x: Tensor, parts: int) -> Tensor | None:
+        if min(x.shape) == 1 or max(x.shape) > LONGEST:  # `compute.product` treats these apart.
+            return None
+        out = x.new_empty(x.shape)
+        self._call(_Kernel.ITERATE, *x.shape, x.contiguous(), signs(x.device), out, ITERATIONS, parts, *TERMS)
+        return out
 
     def attend(self, call: Attention, output: Tensor, top: Tensor, mass: Tensor) -> None:
         self._attend(call, top, mass, None, [output])
@@ -82,5 +110,5 @@ class CpuKernels(Kernels):
 
     def _call(self, kernel: _Kernel, *fields: Field) -> None:
         layout = "".join(["d" if type(field) is float else "q" for field in fields])
-        values = [field.data_ptr() if isinstance(field, Tensor) else field or 0 for field in fields]
+        values = [field or 0 if isinstance(field, _PLAIN) else field.data_ptr() for field in fields]
         _native.call(self._build, kernel, struct.pack(layout, *values), torch.get_num_threads())

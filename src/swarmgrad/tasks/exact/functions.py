@@ -48,6 +48,12 @@ def series(x: Tensor, terms: Sequence[float]) -> Tensor:
     return y
 
 
+def affine(y: Tensor, weight: Tensor | None, bias: Tensor | None) -> Tensor:
+    """In place."""
+    y = y if weight is None else y.mul_(weight)
+    return y if bias is None else y.add_(bias)
+
+
 def peak(x: Tensor, dim: int) -> Tensor:
     return x.abs().amax(dim, keepdim=True).clamp(min=TINY)
 

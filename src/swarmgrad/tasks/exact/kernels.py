@@ -4,6 +4,7 @@ A subclass may compute any of them faster, but must give the same bits. Results 
 the caller made, or are contiguous: torch picks some algorithms by strides, so those must not vary either.
 """
 
+import torch
 from torch import Tensor
 
 from swarmgrad.tasks.exact import attention, functions, products
@@ -50,6 +51,36 @@ class Kernels:
     def batched_product(self, left: Tensor, right: Tensor) -> Tensor:
         """`left @ right` for stacks of matrices."""
         return products.batched_product(left, right)
+
+    def normalize(
+        self, x: Tensor, weight: Tensor | None, bias: Tensor | None, eps: float
+    ) -> tuple[Tensor, Tensor, Tensor]:
+        """A layer norm of each row, with the columns of their means and gains. All are contiguous."""
+        y = x - (centre := self._row_means(x))
+        y.mul_(gain := self.curve("rsqrt", self._row_means(y * y) + eps))
+        return functions.affine(y, weight, bias), centre, gain
+
+    def normalize_backward(
+        self, slope: Tensor, x: Tensor, centre: Tensor, gain: Tensor, weight: Tensor | None
+    ) -> tuple[Tensor, Tensor]:
+        """The gradient of `x`, and what each row adds to that of `weight`."""
+        y = (x - centre).mul_(gain)
+        terms, slope = slope * y, slope if weight is None else slope * weight
+        along = y.mul_(self._row_means(slope * y)).add_(self._row_means(slope))
+        return (slope - along).mul_(gain), terms
+
+    def _row_means(self, x: Tensor) -> Tensor:
+        return self.total(x[..., None]).mul_(1 / x.shape[1])
+
+    def gathered(self, x: Tensor, places: Tensor, count: int) -> Tensor:
+        """For each of `count` places, the sum of those rows of the contiguous `x` that go there."""
+        width = x.shape[1]
+        each = places[:, None] * width + torch.arange(width, device=x.device)
+        return functions.totals(x.flatten(), each.flatten(), count * width).view(count, width)
+
+    def iterated(self, x: Tensor, parts: int) -> Tensor | None:
+        """`muon.Arithmetic.iterated` with products of so many `parts`, if one kernel can do all of it."""
+        return None
 
     def attend(self, call: Attention, output: Tensor, top: Tensor, mass: Tensor) -> None:
         """Write the results of `attention.forward`. `top` and `mass` are contiguous."""

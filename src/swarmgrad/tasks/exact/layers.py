@@ -10,30 +10,29 @@ from torch import Tensor
 from torch.nn import functional
 
 from swarmgrad.tasks.exact.compute import curve, kernels_for, mean, product, total
-from swarmgrad.tasks.exact.functions import log
+from swarmgrad.tasks.exact.functions import affine, log
 
 Sizes = Sequence[int]
 Gradients = tuple[Tensor | None, Tensor | None, Tensor | None]
 
 
-def _affine(y: Tensor, weight: Tensor | None, bias: Tensor | None) -> Tensor:
-    y = y if weight is None else y.mul_(weight)
-    return y if bias is None else y.add_(bias)
+def _rows(x: Tensor, shape: Sizes) -> Tensor:
+    return x.contiguous().view(-1, math.prod(shape))
 
 
-def _moments(x: Tensor, dims: Sizes) -> tuple[Tensor, Tensor, Tensor]:
-    """`x` less its mean, that mean, and the variance."""
-    centre = mean(x, dims, keepdim=True)
-    centred = x - centre
-    return centred, centre, mean(centred * centred, dims, keepdim=True)
+def _like_a_row(weight: Tensor | None, x: Tensor, shape: Sizes) -> Tensor | None:
+    return None if weight is None else weight.to(x).expand(shape).contiguous().view(-1)
 
 
 def layer_norm(
     x: Tensor, shape: Sizes, weight: Tensor | None, bias: Tensor | None, eps: float
 ) -> tuple[Tensor, Tensor, Tensor]:
-    centred, centre, variance = _moments(x.contiguous(), range(-len(shape), 0))
-    gain = curve("rsqrt", variance + eps)
-    return _affine(centred.mul_(gain), weight, bias), centre, gain
+    if list(x.shape[-len(shape) :]) != list(shape):
+        raise RuntimeError(f"a layer norm over {list(shape)} does not fit an input of size {list(x.shape)}")
+    weight, bias = _like_a_row(weight, x, shape), _like_a_row(bias, x, shape)
+    y, centre, gain = kernels_for(x).normalize(_rows(x, shape), weight, bias, eps)
+    each = *x.shape[: -len(shape)], *[1] * len(shape)
+    return y.view(x.shape), centre.view(each), gain.view(each)
 
 
 def layer_norm_backward(
@@ -46,13 +45,11 @@ def layer_norm_backward(
     bias: Tensor | None,
     wanted: Sequence[bool],
 ) -> Gradients:
-    dims, slope = range(-len(shape), 0), slope.contiguous()
-    y = (x.contiguous() - centre).mul_(gain)
-    weight_slope = total((slope * y).view(-1, *shape), 0) if wanted[1] else None
-    bias_slope = total(slope.view(-1, *shape), 0) if wanted[2] else None
-    slope = slope if weight is None else slope * weight
-    along = y.mul_(mean(slope * y, dims, keepdim=True)).add_(mean(slope, dims, keepdim=True))
-    return (slope - along).mul_(gain), weight_slope, bias_slope
+    slope, centre, gain = _rows(slope, shape), _rows(centre, ()), _rows(gain, ())
+    weight = _like_a_row(weight, x, shape)
+    x_slope, terms = kernels_for(x).normalize_backward(slope, _rows(x, shape), centre, gain, weight)
+    weight_slope = total(terms, 0).view(shape) if wanted[1] else None
+    return x_slope.view(x.shape), weight_slope, total(slope, 0).view(shape) if wanted[2] else None
 
 
 def _by_channel(x: Tensor) -> Tensor:
@@ -85,9 +82,7 @@ def batch_norm(
         centre, variance = running_mean[:, None].clone(), running_variance[:, None]
         y = y - centre
     gain = curve("rsqrt", variance + eps)
-    y = _affine(
-        y, gain if weight is None else gain * weight[:, None], None if bias is None else bias[:, None]
-    )
+    y = affine(y, gain if weight is None else gain * weight[:, None], None if bias is None else bias[:, None])
     return y.view(x.shape), centre[:, 0], gain[:, 0]
 
 

@@ -12,7 +12,16 @@ import torch
 from torch import Tensor
 
 from swarmgrad.tasks.exact import functions, layers
-from swarmgrad.tasks.exact.compute import Dims, batched_product, curve, mean, product, reduced_dims, total
+from swarmgrad.tasks.exact.compute import (
+    Dims,
+    batched_product,
+    curve,
+    kernels_for,
+    mean,
+    product,
+    reduced_dims,
+    total,
+)
 from swarmgrad.tasks.exact.fused import MEAN, NO_REDUCTION
 from swarmgrad.tasks.exact.products import distances, weighted_differences
 from swarmgrad.tasks.exact.sampling import SAMPLERS
@@ -182,8 +191,8 @@ def _embedding_backward(slope: Tensor, index: Tensor, rows: int, padding: int, b
     if by_frequency:
         raise NotImplementedError
     used, places = index.flatten().long().unique(return_inverse=True)  # type: ignore[no-untyped-call]
-    slope = slope.reshape(len(places), -1)
-    sums = _scattered(slope[: len(used)], slope, _along(0, places))
+    slope = slope.contiguous().view(len(places), -1)
+    sums = kernels_for(slope).gathered(slope, places, len(used))
     sums.masked_fill_((used == padding)[:, None], 0)
     return slope.new_zeros(rows, slope.shape[1]).index_copy_(0, used, sums)
 

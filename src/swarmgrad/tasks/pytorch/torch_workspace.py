@@ -90,5 +90,9 @@ class TorchWorkspace(Workspace):
     def mean(self, x: Array, axes: tuple[int, ...]) -> Array:
         return compute.mean(x, axes, keepdim=True)
 
+    def iterated(self, x: Array) -> Array:
+        fused = compute.kernels_for(x).iterated(x, PRODUCT_PARTS)
+        return super().iterated(x) if fused is None else fused
+
     def product(self, left: Array, right: Array) -> Array:
         return compute.product(left, right, parts=PRODUCT_PARTS)
