@@ -18,6 +18,7 @@ COMMANDS = {
     "compare": "plot how robust rules fare against attacks",
     "init": "found a run",
     "invite": "admit a volunteer",
+    "doctor": "test this machine before it joins",
     "join": "run one peer",
     "pause": "have a peer take a break",
     "resume": "end that break",

@@ -25,9 +25,33 @@ with compute.using(GpuKernels(cpu := torch.device("cpu"))):
 
 @pytest.mark.parametrize(
     "case",
-    ["elementary functions", "sums", "matrix products", "attention", "losses", "norms and convolutions"],
+    [
+        "elementary functions",
+        "sums",
+        "matrix products",
+        "attention",
+        "attention with wide heads",
+        "losses",
+        "norms and convolutions",
+    ],
 )
 def test_the_interpreted_kernels_give_the_pinned_hashes(case):
     subprocess.run(
         [sys.executable, "-c", PROGRAM, case], env=os.environ | {"TRITON_INTERPRET": "1"}, check=True
     )
+
+
+def test_a_machine_without_a_compiler_is_told_what_to_install(tmp_path):
+    program = """
+import torch, triton
+from swarmgrad.tasks.exact import compute
+
+triton.backends.backends["nvidia"].driver.is_active = lambda: True
+torch.version.cuda, torch.cuda.get_device_capability = "13.0", lambda device: (8, 9)
+compute.fastest(torch.device("cuda"))
+"""
+    nothing = dict.fromkeys(["PATH", "TRITON_CACHE_DIR", "TRITON_LIBCUDA_PATH"], str(tmp_path))
+    settings = {name: value for name, value in os.environ.items() if name != "CC"} | nothing
+    result = subprocess.run([sys.executable, "-c", program], env=settings, capture_output=True, text=True)
+    assert "Failed to find C compiler" in result.stderr
+    assert "UserError: Triton cannot start" in result.stderr.splitlines()[-1]

@@ -45,8 +45,9 @@ def fastest(device: torch.device) -> Kernels:
         return CpuKernels()
     nvidia = device.type == "cuda" and torch.version.cuda
     if nvidia and torch.cuda.get_device_capability(device) >= AMPERE and _triton_release() >= OLDEST_TRITON:
-        from swarmgrad.tasks.exact.gpu import GpuKernels
+        from swarmgrad.tasks.exact.gpu import GpuKernels, start_triton
 
+        start_triton()
         return GpuKernels(device)
     return Kernels()
 

@@ -84,6 +84,12 @@ def _attention(device: torch.device) -> Iterable[Tensor]:
     )
 
 
+def _wide_heads(device: torch.device) -> Iterable[Tensor]:
+    causal = functools.partial(functional.scaled_dot_product_attention, is_causal=True)
+    for features in 128, 256:
+        yield from _with_gradients(causal, *_wild(device, 3, 1, 1, 70, features))
+
+
 def _losses(device: torch.device) -> Iterable[Tensor]:
     targets = torch.randint(1100, (9,), device=device).index_fill(0, torch.tensor([2], device=device), -100)
     yield from _with_gradients(
@@ -120,6 +126,7 @@ CASES: dict[str, tuple[Case, str]] = {
     "sums": (_sums, "089c80848cf91e0f"),
     "matrix products": (_products, "a16d786436c9c0fe"),
     "attention": (_attention, "0fc527865b35a320"),
+    "attention with wide heads": (_wide_heads, "ae35fb310bed07be"),
     "losses": (_losses, "60a598f6ed9e7453"),
     "norms and convolutions": (_layers, "b7b3facf2731bbd7"),
 }
@@ -131,15 +138,18 @@ def results(case: Case, device: torch.device) -> list[Tensor]:
         return list(case(device))
 
 
+def hash_of(case: Case, device: torch.device) -> str | None:
+    try:
+        return fingerprint(results(case, device))
+    except (Inexact, TypeError):  # An operator that this release added, or a type that the device lacks.
+        return None
+
+
 @functools.cache
 def prove(device: torch.device) -> None:
     """Raise UserError unless this device gives the pinned results."""
     for name, (case, pinned) in CASES.items():
-        try:
-            passed = fingerprint(results(case, device)) == pinned
-        except (Inexact, TypeError):  # An operator that this release added, or a type that the device lacks.
-            passed = False
-        if not passed:
+        if hash_of(case, device) != pinned:
             raise UserError(
                 f"PyTorch {torch.__version__} on {device} fails the test of exact arithmetic, in {name}: "
                 "use another device or release, and check the hardware if it passed before"

@@ -175,6 +175,8 @@ def backward(
             if drops:
                 weights *= kept(row, key, low, high, threshold, gain)
         else:
+            if width > 128:  # A GeForce has no room to keep these too. Volatile loads stay in their loop.
+                own_slopes = tl.load(for_slopes[0] + wholes_at(first, width), volatile=True)
             slopes = tl.dot(own_slopes, tl.load(other_for_slopes[0] + wholes_at(start, width)).T)
             slopes = slopes * tl.load(slope_rows[1] + query_at) * tl.load(value_rows[1] + key_at)
             if drops:

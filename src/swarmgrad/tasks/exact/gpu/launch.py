@@ -1,12 +1,15 @@
 """Sizes and launches the Triton kernels."""
 
 import functools
+from subprocess import CalledProcessError
 from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
 from triton import cdiv, next_power_of_2
+from triton.runtime import driver
 
+from swarmgrad.errors import UserError
 from swarmgrad.tasks.exact.attention import BLOCK, Attention
 from swarmgrad.tasks.exact.gpu import attention, pointwise, product
 from swarmgrad.tasks.exact.kernels import Kernels
@@ -32,6 +35,17 @@ SMALL_TILES = {1: Tiling(128, 128, 64, 8, 4), 2: Tiling(128, 64, 64, 8, 4), 3: T
 """By the number of int8 products. Only data-centre GPUs since Hopper have memory for the large ones."""
 QUANTIZE_WARPS = 4
 ATTENTION_STAGES = 2
+
+
+def start_triton() -> None:
+    """Triton builds a module in C before its first launch."""
+    try:
+        _ = driver.active
+    except (RuntimeError, CalledProcessError, FileNotFoundError) as error:
+        raise UserError(
+            "Triton cannot start, and exact arithmetic on this GPU needs it: install a C compiler and "
+            "Python's headers, as `apt install gcc python3-dev` does"
+        ) from error
 
 
 class GpuKernels(Kernels):
