@@ -1,4 +1,4 @@
-"""`swarmgrad export`: write the latest parameters that a peer holds."""
+"""`swarmgrad export`: write the parameters of a step that a peer holds."""
 
 import json
 from argparse import ArgumentParser, Namespace
@@ -9,6 +9,7 @@ import numpy as np
 from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
 
+from swarmgrad.arguments import between
 from swarmgrad.cli.options import add_folder
 from swarmgrad.errors import UserError, describe
 from swarmgrad.node.compute.figures import to_export
@@ -17,6 +18,7 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.migration.last_good import last_good_model
 from swarmgrad.node.storage.drafts import atomically
 from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.numeric.model import Model
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.registry import BUILT_IN
 from swarmgrad.tasks.table import tensors_by_table
@@ -32,6 +34,12 @@ def configure(parser: ArgumentParser) -> None:
         help="a .safetensors file. Under another name, the hf task writes a folder that transformers loads",
     )
     parser.add_argument(
+        "--step",
+        type=between(0, 1 << 40),
+        metavar="K",
+        help="a step that the folder holds (default: its latest)",
+    )
+    parser.add_argument(
         "--last", action="store_true", help="the last step's own parameters, in a run with a moving average"
     )
 
@@ -42,9 +50,10 @@ def run(arguments: Namespace) -> None:
         task = _task(reader)
         as_folder = target.suffix != ".safetensors" and task is not None and task.exports_folder
         _check_target(target, reader.home, as_folder=as_folder)
-        _, latest, saved_step = reader.latest()
-        _check_not_worse(target, reader, latest.step, saved_step)
-        run_id, model = last_good_model(reader, latest, task)
+        if arguments.step is None:
+            run_id, model, remarks = _latest(reader, task, target)
+        else:
+            run_id, model, remarks = reader.run_id, reader.model_at(arguments.step), []
     state_hash = model.state_hash().hex()
     averages = bool(model.spec.average_decay) and not arguments.last
     parameters = model.averaged() if averages else model.parameters
@@ -71,12 +80,29 @@ def run(arguments: Namespace) -> None:
         say("It holds the moving average of the parameters. --last writes those of the step itself.")
     elif averages:
         say("It holds the step's own parameters, since their moving average is worse than the run's start.")
+    for remark in remarks:
+        say(remark)
+
+
+def _latest(reader: Reader, task: Task | None, target: Path) -> tuple[bytes, Model, list[str]]:
+    """The last good model, the id of its run, and what the user should know of it."""
+    _, latest, saved_step = reader.latest()
+    _check_not_worse(target, reader, latest.step, saved_step)
+    run_id, model = last_good_model(reader, latest, task)
+    remarks = []
     if model is not latest:
-        say(f"The run's loss had blown up by step {latest.step}, so this is the best step held here.")
+        remarks.append(
+            f"The run's loss had blown up by step {latest.step}, so this is the best step held here."
+        )
     if latest.step < saved_step:
-        say(f"The ledger has reached step {saved_step}, but this peer does not hold the later steps.")
+        remarks.append(
+            f"The ledger has reached step {saved_step}, but this peer does not hold the later steps."
+        )
     elif latest.step < reader.run.steps:
-        say(f"That is not the run's last step, {reader.run.steps}. Other peers may hold later ones.")
+        remarks.append(
+            f"That is not the run's last step, {reader.run.steps}. Other peers may hold later ones."
+        )
+    return run_id, model, remarks
 
 
 def _check_not_worse(target: Path, reader: Reader, step: int, saved_step: int) -> None:

@@ -62,6 +62,10 @@ def configure(parser: ArgumentParser) -> None:
     add("--stay", action="store_true", help="after the last step, keep serving the model to latecomers")
     add("--dashboard", metavar="[HOST:]PORT", help="serve the read-only dashboard, on loopback by default")
     add("--tensorboard", type=Path, metavar="DIR", help="write TensorBoard logs there")
+    add("--export-every", nargs=2, metavar=("N", "DIR"), help="export each Nth step there, and the last")
+    add(
+        "--then", metavar="COMMAND", help="run this on each such export, whose path replaces {} or comes last"
+    )
     add("--returning", action="store_true", help=SUPPRESS)
     parser.set_defaults(for_good=False)
     parser.epilog = "The options from --address to --archive are remembered."

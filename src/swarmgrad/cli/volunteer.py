@@ -5,16 +5,19 @@ import os
 import signal
 import sys
 import time
-from argparse import Namespace
+from argparse import ArgumentTypeError, Namespace
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
+from pathlib import Path
 from typing import NoReturn, TypeVar
 
 from msgspec.structs import replace
 
+from swarmgrad.arguments import between
 from swarmgrad.cli import forks, signals
 from swarmgrad.cli.endings import explain
 from swarmgrad.cli.enrolment import enrol
+from swarmgrad.cli.exporter import Exporter, command_words
 from swarmgrad.cli.narrator import Narrator
 from swarmgrad.cli.outlet import outlet_of
 from swarmgrad.errors import DiskError, UserError, describe
@@ -32,7 +35,7 @@ from swarmgrad.node.storage.long_log import trim_log
 from swarmgrad.terminal import complain, inert
 
 T = TypeVar("T")
-PASSING_OPTIONS = "steps", "stay", "dashboard", "tensorboard", "verbose"
+PASSING_OPTIONS = "steps", "stay", "dashboard", "tensorboard", "then", "verbose"
 
 
 def take_part(arguments: Namespace) -> NoReturn:
@@ -44,6 +47,7 @@ def take_part(arguments: Namespace) -> NoReturn:
         began_in = os.getcwd()
     wanted: str | None = arguments.dashboard
     dashboard = split_address(wanted if ":" in wanted else f"127.0.0.1:{wanted}") if wanted else None
+    exports = _exports(arguments)
     if arguments.invite == ["-"]:
         arguments.invite = [sys.stdin.read(1 << 16)]
         with suppress(OSError):  # A service has no terminal, and is asked nothing.
@@ -51,13 +55,21 @@ def take_part(arguments: Namespace) -> NoReturn:
     if not arguments.returning:
         _once_there_is_room(lambda: enrol(arguments))
     keep_freed_memory()
-    end_workers = forks.keep_apart()
+    end_children = forks.keep_apart()
     narrator = Narrator(sys.stdout, home.settings())
     observers: list[Callable[[Event], None]] = [narrator]
     if arguments.tensorboard:
         from swarmgrad.node.tensorboard import observer
 
         observers.append(observer(arguments.tensorboard))
+    if exporter := exports and Exporter(home, *exports, began_in, _tell):
+        observers.append(exporter)
+
+    def end_workers() -> None:
+        if exporter:
+            exporter.stop()
+        end_children()
+
     if dashboard:
         from swarmgrad.cli.dashboard import serve_in_background
 
@@ -73,7 +85,10 @@ def take_part(arguments: Namespace) -> NoReturn:
             shrink(home, home.settings().disk_bytes - kept)
         _sit_out(home, breaks)
 
+    interrupted = False
+
     async def attend(address: Callable[[], str] | None) -> signals.Relay | None:
+        nonlocal interrupted
         steward = _once_there_is_room(
             lambda: Steward(
                 home,
@@ -93,6 +108,7 @@ def take_part(arguments: Namespace) -> NoReturn:
         if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:
             asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, steward.ask_to_leave)
         await steward.run()
+        interrupted = steward.interrupted
         if not steward.left_for_a_break:
             if not arguments.for_good:
                 steward.shell.evaluator.require_success()
@@ -113,6 +129,11 @@ def take_part(arguments: Namespace) -> NoReturn:
             end_workers()
             relay.hand_over()
             _start_again(command, arguments, began_in)
+        if exporter and not interrupted:
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            signal.signal(signal.SIGTERM, signal.default_int_handler)
+            with suppress(KeyboardInterrupt):
+                exporter.finish()
     except Exception as error:
         narrator.close()
         code = 2
@@ -123,6 +144,18 @@ def take_part(arguments: Namespace) -> NoReturn:
     end_workers()
     # Python's own shutdown aborts if a worker is inside PyTorch. The store needs no closing.
     os._exit(code)
+
+
+def _exports(arguments: Namespace) -> tuple[int, Path, list[str]] | None:
+    if not arguments.export_every:
+        if arguments.then:
+            raise UserError("--then runs on each export, so it needs --export-every N DIR")
+        return None
+    every, folder = arguments.export_every
+    try:
+        return between(1, 1 << 40)(every), Path(folder).absolute(), command_words(arguments.then)
+    except ArgumentTypeError as error:
+        raise UserError(f"--export-every takes the steps, then the folder: {error}") from None
 
 
 def _tell(text: str) -> None:
@@ -173,6 +206,7 @@ def _start_again(command: list[str], arguments: Namespace, began_in: str) -> NoR
     """A new process gives back all the memory, the GPU's too. The remembered options need no repeating."""
     passing = {"home": arguments.home.path} | {name: getattr(arguments, name) for name in PASSING_OPTIONS}
     words = [f"--{name}" + ("" if value is True else f"={value}") for name, value in passing.items() if value]
+    words += ["--export-every", *arguments.export_every] if arguments.export_every else []
     with suppress(OSError):  # The task may have moved, and PYTHONPATH may be relative.
         os.chdir(began_in)
     os.execv(sys.executable, [*command, "--returning", *words])

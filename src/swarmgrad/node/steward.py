@@ -37,7 +37,7 @@ class Steward:
         parts = Parts(observers=observers, on_stop=self._on_stop)
         self.shell = Shell(home, parts, moved=moved, leave_at=leave_at, stay=stay)
         self._home, self._ctx, self._explain = home, self.shell.peer.ctx, explain
-        self._interrupted = self._for_good = for_good
+        self.interrupted = self._for_good = for_good
         self._register: tuple[int, int] | None = None
         self._breaks, self._break_reason, self._address = breaks, "", address
         self._reported_at = self._asked_at = time.monotonic()
@@ -46,16 +46,16 @@ class Steward:
     @property
     def left_for_a_break(self) -> bool:
         wanted = self._ctx.options.stay or not self.shell.peer.finished
-        return bool(self._break_reason) and not self._interrupted and wanted
+        return bool(self._break_reason) and not self.interrupted and wanted
 
     def interrupt(self) -> None:
         """The first call leaves cleanly, and the second stops at once."""
-        if self._interrupted:
+        if self.interrupted:
             self.shell.feed(fx.Quit())
         self.ask_to_leave()
 
     def ask_to_leave(self) -> None:
-        self._interrupted = True
+        self.interrupted = True
         self.shell.feed(fx.Leave())
 
     async def run(self) -> None:

@@ -140,6 +140,23 @@ class Reader:
             history.advance(model, work)
         return model
 
+    def model_at(self, step: int) -> Model:
+        """Checked like the latest one."""
+        view = self.despite_damage(self.view)
+        self._list_packs_again()
+        if step > (last := view.state.training.step):
+            raise UserError(f"{self.home.path} has reached only step {last}")
+        if step == last:
+            model: Model | None = self.latest_model(view)
+        elif model := self.history.model_at(step):
+            self.check_published(model)
+        if model and model.step == step:
+            return model
+        held = (start for start in self.history.checkpoint_steps() if start > step)
+        after = next((start for start in held if self.history.checkpoint(start)), None)
+        nearest = "" if after is None else f", and the next that it holds is {after}"
+        raise UserError(f"{self.home.path} lacks step {step}{nearest}: only an archive keeps every step")
+
     def check_published(self, model: Model) -> None:
         published: bytes | None = self.run.calibration.initial_digest
         if model.step > self.run.start:

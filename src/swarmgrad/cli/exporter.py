@@ -1,0 +1,173 @@
+"""`join --export-every`: exports, and the owner's command on each, in processes that no step waits for."""
+
+import os
+import shlex
+import shutil
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from queue import Queue
+
+import msgspec
+import psutil
+
+from swarmgrad.errors import UserError, describe
+from swarmgrad.node.events import Event
+from swarmgrad.node.home import Home
+from swarmgrad.node.storage.files import write_durably
+
+RECORD = ".swarmgrad-exports.json"
+NICENESS = 10
+
+
+class _Progress(msgspec.Struct):
+    """It is kept apart from the exports, since a command may move or delete them."""
+
+    exported: int = 0
+    unhandled: list[int] = []
+    """The exports on which the command has not yet ended."""
+
+
+def command_words(command: str | None) -> list[str]:
+    try:
+        words = shlex.split(command or "")
+    except ValueError as error:
+        raise UserError(f"--then is not a command ({error}): check its quotes") from None
+    if words and not shutil.which(words[0]):
+        raise UserError(f"--then names the program {words[0]}, which is missing or not executable")
+    return words if not words or any("{}" in word for word in words) else [*words, "{}"]
+
+
+class Exporter:
+    def __init__(
+        self, home: Home, every: int, folder: Path, command: list[str], cwd: str, tell: Callable[[str], None]
+    ) -> None:
+        self._home, self._every, self._folder, self._command = home, every, folder, command
+        self._cwd, self._environment, self._tell = cwd, dict(os.environ), tell
+        self._suffix = "" if home.run().task.name == "hf" else ".safetensors"
+        self._progress, self._lock = self._read_progress(), threading.Lock()
+        self._queued = self._progress.exported
+        self._due, self._written = self._worker(self._export), self._worker(self._handle)
+        self._skip_below = 0
+        self._stopped = False
+        for step in list(self._progress.unhandled) if command else ():
+            self._written.put(step)
+
+    def _read_progress(self) -> _Progress:
+        record = self._folder / RECORD
+        try:
+            self._folder.mkdir(parents=True, exist_ok=True)
+            if not record.exists():
+                write_durably(record, b"{}")
+            return msgspec.json.decode(record.read_bytes(), type=_Progress)
+        except OSError as error:
+            raise UserError(f"cannot export to {self._folder} ({error.strerror}): choose another") from None
+        except msgspec.DecodeError:
+            raise UserError(f"{record} is damaged: delete it") from None
+
+    def __call__(self, event: Event) -> None:
+        """Observes the peer. A folder with no export yet begins at the present step."""
+        if event["event"] in ("applied", "finished"):
+            step = event["step"]
+            after = self._queued or step - 1
+            due = list(range(after - after % self._every + self._every, step + 1, self._every))
+            if event["event"] == "finished" and max([after, *due]) < step:
+                due.append(step)
+            for self._queued in due:
+                self._due.put(self._queued)
+
+    def finish(self) -> None:
+        if self._due.unfinished_tasks or self._written.unfinished_tasks:
+            self._tell("The peer has stopped. Waiting for its last exports, which Ctrl-C leaves for later.")
+        self._due.join()
+        self._written.join()
+
+    def stop(self) -> None:
+        """Whatever is cut short from now on is done again at the next start."""
+        with self._lock:
+            self._stopped = True
+
+    def _worker(self, work: Callable[[int], None]) -> Queue[int]:
+        def serve() -> None:
+            while True:
+                step = steps.get()
+                try:
+                    work(step)
+                except OSError as error:
+                    self._tell(f"The export of step {step} met an error: {describe(error)}")
+                finally:
+                    steps.task_done()
+
+        steps: Queue[int] = Queue()
+        threading.Thread(target=serve, daemon=True).start()
+        return steps
+
+    def _path(self, step: int) -> Path:
+        return self._folder / f"step-{step:08}{self._suffix}"
+
+    def _export(self, step: int) -> None:
+        if step < self._skip_below:
+            return
+        path = self._path(step)
+        export = [
+            sys.executable,
+            "-m",
+            "swarmgrad",
+            "export",
+            f"--step={step}",
+            str(self._home.path),
+            str(path),
+        ]
+        # A folder is there if this process was killed before it could record it.
+        code, complaint = (0, "") if path.is_dir() else self._run(export, step, quietly=True)
+        if code is None:
+            return
+        if code:
+            # Or exports that are slower than the steps would fall behind until all were pruned.
+            self._skip_below = self._queued
+            self._tell(f"Step {step} was not exported: {complaint or f'exit code {code}'}")
+            return
+        self._tell(f"Exported step {step} to {path}")
+        with self._lock:
+            self._progress.exported = step
+            if self._command:
+                self._progress.unhandled.append(step)
+                self._written.put(step)
+            self._save()
+
+    def _handle(self, step: int) -> None:
+        code, _ = self._run([word.replace("{}", str(self._path(step))) for word in self._command], step)
+        if code is None:
+            return
+        if code:
+            self._tell(f"The command for step {step} failed with exit code {code}.")
+        with self._lock:
+            self._progress.unhandled.remove(step)
+            self._save()
+
+    def _save(self) -> None:
+        write_durably(self._folder / RECORD, msgspec.json.encode(self._progress))
+
+    def _run(self, words: list[str], step: int, *, quietly: bool = False) -> tuple[int | None, str]:
+        """The exit code, or None once stopped, and a quiet command's last line of complaint."""
+        with self._lock:
+            if self._stopped:
+                return None, ""
+            child = subprocess.Popen(
+                words,
+                cwd=self._cwd,
+                env=self._environment | {"SWARMGRAD_STEP": str(step)},
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL if quietly else None,
+                stderr=subprocess.PIPE if quietly else None,
+                errors="replace",
+                start_new_session=True,
+            )
+        with suppress(OSError, psutil.Error):
+            psutil.Process(child.pid).nice(NICENESS)
+            Path(f"/proc/{child.pid}/oom_score_adj").write_text("1000")  # Linux then kills it, not the peer.
+        complaint = (child.communicate()[1] or "").strip().rpartition("\n")[2].removeprefix("swarmgrad: ")
+        return None if self._stopped else child.returncode, complaint

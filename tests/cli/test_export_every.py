@@ -1,0 +1,86 @@
+"""Chosen steps are exported, by hand or while the peer runs."""
+
+import json
+import shlex
+import sys
+from contextlib import closing
+
+import pytest
+from safetensors import safe_open
+
+from swarmgrad.cli.exporter import RECORD
+from swarmgrad.node.storage.store import Store
+
+
+def facts(path):
+    with safe_open(path, "numpy") as file:
+        return int(file.metadata()["step"]), file.metadata()["state_hash"]
+
+
+def hashes(peer):
+    return {event["step"]: event["state_hash"] for event in peer.events("applied")}
+
+
+def test_any_held_step_is_exported_with_the_hash_that_the_peer_had(collective, cli, tmp_path):
+    collective.found(steps=40, checkpoint_steps=16)
+    peer, target = collective.join("organizer"), tmp_path / "m.safetensors"
+    assert peer.wait() == 0
+    for step in 40, 39, 1, 16, 23:
+        cli("export", peer.home, target, "--step", step)
+        assert facts(target) == (step, hashes(peer)[step])
+
+    assert "only step 40" in cli("export", peer.home, target, "--step", 41, fails=True)
+    with closing(Store(peer.home)) as store:
+        store.delete_packs("checkpoint", 32)
+        store.delete_packs("aggregate", 17)
+    assert "the next that it holds is 32" in cli("export", peer.home, target, "--step", 20, fails=True)
+    assert facts(target)[0] == 23
+
+
+def test_each_nth_step_and_the_last_reach_the_command_although_it_fails(collective, tmp_path):
+    collective.found(steps=25)
+    folder, seen = tmp_path / "new" / "my models", tmp_path / "seen"
+    script = f'echo "$SWARMGRAD_STEP $(basename "$0")" >> {seen}; exit 3'
+    peer = collective.join(
+        "organizer", "--export-every", 10, folder, "--then", f"sh -c {shlex.quote(script)}"
+    )
+    assert peer.wait() == 0, peer.output
+    paths = sorted(folder.glob("step-*"))
+    assert [facts(path) for path in paths] == [(step, hashes(peer)[step]) for step in (10, 20, 25)]
+    assert seen.read_text().splitlines() == [f"{facts(path)[0]} {path.name}" for path in paths]
+    assert peer.output.count("failed with exit code 3") == 3
+
+
+def test_a_command_that_hangs_holds_up_no_step_or_export_and_runs_again_at_the_next_start(
+    collective, tmp_path
+):
+    collective.found(steps=30)
+    folder, sent = tmp_path / "models", tmp_path / "sent"
+    hang = shlex.join([sys.executable, "-c", "import signal; signal.pause()"])
+    peer = collective.join("organizer", "--export-every", 15, folder, "--then", hang, "--stay")
+    peer.until(lambda: peer.step == 30 and json.loads((folder / RECORD).read_text()).get("exported") == 30)
+    peer.leave()
+
+    sent.mkdir()
+    for _ in range(2):
+        again = collective.join("organizer", "--export-every", 15, folder, "--then", f"mv {{}} {sent}")
+        assert again.wait() == 0, again.output
+        assert "Exported" not in again.output
+        assert "failed" not in again.output
+    assert [facts(path)[0] for path in sorted(sent.iterdir())] == [15, 30]
+
+
+@pytest.mark.parametrize(
+    ("words", "complaint"),
+    [
+        (["--then", "true"], "needs --export-every"),
+        (["--export-every", "models", "10"], "the steps, then the folder"),
+        (["--export-every", "0", "models"], "from 1 to"),
+        (["--export-every", "5", "models", "--then", "no-such-program"], "no-such-program"),
+        (["--export-every", "5", "models", "--then", "echo 'open"], "check its quotes"),
+    ],
+)
+def test_bad_options_are_refused_before_anything_is_written(cli, tmp_path, monkeypatch, words, complaint):
+    monkeypatch.chdir(tmp_path)
+    assert complaint in cli("join", "--home", tmp_path / "home", *words, fails=True)
+    assert not any(tmp_path.iterdir())
