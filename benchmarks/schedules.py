@@ -17,7 +17,7 @@ from functools import partial
 
 from swarmgrad.lab.lifetimes import Lifetime
 from swarmgrad.lab.promises import BrokenPromise
-from swarmgrad.lab.schedules import PledgingSchedule, RoundsSchedule, Schedule
+from swarmgrad.lab.schedules import FewSchedule, PledgingSchedule, RoundsSchedule, Schedule
 from swarmgrad.lab.volunteers import BeatsSchedule, VolunteersSchedule
 from swarmgrad.protocol.sync import stripes
 
@@ -63,6 +63,7 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=8)
     parser.add_argument("--lifetimes", dest="kind", action="store_const", const=Lifetime, default=Schedule)
     parser.add_argument("--rounds", dest="kind", action="store_const", const=RoundsSchedule)
+    parser.add_argument("--few", dest="kind", action="store_const", const=FewSchedule)
     parser.add_argument("--pledges", dest="kind", action="store_const", const=PledgingSchedule)
     parser.add_argument("--volunteers", dest="kind", action="store_const", const=VolunteersSchedule)
     parser.add_argument("--beats", dest="kind", action="store_const", const=BeatsSchedule)

@@ -45,7 +45,7 @@ def test_members_with_debts_draw_from_any_hand_and_no_batch_is_drawn_twice(view)
     view = with_lane(
         view, debts={peer: {0: Source(0, bytes(32), 8, bytes(22), 0, bytes(32))} for peer in debtors}
     )
-    borrowers = {peer for peer, pick in view.picks.items() if pick.holder != peer}
+    borrowers = {peer for peer, (pick,) in view.picks.items() if pick.holder != peer}
     assert len(borrowers) > 10 and borrowers <= set(debtors)
 
     drawn = [int.from_bytes(view.dues.batch(peer).draw[-4:]) for peer in MEMBERS]
@@ -70,7 +70,8 @@ def test_a_kept_batch_takes_none_from_the_hand_and_is_dealt_again_after_a_redraw
 
 @pytest.mark.parametrize("total", [1, 7, 20, 33, 250, 1000])
 @pytest.mark.parametrize("idle", [0, 13])
-def test_no_batch_comes_again_before_all_others_have_come(view, total, idle):
+@pytest.mark.parametrize("each", [1, 4])
+def test_no_batch_comes_again_before_all_others_have_come(view, total, idle, each):
     task = replace(view.run.task, dataset=replace(view.run.task.dataset, batches=total))
     run, state = replace(view.run, task=task, rules=Rules()), view.state.draft()
     state.training.hands, state.training.dealt = {}, 0
@@ -79,10 +80,13 @@ def test_no_batch_comes_again_before_all_others_have_come(view, total, idle):
         batches.deal(run, state)
         state.training.draw, resting = chance.randbytes(16), frozenset(chance.sample(MEMBERS, idle))
         picks = batches.draw(
-            run, state, Dues(Lane(), state.training.step + 1, state.training.draw, view.grid, idle=resting)
+            run,
+            state,
+            Dues(Lane(), state.training.step + 1, state.training.draw, view.grid, idle=resting),
+            each,
         )
         assert picks.keys() == set(MEMBERS) - resting
         state.training.step += 1
         batches.strike_off(run, state, picks)
-        counts.update(int.from_bytes(pick.number) for pick in picks.values())
+        counts.update(int.from_bytes(pick.number) for own in picks.values() for pick in own)
         assert len(counts) == total and max(counts.values()) - min(counts.values()) <= 1

@@ -234,6 +234,24 @@ class RoundsSchedule(Schedule):
         return replace(setting, rules=rules, attack=attack if setting.hostile else "", local_steps=2)
 
 
+class FewSchedule(Schedule):
+    """The same faults in single steps in which few train. The smallest swarms change between both ways."""
+
+    def _draw(self) -> Setting:
+        setting, chance = super()._draw(), self._random
+        peers = setting.peers + 4
+        hostile = frozenset(chance.sample(range(2, peers), most_hostile(peers) * (chance.random() < 0.7)))
+        kinds = (
+            chance.choice(sorted(BUILT_IN)),
+            f"{colluders.__name__}:{chance.choice(colluders.ALL).__name__}",
+        )
+        attack, rules = (
+            chance.choice(kinds) if hostile else "",
+            structs.replace(setting.rules, few_train=True),
+        )
+        return replace(setting, peers=peers, hostile=hostile, attack=attack, rules=rules)
+
+
 class PledgingSchedule(Schedule):
     """The same faults in a swarm with late lines, where half of the attacks are on the coin."""
 

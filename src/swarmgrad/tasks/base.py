@@ -67,7 +67,7 @@ class Task(ABC):
     keeps_modes: bool = True
     """Cleared for a migrated task, as in `TaskSpec`."""
     between_steps: Callable[[], None] = staticmethod(lambda: None)
-    """A round calls this before each local step. Its peer may replace it, and raise to abandon the round."""
+    """Called before each of several batches. A peer may replace it, and raise to abandon the others."""
     check_files: Callable[[], None] = staticmethod(lambda: None)
     """Hashes all of a training script's files, and raises `DamagedData` if one has changed."""
 
@@ -90,6 +90,18 @@ class Task(ABC):
         share = effort / FULL_EFFORT
         gradient = self.gradient(parameters, seed, share)
         return gradient if share == 1 else gradient * np.float32(share)
+
+    def mean(self, parameters: Vector, seeds: Sequence[bytes], effort: int, step: int) -> Vector:
+        """Of the contributions for several batches. They are added in order, which gives the same bytes."""
+        if len(seeds) == 1:
+            return self.contribution(parameters, seeds[0], effort, step)
+        total = np.zeros_like(parameters)
+        for seed in seeds:
+            self.between_steps()
+            part = self.contribution(parameters, seed, effort, step)
+            with np.errstate(all="ignore"):  # The caller looks for values that are not finite.
+                total += part
+        return np.divide(total, np.float32(len(seeds)), out=total)
 
     def examples_digest(self, seed: bytes) -> bytes:
         """Of the examples in the batch that `seed` fixes, if the task can make them without a gradient."""

@@ -60,7 +60,7 @@ class Scene:
             mine if peer == self.me else gradients.due(self.view, PeerId(peer), mine.state_hash, FULL_EFFORT)
         )
         # Straight from the task, so that a scenario's slow machines do not make a studious attacker late.
-        return np.array(self.engine.task.contribution(point, spec.batch_seed, spec.effort, spec.step))
+        return np.array(self.engine.task.mean(point, spec.batch_seeds, spec.effort, spec.step))
 
     def noise(self, honest: Vector) -> float:
         """How far one batch's gradient lies from the mean of all, judged from mine and one other."""

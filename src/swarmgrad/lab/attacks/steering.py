@@ -57,12 +57,10 @@ class CherryPick(Attack):
         self._wish: Effort | None = None
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
-        direction, seed = drift_direction(scene.view.run), scene.spec.batch_seed
+        direction, seeds = drift_direction(scene.view.run), scene.spec.batch_seeds
 
         def leaning(effort: int) -> float:
-            return float(
-                scene.engine.task.contribution(scene.parameters, seed, effort, scene.step) @ direction
-            )
+            return float(scene.engine.task.mean(scene.parameters, seeds, effort, scene.step) @ direction)
 
         allowed = [e for e in efforts.LEVELS if efforts.may_change(scene.view.state, scene.me, e)]
         due = allowed and scene.step % self.interval == 0

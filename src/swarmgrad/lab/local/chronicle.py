@@ -1,5 +1,6 @@
 """What a report needs of one peer's ledger."""
 
+from collections import Counter
 from collections.abc import Iterable
 from contextlib import closing, suppress
 
@@ -13,8 +14,10 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Commit
+from swarmgrad.protocol.types.blocks import Commit, Work
+from swarmgrad.protocol.types.run import FULL_EFFORT
 
 
 class Turnout(Struct, frozen=True, array_like=True):
@@ -24,6 +27,8 @@ class Turnout(Struct, frozen=True, array_like=True):
     banned: bytes
     contributors: list[bytes]
     """For each slice."""
+    batches: dict[int, float] | None = None
+    """Where few train, how many of each member's the step holds. A round counts as one."""
 
 
 class Chronicle(Struct):
@@ -81,11 +86,21 @@ class Chronicler:
                 if block.work:
                     used = [result.contributors for result in block.work.slices]
                     seated, banned = bitmap.pack(before.grid.place), bitmap.pack(view.state.membership.banned)
-                    chronicle.steps.append(Turnout(seated, banned, used))
+                    chronicle.steps.append(Turnout(seated, banned, used, _batches(before, block.work)))
                 chronicle.banned |= {news.peer: block.step for news in view.news if news.event == "banned"}
                 chronicle.suspended |= {news.peer for news in view.news if news.event == "suspended"}
         chronicle.keys = [member.key for member in self.view.state.membership.members]
         return chronicle
+
+
+def _batches(view: View, work: Work) -> dict[int, float] | None:
+    if not view.few_train:
+        return None
+    eighths = Counter[int]()
+    for column, result in enumerate(work.slices):
+        specs = (gradients.owed(view, peer, column, b"") for peer in bitmap.unpack(result.contributors))
+        eighths.update({spec.peer: spec.eighths for spec in specs if spec})
+    return {peer: count / (FULL_EFFORT * len(work.slices)) for peer, count in eighths.items()}
 
 
 def read_chronicle(home: Home, begun: Chronicler | None = None) -> Chronicle:

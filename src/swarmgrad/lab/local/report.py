@@ -71,15 +71,12 @@ def _gradients(
         for peer in set(bitmap.unpack(record.seated)) - set(bitmap.unpack(record.banned)):
             number = numbers[peer]
             effort = trace.efforts.get((number, step), FULL_EFFORT)
-            if (
-                number not in trace.attackers
-                and effort
-                and (slices[peer] or _was_running(trace, number, step))
-            ):
+            if number not in trace.attackers and (slices[peer] or _was_running(trace, number, step)):
                 share = slices[peer] / len(record.contributors) * effort / FULL_EFFORT
-                per_step[-1] += share
+                whole = share if record.batches is None else record.batches.get(peer, 0)
+                per_step[-1] += whole
                 used[number] += share
-                due[number] += 1
+                due[number] += effort > 0
     return per_step, used, due
 
 

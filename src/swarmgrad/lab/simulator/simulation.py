@@ -31,6 +31,7 @@ from swarmgrad.protocol.containment import result_of
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.peer import RecoveredState
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.types import messages
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import FULL_EFFORT, Rules
@@ -306,7 +307,7 @@ class Simulation:
         host.working[job.queue] = request
         seconds = host.profile.disk_seconds if job.queue is jobs.Queue.DISK else 0.001
         cached = isinstance(job, jobs.Contribute) and host.engine and host.engine.prepared(job)
-        gradient = False
+        gradient = in_parts = False
         if (
             isinstance(
                 job,
@@ -315,10 +316,14 @@ class Simulation:
             and not cached
         ):
             gradient = True
-            effort = job.effort << job.twice if isinstance(job, jobs.Contribute) else job.spec.effort
-            seconds = host.profile.gradient_seconds * effort / FULL_EFFORT
+            if isinstance(job, jobs.Contribute):
+                spec, passes = gradients.due(job.view, job.peer, b"", job.effort), 1 + job.twice
+            else:
+                spec, passes = job.spec, 1
+            seconds = host.profile.gradient_seconds * passes * spec.eighths / FULL_EFFORT
+            in_parts = spec.batches > 1 or self.run.task.has_rounds
         seconds *= self.random.uniform(0.9, 1.2)
-        if isinstance(job, jobs.Contribute | jobs.Repeat) and self.run.task.has_rounds and not cached:
+        if isinstance(job, jobs.Contribute | jobs.Repeat) and in_parts:
             self._go_on(host, request, job.wanted, seconds / ROUND_PARTS, 0)
         elif self._processors:
             then = partial(self._finish, host, request)
@@ -334,6 +339,8 @@ class Simulation:
             self._report(host, request, jobs.Unfinished(done / ROUND_PARTS))
         elif done < ROUND_PARTS:
             self._clock.later(host, seconds, self._go_on, host, request, wanted, seconds, done + 1)
+        elif self._processors and not self.run.task.has_rounds:
+            self._processors.perform(host, request.job, partial(self._finish, host, request), gradient=True)
         else:
             self._finish(host, request)
 

@@ -126,8 +126,8 @@ class Engine:
 
     def gradient(self, parameters: Vector, spec: GradientSpec) -> Vector:
         """In the task's own buffer, which its next call overwrites."""
-        arguments = parameters, spec.batch_seed, spec.effort, spec.step
-        return self._on_sound_data(lambda task: task.contribution(*arguments))
+        arguments = parameters, spec.batch_seeds, spec.effort, spec.step
+        return self._on_sound_data(lambda task: task.mean(*arguments))
 
     def _control(self, parameters: Vector, seed: bytes) -> Vector:
         return self._on_sound_data(lambda task: task.gradient(parameters, seed, 1.0))
@@ -234,8 +234,8 @@ class Engine:
     def _while_wanted(
         self, wanted: Callable[[], bool], spec: GradientSpec, work: Callable[[], R], passes: int = 1
     ) -> R | jobs.Unfinished:
-        """A round ends early if it is no longer wanted before one of its steps."""
-        if not self.run.task.has_rounds:
+        """Work on several batches ends early if it is no longer wanted before one of them."""
+        if spec.batches == self.run.task.local_steps == 1:
             return work()
         task, steps = self.task, count()
 
@@ -248,7 +248,7 @@ class Engine:
         try:
             return work()
         except Abandoned as stop:
-            whole = passes * spec.effort * self.run.task.local_steps
+            whole = passes * spec.eighths * self.run.task.local_steps
             return jobs.Unfinished(stop.args[0] * FULL_EFFORT / whole)
         finally:
             del task.between_steps

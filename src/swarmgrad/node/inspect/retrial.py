@@ -85,7 +85,7 @@ def _judge_gradient(claim: Claim, reader: Reader, model: Model) -> Finding:
     calculator = Calculator(
         run,
         lambda at, seed: task.gradient(at, seed, 1.0),
-        lambda at, spec: task.contribution(at, spec.batch_seed, spec.effort, spec.step),
+        lambda at, spec: task.mean(at, spec.batch_seeds, spec.effort, spec.step),
     )
     result = calculator.judge(model.parameters, claim)
     if result is None:

@@ -94,14 +94,19 @@ class Loader:
             self._ctx.effects.append(request)
         elif self._held is None:
             self._unlisted.append(request)
-        elif self._file_of(name := dataset.batch(spec.batch_seed).name) in self._held:
-            self._ctx.effects.append(request)
+        elif names := self._missing(spec):
+            for name in names:
+                self._order(name, owner=spec.peer).requests.append(request)
         else:
-            self._order(name, owner=spec.peer).requests.append(request)
+            self._ctx.effects.append(request)
 
     def lacks(self, spec: GradientSpec) -> bool:
+        return bool(self._missing(spec))
+
+    def _missing(self, spec: GradientSpec) -> list[bytes]:
         dataset = self._task.dataset
-        return bool(dataset and self._file_of(dataset.batch(spec.batch_seed).name) not in (self._held or ()))
+        names = dict.fromkeys(dataset.batch(seed).name for seed in spec.batch_seeds) if dataset else ()
+        return [name for name in names if self._file_of(name) not in (self._held or ())]
 
     def need(self, name: bytes) -> None:
         """The host has found this missing or damaged."""
@@ -116,7 +121,8 @@ class Loader:
         for case in cases.behind_bans(view.news):
             if dataset and self._room < 1 and case.charge is Charge.GRADIENT:
                 spec, _ = gradients.disputed(cases.accusation_of(case))
-                self._order(dataset.batch(spec.batch_seed).name).needed = True
+                for seed in spec.batch_seeds:
+                    self._order(dataset.batch(seed).name).needed = True
 
     def review(self) -> None:
         """Call after each commit."""
@@ -257,13 +263,15 @@ class Loader:
             if self._held is not None:
                 self._held.add(name)
                 self._held.difference_update(dropped)
-            ctx.effects += order.requests
+            ctx.effects += ready
             if order.needed:
                 ctx.effects.append(Obtained(blob))
             self._stocking.discard(name)
             self._stock()
 
         self._cancel(name)
+        waiting = {id(request) for other in self._orders.values() for request in other.requests}
+        ready = [request for request in order.requests if id(request) not in waiting]
         ctx.forever.run(Shelve(blob, order.needed, frozenset(self._own.values()), self._spares), shelved)
 
     def _cancel(self, name: bytes) -> None:

@@ -85,7 +85,7 @@ class Server:
         self._renew()
         view = self._ctx.view
         aggregate = view.grid.columns * view.codec().size("slice")
-        batches = RATION_BATCHES + 2 * view.lines.confirming.lead
+        batches = RATION_BATCHES * view.batches + 2 * view.lines.confirming.lead
         ration = max(aggregate, CHUNK_BYTES, batches * view.run.task.batch_bytes)
         return not self._is_rationed(peer) or self._spent[peer] < ration
 

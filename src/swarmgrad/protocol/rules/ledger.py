@@ -245,7 +245,9 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
         require(int.from_bytes(result.rows, "little") >> grid.rows == 0, "a tile from no row")
     roots = confirmations.check(view, work)
 
-    state.training.radii = radius.follow(view.gauges, calibration, view.sampled, work.slices, state.beacon)
+    state.training.radii = radius.follow(
+        view.gauges, calibration, view.sampled, work.slices, state.beacon, view.batches
+    )
     state.training.step, state.membership.redraws = state.training.step + 1, 0
     state.training.carries = state.training.carries.after(grid, state.training.step, work)
     turnout = sum(bitmap.count(result.contributors) for result in work.slices) / grid.columns
@@ -304,7 +306,7 @@ def _cast(view: View, state: State, block: Block) -> Cast:
     picks = (earlier.picks if earlier else {}) | view.picks
     authors = view.authors.union(earlier.authors if earlier else ()) if view.few_train else frozenset()
     checkers = view.lines.regulars if view.hostile else frozenset()
-    return Cast(view.first_beacon, authors, checkers, efforts, picks)
+    return Cast(view.first_beacon, authors, view.batches * view.few_train, checkers, efforts, picks)
 
 
 def extend(view: View, data: bytes, *, vouched: bool = False) -> View:

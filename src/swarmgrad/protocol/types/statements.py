@@ -42,9 +42,11 @@ MAX_KEEPERS = 256
 BlsKey = Annotated[bytes, Meta(min_length=96, max_length=96)]
 FINGERPRINT_BYTES = 16
 Fingerprint = Annotated[bytes, Meta(min_length=FINGERPRINT_BYTES, max_length=FINGERPRINT_BYTES)]
+MAX_BATCHES = 24
+"""In one gradient."""
 DRAW_BYTES = 16
 TAG_BYTES = 8
-Draw = Annotated[bytes, Meta(min_length=DRAW_BYTES, max_length=DRAW_BYTES + BATCH_NUMBER_BYTES)]
+Draw = Annotated[bytes, Meta(min_length=DRAW_BYTES, max_length=DRAW_BYTES + MAX_BATCHES * BATCH_NUMBER_BYTES)]
 MAX_PATH_BYTES = 2 * DIGEST_BYTES * pieces.MOST.bit_length()
 NEAR_MISS = b"near"
 """Said of inputs that are too far off to count, but no offence."""

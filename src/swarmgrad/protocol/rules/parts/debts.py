@@ -19,7 +19,8 @@ from swarmgrad.protocol.rules.parts import forfeits
 from swarmgrad.protocol.rules.parts.grid import BUNDLE_GRADIENTS, Grid
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Work
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, PeerId
+from swarmgrad.protocol.types.statements import DRAW_BYTES
 
 LANES = 4
 """The steps after which an unused slice is due again."""
@@ -37,6 +38,12 @@ REPEATING_SHARE = 4
 def onward(computed: int, due: int) -> int:
     """How many rows from its member's own a debt goes. It moves on at each miss after the second."""
     return max((due - computed) // LANES - 1, 0)
+
+
+def endings(draw: bytes) -> list[bytes]:
+    """One for each batch that a draw names. A lone batch has an empty one, unless there is a dataset."""
+    starts = range(DRAW_BYTES, len(draw), BATCH_NUMBER_BYTES)
+    return [draw[start : start + BATCH_NUMBER_BYTES] for start in starts] or [b""]
 
 
 def _bits(mask: int) -> Iterator[PeerId]:
@@ -98,7 +105,7 @@ def unpaid(lanes: tuple[Lane, ...], peer: PeerId) -> set[tuple[int, int]]:
 class Dues:
     """What one step asks of each member. `draw` decides its new batches.
 
-    In a run with a dataset, `numbers` gives each member's draw an ending that names its batch.
+    `numbers` gives each member's draw the `endings` that name its batches.
     """
 
     def __init__(
@@ -243,6 +250,7 @@ class Dues:
         doublings = forfeits.excess(waivers, self.members)
         for peer in sorted(((missed.keys() | kept.keys()) - self.idle | debts.keys()) & self.members):
             unused, batch, factor = missed.get(peer, set()), self.batch(peer), 1 << doublings.get(peer, 0)
+            factor *= len(endings(batch.draw))  # Its member's turns to train are so much rarer.
             owed = {column: debt for column, debt in debts.pop(peer, {}).items() if column in unused}
             void = peer not in roots and peer in self.repeats  # Its old debts stay as they are.
             fresh = set() if void else unused.difference(batch.displaced)

@@ -37,8 +37,10 @@ class Cast(Struct, frozen=True):
     beacon: bytes
     """That of the block which began the step."""
     authors: frozenset[PeerId]
-    """Only in a run of rounds."""
+    """Only if few train."""
+    batches: int
+    """Of each trainer, or 0 if everybody trains."""
     checkers: frozenset[PeerId]
     """All that have been present at some time of the step, unless nobody can be hostile."""
     efforts: dict[PeerId, int]
-    picks: dict[PeerId, Pick]
+    picks: dict[PeerId, tuple[Pick, ...]]

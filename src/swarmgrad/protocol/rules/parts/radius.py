@@ -146,13 +146,15 @@ def follow(
     sampled: Sequence[PeerId],
     slices: Sequence[SliceResult],
     beacon: bytes,
+    batches: int = 1,
 ) -> Radii:
-    """The radii after a step."""
+    """The radii after a step. They go by one batch's noise, even if each input is the mean of `batches`."""
     steps, share = radii.steps + 1, 1 / sqrt(len(slices))
     closes = steps % LONGEST_PERIOD == 0 or (steps >= FIRST_PERIOD and steps.bit_count() == 1)
     tallied = tuple(dict.fromkeys((*radii.tallied, *sampled)))
     sent, squares = _squared_lengths(sampled, slices)
     signals, noise = _signal_and_noise(radii.gauges, slices, sent, squares)
+    noise *= batches
     tallies = _add(radii.gauges, tallied, sampled, sent, noise)
     medians = _ranked(noise, sent, sent.sum(1) // 2)
     measured = [

@@ -20,11 +20,10 @@ import numpy as np
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules.parts.debts import LANES, Dues
+from swarmgrad.protocol.rules.parts.debts import LANES, Dues, endings
 from swarmgrad.protocol.rules.parts.exchange import Pick
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, Dataset, PeerId, Run
-from swarmgrad.protocol.types.statements import DRAW_BYTES
 
 FIRST_BATCHES = 32
 """The size of a shuffle buffer at a run's start. It grows by a batch in two steps, so no burst fills it."""
@@ -36,6 +35,8 @@ MAX_UNUSED_BYTES = 1 << 28
 """The most that the numbers of a successor's inherited batches may take."""
 _NUMBER = np.dtype(">u4")
 """Hands are packed, since each block copies a thousand batches' numbers for each member."""
+
+Picks = dict[PeerId, tuple[Pick, ...]]
 
 
 def _in_rounds(run: Run, batches: int) -> int:
@@ -73,8 +74,8 @@ def in_buffer(run: Run, state: State, peer: PeerId) -> list[int]:
     return numbers
 
 
-def draw(run: Run, state: State, dues: Dues) -> dict[PeerId, Pick]:
-    """The batch of each member that needs a new one for the coming step."""
+def draw(run: Run, state: State, dues: Dues, each: int = 1) -> Picks:
+    """So many batches for `each` member that needs new ones for the coming step."""
     if (dataset := run.task.dataset) is None:
         return {}
     size, width = buffer_size(run, dataset, state.training.step), _NUMBER.itemsize
@@ -85,20 +86,14 @@ def draw(run: Run, state: State, dues: Dues) -> dict[PeerId, Pick]:
     holders, supply = list(reach), sum(reach.values())
     following = dict(zip(holders, holders[1:] + holders[:1], strict=True))
     spares = (number for turn in count(state.training.dealt) for number in _shard_in_turn(run, dataset, turn))
-    picks: dict[PeerId, Pick] = {}
     earlier = state.training.cast.picks if state.training.cast else {}
-    taken = {(holder, place) for holder, place, _ in earlier.values() if holder is not None}
-    unused_spares = islice(spares, len(earlier) - len(taken), None)
-    for peer in sorted(state.training.hands.keys() & dues.members - dues.idle):
-        if dues.batch(peer).step <= state.training.step:
-            continue
-        if peer in earlier:
-            picks[peer] = earlier[peer]
-            continue
+    taken = set(_held(earlier))
+    unused_spares = islice(spares, sum(map(len, earlier.values())) - len(taken), None)
+
+    def pick(peer: PeerId, turn: int) -> Pick:
         if len(taken) == supply:
-            picks[peer] = Pick(None, 0, next(unused_spares).to_bytes(BATCH_NUMBER_BYTES))
-            continue
-        lot = int.from_bytes(derive("next batch", state.training.draw, peer))
+            return Pick(None, 0, next(unused_spares).to_bytes(BATCH_NUMBER_BYTES))
+        lot = int.from_bytes(derive("next batch", state.training.draw + bytes(turn), peer))
         borrows = peer in state.training.lanes[0].debts or peer not in reach
         holder = holders[lot // size % len(holders)] if borrows else peer
         place = lot % min(size, reach[holder])
@@ -108,18 +103,33 @@ def draw(run: Run, state: State, dues: Dues) -> dict[PeerId, Pick]:
                 holder, place = following[holder], 0
         taken.add((holder, place))
         number = state.training.hands[holder][place * width : (place + 1) * width]
-        picks[peer] = Pick(holder, place, number.rjust(BATCH_NUMBER_BYTES, b"\0"))
-    return picks
+        return Pick(holder, place, number.rjust(BATCH_NUMBER_BYTES, b"\0"))
+
+    return {
+        peer: earlier.get(peer) or tuple(pick(peer, turn) for turn in range(each))
+        for peer in sorted(state.training.hands.keys() & dues.members - dues.idle)
+        if dues.batch(peer).step > state.training.step
+    }
 
 
-def strike_off(run: Run, state: State, picks: dict[PeerId, Pick]) -> None:
+def made_up(state: State, peer: PeerId, each: int) -> bytes:
+    """Endings for several batches of a task without a dataset."""
+    ends = (derive("ending", state.training.draw, peer, turn) for turn in range(each))
+    return b"".join(end[:BATCH_NUMBER_BYTES] for end in ends)
+
+
+def _held(picks: Picks) -> list[tuple[PeerId, int]]:
+    return [(holder, place) for each in picks.values() for holder, place, _ in each if holder is not None]
+
+
+def strike_off(run: Run, state: State, picks: Picks) -> None:
     """Take a step's new batches out of the hands, used or not, or its leader could shift the next draw."""
     width, coming = _NUMBER.itemsize, b""
-    held = [(holder, place) for holder, place, _ in picks.values() if holder is not None]
+    held = _held(picks)
     for holder, place in sorted(held, reverse=True):
         hand, at = state.training.hands[holder], place * width
         state.training.hands[holder] = hand[:at] + hand[at + width :]
-    spares = (len(picks) - len(held)) * width
+    spares = (sum(map(len, picks.values())) - len(held)) * width
     while run.task.dataset and len(coming) < spares:
         coming += _next_shard(run, run.task.dataset, state)
     state.training.returned += coming[spares:]
@@ -128,7 +138,7 @@ def strike_off(run: Run, state: State, picks: dict[PeerId, Pick]) -> None:
 def take_back(state: State) -> None:
     """Deal the unused batches again, as their members are excused from them."""
     unused = (batch.draw for lane in state.training.lanes for _, batch in sorted(lane.kept.items()))
-    state.training.returned += b"".join(each[DRAW_BYTES:][-_NUMBER.itemsize :] for each in unused)
+    state.training.returned += b"".join(end[-_NUMBER.itemsize :] for each in unused for end in endings(each))
 
 
 def unused(state: State) -> bytes:

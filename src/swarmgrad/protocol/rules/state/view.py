@@ -17,7 +17,7 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol.rules.parts import radius
 from swarmgrad.protocol.rules.parts.certificates import Certificates
 from swarmgrad.protocol.rules.parts.debts import Dues
-from swarmgrad.protocol.rules.parts.exchange import Pick, Terms
+from swarmgrad.protocol.rules.parts.exchange import Terms
 from swarmgrad.protocol.rules.parts.grid import Grid, Layout, grid_of, quorum, tolerated
 from swarmgrad.protocol.rules.parts.lines import (
     Lines,
@@ -29,14 +29,15 @@ from swarmgrad.protocol.rules.parts.lines import (
     trainer_count,
 )
 from swarmgrad.protocol.rules.parts.pledges import MAX_LOTS
-from swarmgrad.protocol.rules.state import batches, clock, roll
+from swarmgrad.protocol.rules.state import clock, roll
+from swarmgrad.protocol.rules.state.batches import Picks, draw, made_up
 from swarmgrad.protocol.rules.state.leaders import LIVELY_BLOCKS, LeaderOrder, leader_order
 from swarmgrad.protocol.rules.state.state import LedgerEvent, State
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Certificate, Phase, Signed, require
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId, Run
 from swarmgrad.protocol.types.signing import Domain
-from swarmgrad.protocol.types.statements import Charge
+from swarmgrad.protocol.types.statements import MAX_BATCHES, Charge
 
 MAX_STEP_GAIN = 1.25
 """When a swarm grows at once, its steps are at most this many times the mean of their inputs."""
@@ -245,18 +246,37 @@ class View:
     @cached_property
     def few_train(self) -> bool:
         """Whether this step draws trainers, whose lines do not meet. Otherwise everybody is an author."""
-        return self.run.task.has_rounds
+        if cast := self.state.training.cast:
+            return cast.batches > 0
+        if self.run.task.has_rounds or not self.run.rules.few_train:
+            return self.run.task.has_rounds
+        present = len(self.grid.voters - self.terms.unfit - self.terms.away)
+        return present >= 2 * trainer_count(present, self.hostile, present, self.odds)
+
+    @cached_property
+    def batches(self) -> int:
+        """In each new gradient. The trainers of a single step share those that all would have computed."""
+        if cast := self.state.training.cast:
+            return max(cast.batches, 1)
+        if self.run.task.has_rounds or not self.few_train:
+            return 1
+        return min(max(self._regulars // self.places, 1), MAX_BATCHES)
+
+    @property
+    def _regulars(self) -> int:
+        return len(self.grid.voters - self.terms.unfit - self._reserves)
 
     @cached_property
     def places(self) -> int:
         """How many compute a gradient for this step, if as many can."""
         if not self.few_train:
             return len(self.grid.place)
-        present = len(self.grid.voters - self.terms.unfit - self._reserves)
-        count = trainer_count(present, self.hostile, self.run.rules.trainers, self.odds)
+        present = self._regulars
+        most = self.run.rules.trainers if self.run.task.has_rounds else len(self.grid.place)
+        count = trainer_count(present, self.hostile, most, self.odds)
         # So few all train, and newcomers need rounds to pass their probation.
         newcomers = len(self.grid.place) - len(self.grid.voters) if count >= present else 0
-        return min(count + newcomers, self.run.rules.trainers)
+        return min(count + newcomers, most)
 
     @cached_property
     def _reserves(self) -> frozenset[PeerId]:
@@ -331,12 +351,14 @@ class View:
         return peer in self.authors or peer in self.pledged
 
     @cached_property
-    def picks(self) -> dict[PeerId, Pick]:
-        return batches.draw(self.run, self.state, self._dues({})) if self.state.training.hands else {}
+    def picks(self) -> Picks:
+        return draw(self.run, self.state, self._dues({}), self.batches) if self.state.training.hands else {}
 
     @cached_property
     def dues(self) -> Dues:
-        return self._dues({peer: pick.number for peer, pick in self.picks.items()})
+        if self.batches > 1 and not self.state.training.hands:
+            return self._dues({peer: made_up(self.state, peer, self.batches) for peer in self.authors})
+        return self._dues({peer: b"".join(p.number for p in each) for peer, each in self.picks.items()})
 
     def _dues(self, numbers: dict[PeerId, bytes]) -> Dues:
         idle = frozenset(self.grid.place.keys() - self.authors if self.few_train else ())
@@ -377,7 +399,7 @@ class View:
     def min_contributors(self) -> int:
         """More than twice the hostile, so that fast attackers are never most of a slice.
 
-        A run of rounds has too few trainers for that.
+        Where few train, they are too few for that.
         """
         voters = len(self.grid.voters)
         if self.few_train:

@@ -7,8 +7,10 @@ from swarmgrad.protocol.rules.parts.radius import LENGTH_BYTES
 from swarmgrad.protocol.rules.parts.speeds import Timing
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Signed, SliceResult, encode
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES
 from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
+    MAX_BATCHES,
     MAX_PATH_BYTES,
     Checked,
     Claim,
@@ -18,7 +20,7 @@ from swarmgrad.protocol.types.statements import (
     Tile,
 )
 
-MAX_INPUT_BYTES = 200 + MAX_PATH_BYTES
+MAX_INPUT_BYTES = 200 + MAX_BATCHES * BATCH_NUMBER_BYTES + MAX_PATH_BYTES
 """No encoding of an `Input` is longer."""
 TIMING_BYTES = len(Timing._fields)
 

@@ -8,10 +8,11 @@ from msgspec import Struct
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid
+from swarmgrad.protocol.rules.parts.debts import endings
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Signed, encode
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import DRAW_BYTES, Accusation, Checked, Input, read, read_as
+from swarmgrad.protocol.types.statements import Accusation, Checked, Input, read, read_as
 
 NO_ROOT = bytes(DIGEST_BYTES)
 """Stands for an empty root in an `Input`."""
@@ -25,9 +26,9 @@ class GradientSpec(Struct, frozen=True, gc=False):
     state_hash: bytes
     """Of the parameters from before `step`."""
     effort: int
-    """How many eighths of the batch it covers."""
+    """How many eighths of each batch it covers."""
     draw: bytes
-    """The start of the beacon that drew its batch, and then the batch's number if there is a dataset."""
+    """The start of the beacon that drew its batches, and then their `endings`."""
 
     @classmethod
     def of(cls, sender: PeerId, given: Input) -> "GradientSpec":
@@ -38,10 +39,26 @@ class GradientSpec(Struct, frozen=True, gc=False):
         return derive("gradient", self.peer, self.step, self.state_hash, self.effort, self.draw)
 
     @property
+    def batches(self) -> int:
+        """It is the mean of so many gradients."""
+        return len(endings(self.draw))
+
+    @property
+    def eighths(self) -> int:
+        return self.effort * self.batches
+
+    @property
+    def batch_seeds(self) -> list[bytes]:
+        """Each draws one batch, and whatever else is random in the task."""
+        seed, seeds = derive("batch", self.draw, self.peer), []
+        for number in endings(self.draw):
+            seeds.append(seed[: len(seed) - len(number)] + number)
+            seed = derive("further batch", seed)
+        return seeds
+
+    @property
     def batch_seed(self) -> bytes:
-        """Draws the batch, and whatever else is random in the task."""
-        seed, number = derive("batch", self.draw, self.peer), self.draw[DRAW_BYTES:]
-        return seed[: len(seed) - len(number)] + number
+        return self.batch_seeds[0]
 
     @property
     def rounding_key(self) -> bytes:
@@ -100,7 +117,9 @@ class OwedInputs:
     def __init__(self, view: View, state_hash: bytes) -> None:
         self._view, self._state_hash, state = view, state_hash, view.state
         self._unusual = (
-            view.dues.members if state.training.hands else view.dues.unusual | state.training.efforts.keys()
+            view.dues.members
+            if state.training.hands or view.few_train
+            else view.dues.unusual | state.training.efforts.keys()
         )
         self._heads: defaultdict[int, dict[PeerId | None, bytes | None]] = defaultdict(dict)
         """By column and member. All the usual members share one, under None."""
