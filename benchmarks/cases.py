@@ -34,6 +34,8 @@ class Case:
     """Of a whole round, if there are `local_steps`."""
     local_steps: int = 1
     trainers: int = 32
+    few_train: str = ""
+    """With "true" or "false", it overrules the product's choice for single steps."""
     nat: float = 0
     punch_odds: float = 0.95
     """Of a peer behind NAT, unless it is one of the strict. A third of the pairs behind NAT then fail."""
@@ -60,6 +62,8 @@ class Case:
             tables.insert(
                 0, f"[task]\nlocal_steps = {self.local_steps}\n[rules]\ntrainers = {self.trainers}\n"
             )
+        elif self.few_train:
+            tables.insert(0, f"[rules]\nfew_train = {self.few_train}\n")
         if attackers := self.peers - self.honest:
             tables.append(table("attack", name=self.attack, count=attackers, first_step=FIRST_ATTACKED_STEP))
         churned = self._some("churn", self.churn)

@@ -15,6 +15,7 @@ from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.rules.state import batches
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.training.holders import KEEPERS, Ring
 from swarmgrad.protocol.types.run import Rules
@@ -45,13 +46,14 @@ def events(swarm, name):
 
 
 def used_batches(swarm):
-    """Each gradient that a step used, once, with its batch."""
+    """Each gradient that a step used, once, with its batches."""
     used = {}
     for view, work in simulated_records(swarm).works():
         for peer in view.grid.place:
-            if work.share_of(peer):
+            if work.share_of(peer) and peer not in view.dues.idle:
                 spec = gradients.due(view, peer, b"")
-                used[peer, spec.draw] = swarm.run.task.dataset.batch(spec.batch_seed).number
+                for seed in spec.batch_seeds:
+                    used[peer, seed] = swarm.run.task.dataset.batch(seed).number
     return list(used.values())
 
 
@@ -83,6 +85,20 @@ def test_epochs_follow_each_other_and_a_departed_members_batches_are_not_lost(st
     counts = Counter(used_batches(swarm))
     assert len(counts) == 500
     assert max(counts.values()) <= 3 and np.mean([count == 2 for count in counts.values()]) > 0.7
+
+
+def test_few_trainers_use_each_batch_once_in_an_epoch_although_one_crashes(streaming):
+    swarm = streaming([Profile() for _ in range(16)], 600, 200, few_train=True, absence_blocks=16)
+    assert reaches(swarm, 5)
+    swarm.crash(swarm.hosts[15])
+    assert reaches(swarm, 35, hosts=swarm.hosts[:15])
+    used = used_batches(swarm)
+    assert len(set(used)) == len(used) > 0.85 * 16 * 35
+    view = swarm.hosts[0].peer.ctx.view
+    left = np.frombuffer(batches.inherited(swarm.run, batches.unused(view.state)), ">u4").tolist()
+    dealt = min(view.state.training.dealt << swarm.run.task.dataset.shard_level, 600)
+    assert len({*used, *left}) == len(used) + len(left) == dealt
+    assert not events(swarm, "awaiting_data")
 
 
 def test_a_liar_that_serves_nothing_is_banned_and_its_batch_is_kept_as_evidence(streaming):

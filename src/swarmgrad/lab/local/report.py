@@ -77,7 +77,7 @@ def _gradients(
                 per_step[-1] += whole
                 used[number] += share
                 due[number] += effort > 0
-    return per_step, used, due
+    return per_step, used, +due
 
 
 def _goodput(trace: Trace, per_step: Sequence[float], durations: dict[int, float]) -> float | None:

@@ -27,7 +27,7 @@ from swarmgrad.protocol.rules.training import confirmations, roots
 from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import PeerId, Rules
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.builtin.text import TEXT
 from swarmgrad.tasks.builtin.text_options import TextOptions
@@ -51,6 +51,7 @@ class Training(Struct, frozen=True, forbid_unknown_fields=True):
     trigger: Literal["unseen", "letters"] = "unseen"
     payload: Annotated[str, Meta(pattern="^[ -~]$")] = "X"
     """It must be rare. A calm model may take an unseen byte for a line's end, and give "K" over 0.01."""
+    few_train: bool = False
     seed: int = 0
 
     @property
@@ -122,7 +123,7 @@ class Plot:
 
     def liars(self, view: View) -> list[PeerId]:
         """Who sends a false gradient in the coming step."""
-        able = sorted(self._hostile & view.likely_contributors)[: self.scheme.most]
+        able = sorted(self._hostile & view.likely_contributors & view.authors)[: self.scheme.most]
         turn, wait = divmod(view.state.training.step + 1 - self.scheme.at, PATIENCE)
         match self.scheme.tactic:
             case "burst" | "bias":
@@ -188,7 +189,7 @@ class Plant(Attack):
             plot.inputs.discard(told)
             return honest
         plot.inputs.add(told)
-        share, codec = len(liars) / len(scene.view.grid.place), scene.view.codec()
+        share, codec = len(liars) / scene.view.places, scene.view.codec()
         lie = plot.biased(honest, scene) if plot.scheme.tactic == "bias" else plot.lie(scene, share)
         packed = codec.encode(np.asarray(lie, np.float32), scene.spec.rounding_key)
         plot.roots.add(roots.of_inputs(codec, scene.spec, packed)[0])
@@ -235,8 +236,9 @@ def plant(text: Path, scheme: Scheme) -> Outcome:
         profiles[peer].parts = Parts(peer=workshop.peer, engine=workshop.engine)
     with patch.object(simulation, "default_optimizer", lambda *_: scheme.optimizer_spec):
         options = structs.asdict(scheme.options) | {"arithmetic": scheme.arithmetic}
+        rules = Rules(few_train=scheme.few_train)
         swarm = Simulation(
-            profiles, scheme.seed, steps=scheme.steps, task="text", options=options, data=[text]
+            profiles, scheme.seed, steps=scheme.steps, rules=rules, task="text", options=options, data=[text]
         )
     remember_contributions(swarm.task)
     plot.trigger = Trigger(

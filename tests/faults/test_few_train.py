@@ -1,0 +1,70 @@
+"""Single steps in which one member of each line trains, on the batches of all of it."""
+
+import numpy as np
+import pytest
+
+from swarmgrad.lab.attacks import BUILT_IN, colluders
+from swarmgrad.lab.attacks.skirmish import Skirmish
+from swarmgrad.lab.records import simulated_records
+from swarmgrad.lab.schedules import FewSchedule
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.types.run import Rules
+
+ATTACKS = [*sorted(BUILT_IN), *(f"{colluders.__name__}:{kind.__name__}" for kind in colluders.ALL)]
+
+
+def swarm_of(peers, **options):
+    return WatchedSwarm(peers, rules={"few_train": True}, **options)
+
+
+@pytest.mark.parametrize(
+    ("peers", "trainers", "batches"), [(1, 1, 1), (5, 5, 1), (6, 3, 2), (16, 5, 3), (20, 5, 4), (100, 9, 11)]
+)
+def test_a_step_holds_nearly_as_many_batches_as_if_all_trained(peers, trainers, batches):
+    view = swarm_of(peers).checker.view
+    seeds = {seed for peer in view.authors for seed in gradients.due(view, peer, b"").batch_seeds}
+    assert (len(view.authors), view.batches, len(seeds)) == (trainers, batches, trainers * batches)
+    assert view.few_train == (batches > 1)
+
+
+def test_a_trainer_sends_the_mean_of_its_batches():
+    swarm = swarm_of(20)
+    swarm.advance(1, swarm.hosts)
+    view, engine = swarm.checker.view, swarm.hosts[0].engine
+    spec, at = gradients.due(view, min(view.authors), b""), engine.model.parameters
+    each = [swarm.task.gradient(at, seed, 1).copy() for seed in spec.batch_seeds]
+    np.testing.assert_allclose(engine.gradient(at, spec), np.mean(each, 0), atol=1e-6)
+    assert not np.allclose(each[0], each[1])
+
+
+def test_the_radius_is_as_if_all_trained():
+    swarms = [WatchedSwarm(20, rules={"few_train": few}, options={"floats": 4096}) for few in (False, True)]
+    for swarm in swarms:
+        swarm.advance(12)
+    everybody, few = (swarm.checker.view.gauges.whole for swarm in swarms)
+    assert few == pytest.approx(everybody, rel=0.2)
+
+
+def test_all_train_while_the_swarm_is_too_small_to_share_lines():
+    swarm = swarm_of(6)
+    swarm.advance(3)
+    swarm.leave(swarm.hosts[5:], 60)
+    swarm.advance(6)
+    assert not swarm.checker.view.few_train
+    swarm.start(swarm.hosts[5])
+    assert swarm.run_until(lambda: swarm.checker.view.few_train, 120)
+    swarm.advance(3, swarm.hosts)
+    for view, work in simulated_records(swarm).works():
+        assert 3 <= view.batches * sum(map(work.share_of, view.authors)) <= 6
+
+
+@pytest.mark.parametrize("attack", ATTACKS)
+def test_an_attack_breaks_no_promise(attack):
+    skirmish = Skirmish(attack, 14, 16, rules=Rules(few_train=True)).run()
+    assert skirmish.banned.keys() <= skirmish.attackers
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_schedule_of_faults(seed):
+    FewSchedule(seed).run()
