@@ -116,7 +116,7 @@ def build_report(
         "steps": len(chronicle.steps),
         "violations": _violations(trace, chronicle, banned),
         "goodput": _goodput(trace, per_step, {step: durations[step] for step in durations.keys() - unread}),
-        "honest_share": _ratio(sum(per_step), due.total()),
+        "honest_share": _ratio(sum(used.values()), due.total()),
         "median_step_seconds": _percentile(seconds, 50),
         "p99_step_seconds": _percentile(seconds, 99),
         "startup_seconds": startup_seconds,
