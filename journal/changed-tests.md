@@ -463,3 +463,13 @@ The third shows its bug with an error three times as large, and so asks more of 
 | `test_leaving.py`: founders go before the first step | Their gradients are slow until the healing. The seed and the assertion are the same | Steps now go on beside a handover, so the first block held a step and the pause never came |
 | `test_verify.py`: a liar in rounds is banned in 6 steps | In 40, and with `verify`'s present sentence, as in `test_large_rounds.py` | It trains in three steps of seven, and must be convicted twice |
 | `test_noise.py`: sure of only some examples, an expected failure | The unsure values are 0.06, not 0.1, and the error is 1e-6, not 3e-7. A wholly fitted model allows that too | The bug stayed hidden in one draw of five |
+
+## Places without a vote
+
+These await a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_comings_and_goings.py`: only one of two waiting members contributes | Both do. Neither votes, and the dead one still loses its place | [The rule has changed](sign-up.md#places-without-a-vote) |
+| `test_ledger.py`: probation is capped | At 24 for 8 seats, where it was 1 | The same |
+| `lab/promises.py`: no gradient counts unchecked | The only voter's own root counts as checked from the step that confirms it, and not only from one that uses it | Such a gradient came late at step 12, and fell due at step 16, when there were two voters |

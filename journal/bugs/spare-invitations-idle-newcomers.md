@@ -8,7 +8,6 @@
 
 **Fix.** Once the run has begun, waiting members get places without a vote, with the hostile counted over the planned roll. They now show that they are there, as others do, so that a dead one makes way.
 
-**Limit.** Those places hold no more possible attackers than a tenth of the seats, or one. With 14 or more planned and under 20 seats, one waiting member contributes and the rest wait. Two may both be hostile, and would be
-a third of the inputs of four voters. The threat model says so.
+Those places first held only as many possible attackers as a tenth of the seats, so most of the waiting stayed idle. [Now all of them train](../sign-up.md#places-without-a-vote).
 
-**Test.** `test_a_newcomer_contributes_although_invitations_are_spare` and `test_only_as_many_waiting_members_contribute_as_may_all_be_hostile_and_the_dead_make_way` in `tests/faults/test_comings_and_goings.py`.
+**Test.** `test_a_newcomer_contributes_although_invitations_are_spare` in `tests/faults/test_comings_and_goings.py`, and `tests/protocol/test_sign_up.py`.

@@ -225,18 +225,19 @@ def test_the_last_voter_waits_for_a_newcomer_that_is_not_ready(admission):
     assert goes_on(swarm, 120)
 
 
-def test_only_as_many_waiting_members_contribute_as_may_all_be_hostile_and_the_dead_make_way():
+def test_waiting_members_contribute_without_a_vote_and_the_dead_make_way():
     swarm = training(4, rules={"absence_blocks": 16})
     swarm.feed(swarm.hosts[0], fx.Issued(11))
     swarm.advance(2)
     swarm.advance(5, [first := swarm.join(Profile())])
     swarm.advance(20, [second := swarm.join(Profile())])
-    assert swarm.checker.view.state.membership.waiting == {
-        4,
-        5,
-    } and swarm.checker.view.state.membership.layout.probationers == (4,)
+    members = swarm.checker.view.state.membership
+    assert members.waiting == {4, 5} and members.layout.probationers == (4, 5)
     swarm.crash(first)
-    assert swarm.run_until(lambda: swarm.contributed(second), 30)
+    assert swarm.run_until(
+        lambda: swarm.checker.view.state.membership.layout.probationers == (5,) and swarm.contributed(second),
+        30,
+    )
     assert swarm.checker.view.grid.voters == {0, 1, 2, 3}
 
 

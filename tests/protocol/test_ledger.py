@@ -1,5 +1,7 @@
 """The ledger's and the membership's rules: a sound case of each, and one that breaks each condition."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
@@ -201,7 +203,7 @@ def test_a_bad_application_is_refused():
 
 def test_probation_is_capped_and_gives_no_vote_until_gradients_are_confirmed():
     chain = Chain(admission="open")
-    chain.commit(chain.application(invited=False))
+    chain.commit(*(chain.application(invited=False) for _ in range(8 * membership.CONTRIBUTORS_PER_SEAT)))
     with pytest.raises(Invalid, match="on probation"):
         chain.commit(chain.application(invited=False))
     chain.wait(3)
@@ -211,9 +213,10 @@ def test_probation_is_capped_and_gives_no_vote_until_gradients_are_confirmed():
         Work((1,), (SliceResult(b"", bitmap.pack(peers), bytes(32), Outcome(bytes(32), b"", 0), b""),), ())
         for peers in (range(8), range(9))
     )
-    assert not any(membership.count_confirmed(draft, 8, absent) for _ in range(10))
-    news = [membership.count_confirmed(draft, 8, present) for _ in range(membership.PROBATION_GRADIENTS)]
-    assert [len(items) for items in news] == [0, 0, 1] and not draft.membership.probation
+    count = partial(membership.count_confirmed, chain.view.run.rules, draft, [8])
+    assert not any(count(absent) for _ in range(10))
+    news = [count(present) for _ in range(membership.PROBATION_GRADIENTS)]
+    assert [len(items) for items in news] == [0, 0, 1] and 8 not in draft.membership.probation
 
 
 def test_a_bad_presence_is_refused():

@@ -59,6 +59,10 @@ def _prepare(home: Home, arguments: Namespace) -> None:
             "restore it, or give --archive or --disk-gb with the peer's other options"
         )
     settings = home.settings() if home.settings_file.exists() else Settings()
+    if arguments.watching and not settings.watching and home.key_file.exists():
+        raise UserError(f"{home.path} is a member's folder: resume it with `join`, or choose another --home")
+    if arguments.for_good and settings.watching:
+        raise UserError("there is nothing to leave: this folder only watches the run")
     settings = _with_options(settings, arguments)
     resuming = invite and not new and invite.run_id == home.run_blob().digest
     if invite:
@@ -71,6 +75,8 @@ def _prepare(home: Home, arguments: Namespace) -> None:
             trust=invite.trust,
             invited_at=invite.made_at,
         )
+    if settings.invitation and settings.invitation.watching and not settings.watching:
+        raise UserError("this invitation is only for watching: use `swarmgrad watch`, or ask for another")
     data = _run_file(home, invite, settings.listen)
     run = decode_run(data)
     following = not new and data != home.run_blob().data
@@ -161,7 +167,7 @@ def _with_options(settings: Settings, arguments: Namespace) -> Settings:
     if arguments.open_port or chosen:
         changes["open_port"] = arguments.open_port
         changes["address"], changes["listen"] = addresses.endpoints(arguments.address, arguments.listen)
-    return replace(settings, stop_at=None, **changes)
+    return replace(settings, stop_at=None, watching=arguments.watching, **changes)
 
 
 def _run_file(home: Home, invite: Invite | None, listen: str) -> bytes:
@@ -229,7 +235,7 @@ def _ask_consent(run: Run, settings: Settings, *, always: bool) -> None:
         say("It runs as your user: it can read, change and send any of your files, and use your network.")
         if not confirm("Run it?"):
             raise UserError("the task was not run, and nothing was changed")
-    elif always and not confirm("Join?"):
+    elif always and not confirm("Watch?" if settings.watching else "Join?"):
         raise UserError("this peer did not join, and its invitation is still good")
 
 

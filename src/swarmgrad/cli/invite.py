@@ -1,5 +1,6 @@
 """`swarmgrad invite`: print join strings, one a line, or withdraw some. It needs no running peer."""
 
+import re
 import sys
 import time
 from argparse import ArgumentParser, Namespace
@@ -7,26 +8,27 @@ from collections.abc import Sequence
 from contextlib import closing
 from itertools import islice
 
+from msgspec.structs import replace
+
 from swarmgrad.arguments import between
 from swarmgrad.cli.options import add_home
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
-from swarmgrad.node.compute import bases
 from swarmgrad.node.compute.history import commits
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.net.addresses import run_network
-from swarmgrad.node.setup import register
-from swarmgrad.node.setup.invitations import Invite, Secret, choose_contacts, new_secret, read_invite
+from swarmgrad.node.setup import invitations, register
+from swarmgrad.node.setup.invitations import Invite, Secret, SignUpKey, new_secret, read_invite
 from swarmgrad.node.succession.checks import continues
 from swarmgrad.protocol.rules.parts.grid import fewest_voters, most_hostile
 from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.rules.state.trust import trust_in
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.messages import Trust
+from swarmgrad.signup import blank_invite
 from swarmgrad.terminal import say
 
+PER_DAY = 20
+ID_DIGITS = 12
 PER_SECOND = 1 << 15
 """More invitations than anybody issues in a second."""
 
@@ -43,47 +45,80 @@ def configure(parser: ArgumentParser) -> None:
         metavar="INVITE",
         help="bring an invitation up to date, or give a line for a member who returns; any member can",
     )
-    what.add_argument("--withdraw", nargs="+", metavar="INVITE", help="take back an unused invitation")
+    what.add_argument("--delegate", action="store_true", help="print a secret key for a sign-up page")
+    what.add_argument("--watch", action="store_true", help="print a line with which any number can watch")
+    what.add_argument(
+        "--withdraw",
+        "--revoke",
+        nargs="+",
+        metavar="INVITE",
+        help="take back an unused invitation, or a sign-up key or watchers' line, whose id will do",
+    )
     what.add_argument("--withdraw-unused", action="store_true", help="take back all of them")
+    limit = between(1, 100_000)
+    parser.add_argument(
+        "--per-day",
+        type=limit,
+        metavar="N",
+        help=f"the most that such a key admits a day (default: {PER_DAY})",
+    )
+    parser.add_argument("--uses", type=limit, metavar="N", help="and in all (default: all that the run may)")
 
 
 def run(arguments: Namespace) -> None:
     home: Home = arguments.home
-    with closing(Reader(home)) as reader:
-        view, base = reader.view(), bases.latest(reader.store)
-    state, identity, settings = view.state, home.identity(), home.settings()
+    if (arguments.per_day or arguments.uses) and not arguments.delegate:
+        raise UserError("--per-day and --uses limit a sign-up key: add --delegate")
     if arguments.withdraw or arguments.withdraw_unused:
-        return _withdraw(home, view, _read(home, view, arguments.withdraw) if arguments.withdraw else None)
-    if not (contacts := choose_contacts(state, identity.key, settings.address)):
-        raise UserError("no member can be dialled: start a peer with --address, and invite again")
-    anchor = (state.height, state.tip) if state.height else None
-    trust: Trust | None = trust_in(view.run.rules, state, base)
-    made_at = int(time.time())
-    secrets: Sequence[Secret | None]
+        return _withdraw(home, arguments.withdraw)
+    view, blank = blank_invite(home)
+    secrets: Sequence[Secret | None] = [None]
     if arguments.renew and continues(home, read_invite(" ".join(arguments.renew)).run_id):
         say("That invitation is for an earlier run, so this line works only for a member's key.", sys.stderr)
-        secrets = [None]
     elif arguments.renew:
         old = _read(home, view, arguments.renew)
         secrets = [old.secret]
         if not _holds_its_block(home, old):
-            anchor, trust, made_at = old.anchor, old.trust, old.made_at
-    elif arguments.renew is not None:
-        secrets = [None]
-    elif view.run.rules.admission == "open":
+            blank = replace(blank, anchor=old.anchor, trust=old.trust, made_at=old.made_at)
+    elif arguments.renew is not None or view.run.rules.admission == "open":
         # A pass would skip probation and work only once, and an open run's string is made to be posted.
-        secrets = [None]
-    elif identity.key == view.run.inviter:
-        secrets = _issue(home, view, arguments.count)
-    else:
+        if arguments.delegate:
+            raise UserError("an open run needs no sign-up key: post the line that `swarmgrad invite` prints")
+    elif home.identity().key != view.run.inviter:
         raise UserError("only the run's organizer can invite: ask them, or --renew an invitation of theirs")
+    elif arguments.delegate:
+        return print(_delegate(home, view, blank, arguments.per_day or PER_DAY, arguments.uses))
+    elif arguments.watch:
+        secrets = [_let_watch(home, view)]
+    else:
+        secrets = _issue(home, view, arguments.count)
     for secret in secrets:
-        print(
-            Invite(
-                view.domain.run_id, run_network(settings, view.run), contacts, secret, anchor, trust, made_at
-            )
-        )
+        print(replace(blank, secret=secret))
     return None
+
+
+def _delegate(home: Home, view: View, blank: Invite, per_day: int, uses: int | None) -> SignUpKey:
+    with register.editing(home) as record:
+        room = _check_room(view, record, uses or 1)
+        uses, number = uses or room, max(record.void_below, view.state.membership.void_below)
+        made = invitations.new_sign_up_key(home.identity(), blank, min(per_day, uses), uses, number)
+        record.standing.add(made.delegation.key)
+    limits = f"This key admits {made.delegation.per_day:,} members a day, and {uses:,} in all."
+    say(f"{limits} Keep it secret. {_how_to_revoke(made.delegation.key)}", sys.stderr)
+    return made
+
+
+def _let_watch(home: Home, view: View) -> Secret:
+    with register.editing(home) as record:
+        number = max(record.void_below, view.state.membership.void_below)
+        secret = new_secret(home.identity(), view.domain.run_id, number, watching=True)
+        record.standing.add(key := Identity(secret.seed).key)
+    say(f"Whoever has this line can read the data, model and addresses. {_how_to_revoke(key)}", sys.stderr)
+    return secret
+
+
+def _how_to_revoke(key: bytes) -> str:
+    return f"To take it back: swarmgrad invite --revoke {key.hex()[:ID_DIGITS]}"
 
 
 def _read(home: Home, view: View, words: Sequence[str]) -> Invite:
@@ -103,31 +138,42 @@ def _holds_its_block(home: Home, invite: Invite) -> bool:
         return height <= reader.store.height() and all(digest(commit.block) == named for commit in stored)
 
 
+def _unused(view: View, record: register.Register) -> set[bytes]:
+    return record.keys - record.withdrawn - view.state.membership.invitations
+
+
+def _check_room(view: View, record: register.Register, count: int) -> int:
+    room = view.run.invitations - len(view.state.membership.invitations) - len(_unused(view, record))
+    if count > room:
+        raise UserError(
+            f"this run admits at most {view.run.rules.max_invitations:,} members, "
+            f"which leaves {max(0, room):,} invitations: "
+            "withdraw unused ones, or found a successor with a higher max_invitations"
+        )
+    return room
+
+
 def _issue(home: Home, view: View, count: int) -> list[Secret]:
     state, rules = view.state, view.run.rules
+    signed_up = sum(allowance.used for allowance in state.membership.delegates.values())
     with register.editing(home) as record:
         if record.void_below > state.membership.void_below:
             raise UserError(
                 "the ledger does not have your withdrawal yet: let your peer take part, and retry"
             )
-        unused = len(record.keys - record.withdrawn - state.membership.invitations)
-        if count > (room := view.run.invitations - len(state.membership.invitations) - unused):
-            raise UserError(
-                f"this run admits at most {rules.max_invitations:,} members, which leaves {max(0, room):,} "
-                "invitations: withdraw unused ones, or found a successor with a higher max_invitations"
-            )
+        _check_room(view, record, count)
         record.issued = (
             max(
                 record.issued,
-                len(state.membership.invitations | state.membership.withdrawn),
+                len((state.membership.invitations | state.membership.withdrawn) - record.revoked) - signed_up,
                 state.membership.void_below,
             )
             + count
         )
         secrets = [new_secret(home.identity(), view.domain.run_id, record.issued) for _ in range(count)]
-        record.keys.update(Identity(seed).key for seed, _, _ in secrets)
+        record.keys.update(Identity(secret.seed).key for secret in secrets)
     members = roll.size(state) + len(state.membership.waiting)
-    planned = max(members + unused + count, roll.planned_size(state))
+    planned = max(members + len(_unused(view, record)), roll.planned_size(state))
     if (needed := fewest_voters(most_hostile(planned, rules.hostile_percent))) > members + 1:
         say(
             f"With {planned:,} members planned, newcomers get their seats once there are {needed:,}.",
@@ -136,23 +182,44 @@ def _issue(home: Home, view: View, count: int) -> list[Secret]:
     return secrets
 
 
-def _withdraw(home: Home, view: View, invite: Invite | None) -> None:
+def _withdraw(home: Home, words: Sequence[str] | None) -> None:
+    with closing(Reader(home)) as reader:
+        view = reader.view()
     if home.identity().key != view.run.inviter:
         raise UserError("only the run's organizer can withdraw an invitation")
     with register.editing(home) as record:
-        if invite is None:
-            keys = record.keys - record.withdrawn - view.state.membership.invitations
-        elif invite.secret is None:
-            raise UserError("an open run's string holds no pass, so there is nothing to withdraw")
-        elif (keys := {Identity(invite.secret[0]).key}) <= view.state.membership.invitations:
-            raise UserError("that invitation has been used, and the organizer cannot remove a member")
-        record.withdrawn |= keys
-        if invite is None:
-            record.issued = record.void_below = _beyond(
-                max(record.issued, view.state.membership.issued_invitations)
-            )
-    others = "" if invite else ", and any that this folder has no record of"
-    say(f"Withdrew {len(keys)}{others}. That holds from the next block in which your peer takes part.")
+        if words:
+            key, counted = _named(home, view, record, words)
+            (record.withdrawn if counted else record.revoked).add(key)
+            what = "1"
+        else:
+            standing = ", every sign-up key and watchers' line" * bool(record.standing - record.revoked)
+            what = f"{len(_unused(view, record))}{standing}, and any that this folder has no record of"
+            record.withdrawn |= _unused(view, record)
+            known = max(record.issued, view.state.membership.issued_invitations)
+            record.issued = record.void_below = _beyond(known)
+    say(f"Withdrew {what}. That holds from the next block in which your peer takes part.")
+
+
+def _named(home: Home, view: View, record: register.Register, words: Sequence[str]) -> tuple[bytes, bool]:
+    """The key that is to be withdrawn, and whether the ledger expects a member for it."""
+    text = " ".join(words).lower()
+    if re.fullmatch(f"[0-9a-f]{{{ID_DIGITS},64}}", text):
+        for key in record.standing.union(view.state.membership.delegates):
+            if key.hex().startswith(text):
+                return key, False
+        raise UserError(
+            f"{home.path} knows no key with that id: give the key itself, or use --withdraw-unused"
+        )
+    if invitations.SIGN_UP_PREFIX in text:
+        made = invitations.read_sign_up_key(text)
+        _read(home, view, [str(made.blank)])
+        return made.delegation.key, False
+    if (secret := _read(home, view, words).secret) is None:
+        raise UserError("an open run's string holds no pass, so there is nothing to withdraw")
+    if (key := Identity(secret.seed).key) in view.state.membership.invitations and not secret.watching:
+        raise UserError("that invitation has been used, and the organizer cannot remove a member")
+    return key, not (secret.watching or secret.delegation)
 
 
 def _beyond(known: int) -> int:

@@ -67,7 +67,7 @@ def configure(parser: ArgumentParser) -> None:
         "--then", metavar="COMMAND", help="run this on each such export, whose path replaces {} or comes last"
     )
     add("--returning", action="store_true", help=SUPPRESS)
-    parser.set_defaults(for_good=False)
+    parser.set_defaults(for_good=False, watching=False)
     parser.epilog = "The options from --address to --archive are remembered."
 
 

@@ -20,6 +20,7 @@ COMMANDS = {
     "invite": "admit a volunteer",
     "doctor": "test this machine before it joins",
     "join": "run one peer",
+    "watch": "follow a run without a seat, to verify or export it",
     "pause": "have a peer take a break",
     "resume": "end that break",
     "leave": "end a peer's membership",

@@ -101,6 +101,8 @@ class Narrator:
             return ""  # A contact that has gone refuses sooner than the others answer.
         if name == "started":
             self._started_at = event["time"]
+            if ctx.options.watching:
+                return f"Watching {run.name[:100]!r}, without a seat."
             address = f"at {ctx.options.address}" if ctx.options.address else "behind NAT"
             return f"Running a peer of {run.name[:100]!r} {address}."
         if name in ("resumed", "joined") and len(ctx.view.grid.voters) < ctx.view.voters_to_begin:
@@ -108,7 +110,9 @@ class Narrator:
             return f"Training starts once {needed} peers have joined. So far {members} have."
         if name == "joined" and ctx.me in ctx.view.state.membership.waiting:
             needed = roll.planned_voters(run.rules, ctx.view.state)
-            return f"Admitted. Newcomers get their seats once the run has {needed} members."
+            day = roll.expected(ctx.view.state) > ctx.view.state.membership.unused_invitations
+            until = f"once the run has {needed} members{', or after this day of sign-ups' * day}"
+            return f"Admitted. Newcomers get their seats {until}. Until then they train without a vote."
         if name in ("paused", "unpaused", "unreachable") and ctx.view.state.training.hashed_step >= run.steps:
             return ""
         if name in ("paused", "unreachable") and ctx.me != NOBODY and not ctx.links:

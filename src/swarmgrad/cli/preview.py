@@ -64,12 +64,16 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
         rate = forecast.upload_bytes(task.local_steps, run.steps, run.precision) / run.step_seconds
         daily = min(rate, 125_000 * (settings.upload_mbit or rate)) * seconds
         limit = settings.monthly_upload_bytes
-        yield "Upload", f"about {amount(min(daily, limit or daily))} in {period}, and as much to download"
+        traffic = f"about {amount(min(daily, limit or daily))} in {period}"
+        if settings.watching:
+            yield "Download", f"up to {traffic}"
+        else:
+            yield "Upload", f"{traffic}, and as much to download"
         yield (
             "Duration",
             f"about {duration(steps * run.step_seconds)} for {steps:,} steps, if the organizer is right",
         )
-        yield from _speed(run, settings)
+        yield from () if settings.watching else _speed(run, settings)
 
 
 def _speed(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:

@@ -145,6 +145,10 @@ class Checker:
         for peer in roots.keys() & self.view.pledged.keys() if self.hostile else ():
             if (step, peer, roots[peer][:8].hex()) not in self._checked:
                 self._repeat(pledging.content(self.view.pledged[peer])[0])
+        # The only voter confirms its own gradient, which may fall due once there are others.
+        self._checked.update(
+            (step, peer, root[:8].hex()) for peer, root in roots.items() if {peer} >= present
+        )
         for column, result in enumerate(work.slices):
             for peer in bitmap.unpack(result.contributors):
                 debt = self.view.dues.debt(peer, column)

@@ -5,8 +5,11 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.protocol.types.blocks import Application, Delegation
 from swarmgrad.protocol.types.messages import Trust
 from swarmgrad.protocol.types.run import Address, Name
+from swarmgrad.protocol.types.signing import Domain
 
 FORMAT = 1
 Minute = Annotated[int, Meta(ge=0, le=24 * 60)]
@@ -20,13 +23,21 @@ class Contact(Struct, frozen=True):
     address: Address
 
 
-class Pass(Struct, frozen=True):
+class Pass(Struct, frozen=True, omit_defaults=True):
     """A one-time key, and the inviter's signature on it."""
 
     seed: Annotated[bytes, Meta(min_length=32, max_length=32)]
     grant: bytes
     issued: int = 0
     """How many the inviter had issued with this one."""
+    delegation: Delegation | None = None
+    watching: bool = False
+
+    def application(self, run_id: bytes, identity: Identity, address: str = "") -> Application:
+        ticket = Identity(self.seed), self.grant
+        return Domain(run_id).apply(
+            identity, address, ticket, self.issued, self.delegation, watching=self.watching
+        )
 
 
 class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -65,6 +76,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """It takes a break while other programs use more of the processors. 0 is never."""
     name: Name = ""
     """For the leaderboard."""
+    watching: bool = False
+    """The peer follows the run without a seat."""
     archive: bool = False
     evaluate: bool = True
     stop_at: Annotated[int, Meta(ge=1)] | None = None

@@ -17,7 +17,7 @@ from typing import Any
 import psutil
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.crypto.keys import Identity, Verifier
+from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import DiskError, Invalid, describe
 from swarmgrad.node.bookmark import Bookmark
 from swarmgrad.node.compute.engine import Engine
@@ -116,19 +116,17 @@ class Shell:
         self.engine = parts.engine(
             run, store, load_task, disk_bytes, self._read_file, shelf.loans_were_sound, shelf.forget_lacked
         )
-        invitation = (Identity(given.seed), given.grant) if (given := settings.invitation) else None
-        issued = given.issued if given else 0
+        application = Domain(run_id).apply(identity, settings.address, None)
+        if settings.invitation:
+            application = settings.invitation.application(run_id, identity, settings.address)
         founder = any(member.key == identity.key for member in run.founders)
-        application = (
-            None if founder else Domain(run_id).apply(identity, settings.address, invitation, issued)
-        )
         stop_at = settings.stop_at or run.steps
         options = Options(
             identity,
             secrets.token_bytes(32),
             settings.address,
             stop_at,
-            application,
+            None if founder else application,
             settings.archive,
             data_bytes=room,
             anchor=bearings.anchor,
@@ -136,6 +134,7 @@ class Shell:
             name=settings.name,
             leave_at=leave_at,
             stay=stay,
+            watching=settings.watching,
         )
         self.first_events: list[fx.Event] = []
         """The peer gets these just before it starts."""
@@ -404,7 +403,8 @@ class Shell:
     def limits(self, key: bytes) -> tuple[int, int]:
         """An admitted guest may be a member that my ledger is too old to list, and send me its work."""
         peer = self._ids.get(key)
-        trusted = self.is_member(key) or peer in self.peer.fetcher.asked or peer in self.peer.ctx.admitted
+        applicant = peer in self.peer.ctx.admitted and peer not in self.peer.ctx.watchers
+        trusted = self.is_member(key) or peer in self.peer.fetcher.asked or applicant
         return MAX_MESSAGE_BYTES, self._max_blob if trusted else 0
 
     def is_member(self, key: bytes) -> bool:

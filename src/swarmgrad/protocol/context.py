@@ -34,7 +34,7 @@ from swarmgrad.protocol.keeper import CoinKeeper
 from swarmgrad.protocol.lifecycle import Course, Lifecycle, Turn, Wait
 from swarmgrad.protocol.own_membership import OwnMembership
 from swarmgrad.protocol.pace import Pace
-from swarmgrad.protocol.rules.membership.membership import NO_ROOM_ON_PROBATION
+from swarmgrad.protocol.rules.membership import admission
 from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS, Stopwatch
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Application, Signed, encode
@@ -87,6 +87,8 @@ class Options:
     """I give notice at this step, and train on until my seat is gone: an idle one could stall the others."""
     stay: bool = True
     """After the last step, I serve the model until I am told to leave."""
+    watching: bool = False
+    """I follow the run, and never ask for a seat."""
 
 
 class Context:
@@ -116,6 +118,8 @@ class Context:
         self.links: set[PeerId] = set()
         self.admitted: set[PeerId] = set()
         """The guests that I serve."""
+        self.watchers: set[PeerId] = set()
+        """The guests that will never ask for a seat."""
         self.linked: dict[PeerId, int] = {}
         """The height at which each link came up."""
         self.down: set[PeerId] = set()
@@ -249,8 +253,7 @@ class Context:
 
     def refused(self, reason: str, turn: Turn = Turn.REFUSED) -> None:
         self.note("refused", reason=reason)
-        # Room on probation comes with time. Nothing else that the ledger objects to ever changes.
-        if reason != NO_ROOM_ON_PROBATION:
+        if reason not in admission.PASSING:
             self.turn(turn, reason=reason)
 
     def note(self, event: str, **fields: Any) -> None:

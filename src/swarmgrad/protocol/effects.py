@@ -254,6 +254,7 @@ class Issued:
     count: int = 0
     withdrawn: frozenset[bytes] = frozenset()
     void_below: int = 0
+    revoked: frozenset[bytes] = frozenset()
 
 
 Event = (

@@ -315,7 +315,7 @@ class Peer:
             case wire.Submit() if self._may_reply(sender):
                 self._mempool.submit(message.entry)
             case wire.Apply() if sender < 0 and self._may_reply(sender):
-                if self._guest_admission.on_application(sender, message.application):
+                if self._guest_admission.on_application(sender, message):
                     self._neighbourhood.addresses.tell(sender)
             case wire.Refusal():
                 self._guest_admission.on_refusal(sender, message)

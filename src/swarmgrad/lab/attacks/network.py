@@ -56,6 +56,14 @@ class Lurk(_Unprovable):
         return [send] if asking or isinstance(statement_in(send.message), Vote) else []
 
 
+class Freeload(_Unprovable):
+    """Joins, and keeps its place by saying that it is there, but sends no work."""
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        asking = wire.Apply | wire.Submit | wire.Status | wire.Want | wire.CallBack
+        return [send] if isinstance(send.message, asking) else []
+
+
 class Selective(_Unprovable):
     """Talks to its allies and to `share` of the others, drawn again at each height."""
 

@@ -132,11 +132,13 @@ class Watcher:
             return "paused", trouble
         if condition in ("starting", "training"):
             joined, needed = roll.size(view.state) + len(view.state.membership.waiting), view.voters_to_begin
+            if self._settings.watching:
+                return "training" if self._log.last_commit_time else condition, "it only watches"
             if me is None and self._key:
                 return "waiting", self._log.refusal or "it has not been admitted yet"
             if joined < needed:
                 return "waiting", f"{joined} of the {needed} peers that the run needs have joined"
-            if me in view.state.membership.waiting:
+            if me in view.state.membership.waiting and me not in view.grid.place:
                 needed = roll.planned_voters(view.run.rules, view.state)
                 return (
                     "waiting",

@@ -9,25 +9,28 @@ import base64
 import binascii
 import re
 import secrets
-from typing import Annotated, NamedTuple
+from typing import Annotated, NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.settings import Contact, Network, Pass
+from swarmgrad.protocol.rules.membership.admission import is_granted
 from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.types.blocks import Count, Digest, encode, parse
+from swarmgrad.protocol.types.blocks import Count, Delegation, Digest, Invitation, encode, parse
 from swarmgrad.protocol.types.messages import Trust
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import Domain
 
 FORMAT = 1
+SIGN_UP_PREFIX = "swarmgrad-secret"
 MAX_CONTACTS = 4
 _CHECKSUM_BYTES = 5
-_START = re.compile(r"swarmgrad(\d{1,4})-(.*)")
+T = TypeVar("T")
 
 
 class Secret(NamedTuple):
@@ -36,6 +39,8 @@ class Secret(NamedTuple):
     seed: Digest
     grant: bytes
     issued: Count = 0
+    delegation: Delegation | None = None
+    watching: bool = False
 
 
 class Invite(Struct, frozen=True, array_like=True):
@@ -61,44 +66,75 @@ class Invite(Struct, frozen=True, array_like=True):
         return tuple(Contact(key, address[:255]) for key, address in self.contacts)
 
     def __str__(self) -> str:
-        body = encode(self)
-        return f"swarmgrad{FORMAT}-{base64.b32encode(body + _checksum(body)).decode().rstrip('=').lower()}"
+        return _written("swarmgrad", self)
+
+
+class SignUpKey(Struct, frozen=True, array_like=True):
+    """All that it takes to write invitations away from the organizer's folder."""
+
+    seed: Digest
+    delegation: Delegation
+    blank: Invite
+    """An invitation without its secret."""
+
+    def __str__(self) -> str:
+        return _written(SIGN_UP_PREFIX, self)
+
+
+def _written(prefix: str, value: Struct) -> str:
+    body = encode(value)
+    return f"{prefix}{FORMAT}-{base64.b32encode(body + _checksum(body)).decode().rstrip('=').lower()}"
 
 
 def _checksum(body: bytes) -> bytes:
     return derive("invite", body)[:_CHECKSUM_BYTES]
 
 
-def read_invite(text: str) -> Invite:
+def _read(text: str, prefix: str, kind: type[T], article: str, name: str) -> T:
     """Line breaks, quoting marks and whatever else mail and chat add make no difference."""
-    found = _START.search(re.sub(r"[^a-z0-9-]", "", text.lower()))
+    found = re.search(prefix + r"(\d{1,4})-(.*)", re.sub(r"[^a-z0-9-]", "", text.lower()))
     if not found:
-        raise UserError(f"that is not an invitation, which starts with swarmgrad{FORMAT}-: copy all of it")
+        raise UserError(f"that is not {article} {name}, which starts with {prefix}{FORMAT}-: copy all of it")
     if int(found[1]) != FORMAT:
         older = "upgrade swarmgrad" if int(found[1]) > FORMAT else "ask for a new one"
-        raise UserError(f"this invitation has version {found[1]} and this swarmgrad reads {FORMAT}: {older}")
+        raise UserError(f"this {name} has version {found[1]} and this swarmgrad reads {FORMAT}: {older}")
     letters = found[2].replace("-", "")
     try:
         data = base64.b32decode(letters + "=" * (-len(letters) % 8), casefold=True)
         body = data[:-_CHECKSUM_BYTES]
         if data[-_CHECKSUM_BYTES:] == _checksum(body):
-            return parse(msgspec.msgpack.Decoder(Invite), body)
+            return parse(msgspec.msgpack.Decoder(kind), body)
     except (binascii.Error, Invalid):
         pass
-    raise UserError("this invitation is cut short or mistyped: copy all of it again")
+    raise UserError(f"this {name} is cut short or mistyped: copy all of it again")
 
 
-def new_secret(inviter: Identity, run_id: bytes, issued: int = 0) -> Secret:
+def read_invite(text: str) -> Invite:
+    return _read(text, "swarmgrad", Invite, "an", "invitation")
+
+
+def read_sign_up_key(text: str) -> SignUpKey:
+    return _read(text, SIGN_UP_PREFIX, SignUpKey, "a", "sign-up key")
+
+
+def new_secret(inviter: Identity, run_id: bytes, issued: int = 0, *, watching: bool = False) -> Secret:
     """`issued` tells the ledger how many others to expect, even if the inviter's peer is not running."""
     seed = secrets.token_bytes(32)
-    return Secret(seed, inviter.sign(Domain(run_id).grant(Identity(seed).key, issued)), issued)
+    grant = inviter.sign(Domain(run_id).grant(Identity(seed).key, issued, watching=watching))
+    return Secret(seed, grant, issued, watching=watching)
+
+
+def new_sign_up_key(inviter: Identity, blank: Invite, per_day: int, uses: int, issued: int) -> SignUpKey:
+    seed = secrets.token_bytes(32)
+    terms = Delegation(Identity(seed).key, per_day, uses, issued, b"")
+    return SignUpKey(seed, replace(terms, grant=inviter.sign(Domain(blank.run_id).delegation(terms))), blank)
 
 
 def check_admission(invite: Invite, run: Run) -> None:
     """What can be known without the ledger, which alone says whether a pass has been used."""
-    if given := invite.entry_pass:
-        message = Domain(invite.run_id).grant(Identity(given.seed).key, given.issued)
-        if not Verifier().verify(run.inviter, message, given.grant):
+    if given := invite.secret:
+        shown = Invitation(Identity(given.seed).key, given.grant, b"", *given[2:])
+        if not is_granted(shown, run.inviter, Domain(invite.run_id), Verifier()):
             raise UserError("the run's organizer did not sign this invitation: ask them for one")
     elif run.rules.admission != "open":
         raise UserError("this run admits peers by invitation only: ask its organizer for one")

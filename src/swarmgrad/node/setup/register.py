@@ -25,10 +25,14 @@ class Register(Struct, forbid_unknown_fields=True):
     withdrawn: set[Digest] = set()
     void_below: int = 0
     """Invitations with a lower number are withdrawn too."""
+    standing: set[Digest] = set()
+    """Sign-up keys and watchers' passes."""
+    revoked: set[Digest] = set()
+    """Withdrawn keys that `issued` does not count."""
 
     @property
     def summary(self) -> Issued:
-        return Issued(self.issued, frozenset(self.withdrawn), self.void_below)
+        return Issued(self.issued, frozenset(self.withdrawn), self.void_below, frozenset(self.revoked))
 
 
 def read_register(home: Home) -> Register:

@@ -31,7 +31,8 @@ class Attendance:
         ctx = self._ctx
         stranger = ctx.me == NOBODY and ctx.membership.applied_at is None
         # The last voter can hand over only to somebody who has called.
-        unneeded = not order.for_good and (stranger or (ctx.view.grid.voters == {ctx.me} and not ctx.links))
+        alone = ctx.view.grid.voters == {ctx.me} and not ctx.links - ctx.watchers
+        unneeded = not order.for_good and (stranger or alone)
         if ctx.life.course is Course.STAYING:
             self._reason = order.reason
             ctx.membership.leaving, ctx.membership.for_good = not unneeded, order.for_good

@@ -72,7 +72,7 @@ class Leaver:
         # One that has crashed may be back in a moment, and need my last block.
         if self._awaits_new_voters:
             return Wait.NEW_VOTERS
-        if not ctx.links:
+        if not ctx.links - ctx.watchers:
             # No block can come, but a peer that has only just started may get links yet.
             return Wait.LINK if self._departures.told_at is None and ctx.now < since + QUIET_SECONDS else None
         asked_at = ctx.membership.applied_at
@@ -137,7 +137,7 @@ class Leaver:
             return False
         # Unlike a leaver that lingers, these have called since the ledger last heard of them.
         callers = {peer for peer in ctx.links & members.away if ctx.linked.get(peer, 0) > members.seen[peer]}
-        guests = len(ctx.admitted) if rules.admission != "open" else 0
+        guests = len(ctx.admitted - ctx.watchers) if rules.admission != "open" else 0
         promoted = members.probation.keys() - members.away - members.banned if trainees else set()
         roll.imagine(rules, state, callers - members.banned, promoted, guests)
         return membership.could_go_on(rules, state, gone - callers)

@@ -51,7 +51,7 @@ class Resignation:
             self._waited.update(dict.fromkeys(PATIENCE_FOR_A_BLOCK, 0))
         self._waited[wait] += ctx.now - self._reviewed_at
         self._height, self._reviewed_at = ctx.view.height, ctx.now
-        nobody_calls = wait is Wait.SUCCESSOR and not ctx.links
+        nobody_calls = wait is Wait.SUCCESSOR and not ctx.links - ctx.watchers
         return self._waited[wait] >= (PAUSE_SECONDS if nobody_calls else PATIENCE.get(wait, inf))
 
     def wait(self) -> Wait | None:

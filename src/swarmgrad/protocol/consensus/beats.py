@@ -11,6 +11,7 @@ from swarmgrad.protocol.consensus.pacemaker import IDLE_SECONDS
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.rules.membership import shortage
 from swarmgrad.protocol.rules.membership.membership import layout_is_ready
+from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS, SLACK_SECONDS
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Block
@@ -31,7 +32,8 @@ class Beats:
 
     def due_at(self, began: float) -> float:
         """When the leader of a round that `began` then owes a beat. Entries need a moment to reach it."""
-        usual = inf if self._stage.settled else self._ctx.committed_at + BEAT_SECONDS
+        asleep = self._stage.settled and not roll.awaits_end_of_day(self._stage.view.state)
+        usual = inf if asleep else self._ctx.committed_at + BEAT_SECONDS
         return max(min(usual, self._departures.hurried_since + GRACE_SECONDS), began + IDLE_SECONDS)
 
     def overdue_at(self, began: float) -> float:

@@ -74,6 +74,8 @@ class Mempool:
 
     def _own(self) -> list[Entry]:
         ctx = self._ctx
+        if ctx.options.watching:
+            return []
         if ctx.me == NOBODY:
             return (
                 [application]
@@ -119,12 +121,14 @@ class Mempool:
         withdrawn = sorted(issued.withdrawn - state.membership.withdrawn - state.membership.invitations)[
             :MAX_ENTRIES
         ]
+        revoked = tuple(sorted(issued.revoked - state.membership.withdrawn)[:MAX_ENTRIES])
         if (
             withdrawn
+            or revoked
             or issued.count > state.membership.issued_invitations
             or issued.void_below > state.membership.void_below
         ):
-            return Invitations(ctx.view.height, issued.count, tuple(withdrawn), issued.void_below)
+            return Invitations(ctx.view.height, issued.count, tuple(withdrawn), issued.void_below, revoked)
         return None
 
     def knock(self, *, ready: bool) -> None:

@@ -1,4 +1,4 @@
-"""Whom I serve besides members: guests that have shown that my ledger would admit them."""
+"""Whom I serve besides members: guests that have shown that my ledger would admit them, or may watch."""
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
@@ -40,16 +40,20 @@ class GuestAdmission:
             known.pop(peer, None)
         self._dialled.discard(peer)
         self._ctx.admitted.discard(peer)
+        self._ctx.watchers.discard(peer)
 
     def _show(self, peers: list[PeerId]) -> None:
         if self._application:
-            self._ctx.send(peers, Apply(self._application))
+            self._ctx.send(peers, Apply(self._application, self._ctx.options.watching))
 
-    def on_application(self, guest: PeerId, application: Application) -> bool:
+    def on_application(self, guest: PeerId, shown: Apply) -> bool:
         """Returns whether that has let the guest in."""
+        application = shown.application
         if self._keys.get(guest) != application.member.key or guest in self._ctx.admitted:
             return False
         self._shown[guest] = application
+        if shown.watching or (application.invitation and application.invitation.watching):
+            self._ctx.watchers.add(guest)
         self._check(guest)
         return guest in self._ctx.admitted
 

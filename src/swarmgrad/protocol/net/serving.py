@@ -4,7 +4,7 @@ from collections import Counter, deque
 
 from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.effects import Urgency
 from swarmgrad.protocol.jobs import CHUNK_BYTES, ReadBlobs
 from swarmgrad.protocol.net.quota import Quota
@@ -25,6 +25,8 @@ URGENT_BLOBS = 2
 """The blobs that one neighbour gets at once in a step. It spreads its requests, so the rest can wait."""
 RESTART_BLOCKS = 64
 """Once in so many blocks, I take a voter's word that it has restarted."""
+WATCHERS_RATIONS = 2
+"""All watchers together get so many, which lets one of them catch up from me alone."""
 
 
 class Server:
@@ -87,7 +89,17 @@ class Server:
         aggregate = view.grid.columns * view.codec().size("slice")
         batches = RATION_BATCHES * view.batches + 2 * view.lines.confirming.lead
         ration = max(aggregate, CHUNK_BYTES, batches * view.run.task.batch_bytes)
+        if peer in self._ctx.watchers:
+            return self._spent[NOBODY] < WATCHERS_RATIONS * ration or self._is_idle
         return not self._is_rationed(peer) or self._spent[peer] < ration
+
+    @property
+    def _is_idle(self) -> bool:
+        return self._ctx.view.state.training.step >= self._ctx.options.stop_at
+
+    def _payer(self, peer: PeerId) -> PeerId:
+        """Watchers may be any number, so they share one account."""
+        return NOBODY if peer in self._ctx.watchers else peer
 
     def lane(self, peer: PeerId) -> Urgency:
         """For one more blob of this step that a neighbour has asked for."""
@@ -103,11 +115,15 @@ class Server:
     def allow_page(self, peer: PeerId, start: int) -> bool:
         """A page of the ledger counts like a blob of the largest size that it may have."""
         allowed = self._has_ration(peer) and self.allow(peer, b"page" + start.to_bytes(8))
-        self._spent[peer] += allowed * MAX_BLOCK_BYTES
+        self._spent[self._payer(peer)] += allowed * MAX_BLOCK_BYTES
         return allowed
 
     def want(self, sender: PeerId, digest: bytes) -> None:
-        self.asked_at = self._ctx.now
+        self.asked_at, watchers = self._ctx.now, self._ctx.watchers
+        if sender in watchers and not self._reading[sender] and len(watchers & self._reading.keys()) > 1:
+            # A read is paid for only once it is done, and members' reads would queue behind these.
+            self._ctx.send([sender], Lack(digest))
+            return
         busy = self._reading[sender] >= READS_PER_PEER and not self._ctx.blobs.held(digest)
         if busy and len(waiting := self._waiting.setdefault(sender, deque())) < WAITING_READS:
             waiting.append(digest)
@@ -125,7 +141,7 @@ class Server:
         def answer(blob: Blob | None, *, fresh: bool) -> None:
             due = blob and (free or self._has_ration(sender))
             if blob and due and (repeatable or self.allow(sender, account)):
-                self._spent[sender] += 0 if free else blob.size
+                self._spent[self._payer(sender)] += 0 if free else blob.size
                 lane: Urgency = self.lane(sender) if fresh else "background"
                 ctx.send([sender], Give(), blob, "step" if awaited else lane, relay=True)
             else:

@@ -271,7 +271,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     state.training.pledges = state.training.pledges.ended(1 if work.pledging else -1)
     dealings.renew(view, state)
     silence.note(view, state, work, roots)
-    return [news for author in roots for news in membership.count_confirmed(state, author, work)]
+    return membership.count_confirmed(view.run.rules, state, roots, work)
 
 
 def redraw_renews_draw(view: View) -> bool:

@@ -187,6 +187,17 @@ class Refuted(Record, tag="refuted", frozen=True):
     accusations: Annotated[tuple[Signed, ...], Meta(min_length=1, max_length=MAX_REFUTED)]
 
 
+class Delegation(Record, frozen=True):
+    """The inviter's word that a sign-up key may sign invitations, and how many the ledger takes."""
+
+    key: Digest
+    per_day: Count
+    uses: Count
+    issued: Count
+    """As in an invitation, so that it can be withdrawn although its key is forgotten."""
+    grant: Signature
+
+
 class Invitation(Record, frozen=True):
     """A one-time key that the run's inviter has signed, and that key's signature on the newcomer's."""
 
@@ -195,6 +206,10 @@ class Invitation(Record, frozen=True):
     use: Signature
     issued: Count = 0
     """How many invitations the inviter had issued with this one."""
+    delegation: Delegation | None = None
+    """If a sign-up key has signed in the inviter's place."""
+    watching: bool = False
+    """It lets any number of guests read, and admits none."""
 
 
 class Application(Record, tag="application", frozen=True):

@@ -175,6 +175,8 @@ class Apply(Record, tag="apply", frozen=True):
     """If your ledger does not list me, this is why you may serve me."""
 
     application: Application
+    watching: bool = False
+    """I want no seat."""
 
 
 class Refusal(Record, tag="refusal", frozen=True):

@@ -4,7 +4,15 @@ from dataclasses import dataclass
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.protocol.types.blocks import Application, Finding, Invitation, Phase, Signed, encode
+from swarmgrad.protocol.types.blocks import (
+    Application,
+    Delegation,
+    Finding,
+    Invitation,
+    Phase,
+    Signed,
+    encode,
+)
 from swarmgrad.protocol.types.run import Member, PeerId
 from swarmgrad.protocol.types.statements import Statement
 
@@ -48,8 +56,11 @@ class Domain:
         """What an invitation's key signs. The address is left to the newcomer, who has yet to try it."""
         return derive("use", self.run_id, member.key, member.bls_key)
 
-    def grant(self, invitation_key: bytes, issued: int = 0) -> bytes:
-        return derive("invitation", self.run_id, invitation_key, issued)
+    def grant(self, invitation_key: bytes, issued: int = 0, *, watching: bool = False) -> bytes:
+        return derive("watching" if watching else "invitation", self.run_id, invitation_key, issued)
+
+    def delegation(self, terms: Delegation) -> bytes:
+        return derive("delegation", self.run_id, terms.key, terms.per_day, terms.uses, terms.issued)
 
     def sign(self, identity: Identity, signer: PeerId, nonce: bytes, statement: Statement) -> Signed:
         body = encode(statement)
@@ -57,13 +68,21 @@ class Domain:
         return Signed(signer, nonce, body, signature)
 
     def apply(
-        self, identity: Identity, address: str, invitation: tuple[Identity, bytes] | None, issued: int = 0
+        self,
+        identity: Identity,
+        address: str,
+        invitation: tuple[Identity, bytes] | None,
+        issued: int = 0,
+        delegation: Delegation | None = None,
+        *,
+        watching: bool = False,
     ) -> Application:
         """What a guest shows. `invitation` is the one-time key with the inviter's signature on it."""
         used = None
         if invitation:
             key, grant = invitation
-            used = Invitation(key.key, grant, key.sign(self.use(member_of(identity, address))), issued)
+            use = key.sign(self.use(member_of(identity, address)))
+            used = Invitation(key.key, grant, use, issued, delegation, watching)
         return self.application_with(identity, address, used)
 
     def application_with(

@@ -371,6 +371,8 @@ class Invitations(Statement, frozen=True):
     withdrawn: Annotated[tuple[Digest, ...], Meta(max_length=MAX_ENTRIES)]
     void_below: Count = 0
     """I also take back all with a lower number, whose keys I have lost."""
+    revoked: Annotated[tuple[Digest, ...], Meta(max_length=MAX_ENTRIES)] = ()
+    """And these, which `issued` never counted: sign-up keys, their invitations, and watchers' passes."""
 
 
 class Effort(Statement, frozen=True):

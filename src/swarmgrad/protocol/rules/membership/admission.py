@@ -1,19 +1,25 @@
 """Ledger rules for getting in: applications, and the organizer's word on its invitations."""
 
+from swarmgrad.crypto.keys import Verifier
 from swarmgrad.protocol.rules.membership import membership
-from swarmgrad.protocol.rules.state.state import LedgerEvent, State
+from swarmgrad.protocol.rules.state import roll
+from swarmgrad.protocol.rules.state.state import Allowance, LedgerEvent, State
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import Application, Invitation, Signed, require
+from swarmgrad.protocol.types.blocks import Application, Delegation, Invitation, Signed, require
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.protocol.types.statements import Invitations
 
 MAX_MEMBERS = 100_000
 SPARE_WITHDRAWALS = 1000
 """The withdrawals allowed beyond the cap on invitations. Every peer keeps their keys for good."""
+DAY_IS_FULL = "today's sign-ups are used up, so this peer waits for the next day's"
+PASSING = DAY_IS_FULL, membership.NO_ROOM_ON_PROBATION
+"""The objections to an applicant that end with time."""
 
 
 def check_applicant(view: View, state: State, application: Application) -> None:
-    """That its author could join, whether or not it has asked to yet."""
+    """That its author could join or watch, whether or not it has asked to yet."""
     member, invitation, verifier = application.member, application.invitation, view.verifier
     known = any(
         member.key == other.key or member.bls_key == other.bls_key for other in state.membership.members
@@ -44,9 +50,13 @@ def admit(view: View, state: State, application: Application) -> list[LedgerEven
         PeerId(len(state.membership.members)),
     )
     if invitation:
-        _count_issued(view, state, invitation.issued)
+        require(not invitation.watching, "this invitation is only for watching")
+        if invitation.delegation:
+            _charge(view, state, invitation.delegation)
+        else:
+            _count_issued(view, state, invitation.issued)
+            state.membership.unused_invitations = max(0, state.membership.unused_invitations - 1)
         state.membership.invitations.add(invitation.key)
-        state.membership.unused_invitations = max(0, state.membership.unused_invitations - 1)
         state.membership.waiting.add(peer)
     else:
         state.membership.probation[peer] = membership.PROBATION_GRADIENTS
@@ -55,18 +65,54 @@ def admit(view: View, state: State, application: Application) -> list[LedgerEven
     return [LedgerEvent("joined", peer)]
 
 
+def is_granted(invitation: Invitation, inviter: bytes, domain: Domain, verifier: Verifier) -> bool:
+    """Whether the organizer has signed it, or a sign-up key that the organizer has signed."""
+    if delegation := invitation.delegation:
+        if invitation.watching or not verifier.verify(
+            inviter, domain.delegation(delegation), delegation.grant
+        ):
+            return False
+        inviter = delegation.key
+    message = domain.grant(invitation.key, invitation.issued, watching=invitation.watching)
+    return verifier.verify(inviter, message, invitation.grant)
+
+
+def _is_withdrawn(state: State, granted: Invitation | Delegation) -> bool:
+    return granted.key in state.membership.withdrawn or granted.issued < state.membership.void_below
+
+
+def _uses_left(view: View, state: State, delegation: Delegation) -> int:
+    """A sign-up key never takes the room that the organizer's own invitations need."""
+    membership = state.membership
+    room = view.run.invitations - len(membership.invitations) - membership.unused_invitations
+    return min(room, delegation.uses - membership.delegates.get(delegation.key, Allowance()).used)
+
+
+def check_delegation(view: View, state: State, delegation: Delegation) -> None:
+    """That a genuine sign-up key can still admit somebody, today or later."""
+    require(not _is_withdrawn(state, delegation), "the invitations of this sign-up key have been withdrawn")
+    require(_uses_left(view, state, delegation) > 0, "the invitations of this sign-up key are used up")
+
+
+def _charge(view: View, state: State, delegation: Delegation) -> None:
+    used, left, day_ends = state.membership.delegates.get(delegation.key, Allowance())
+    if not day_ends:
+        left, day_ends = delegation.per_day, state.clock + roll.DAY_SECONDS
+    require(left > 0, DAY_IS_FULL)
+    left = min(left, _uses_left(view, state, delegation))
+    state.membership.delegates[delegation.key] = Allowance(used + 1, left - 1, day_ends)
+
+
 def _check_invitation(view: View, state: State, invitation: Invitation, message: bytes) -> None:
-    verifier, cap = view.verifier, view.run.rules.max_invitations
-    require(invitation.key not in state.membership.invitations, "this invitation has been used")
-    withdrawn = (
-        invitation.key in state.membership.withdrawn or invitation.issued < state.membership.void_below
-    )
-    require(not withdrawn, "this invitation has been withdrawn")
-    room = view.run.invitations - len(state.membership.invitations)
-    require(room > 0, f"the run has admitted all the {cap} members that it may")
-    grant = view.domain.grant(invitation.key, invitation.issued)
+    verifier, cap, used = view.verifier, view.run.rules.max_invitations, state.membership.invitations
+    require(invitation.watching or invitation.key not in used, "this invitation has been used")
+    if invitation.delegation:
+        check_delegation(view, state, invitation.delegation)
+    require(not _is_withdrawn(state, invitation), "this invitation has been withdrawn")
+    fits = invitation.watching or len(used) < view.run.invitations
+    require(fits, f"the run has admitted all the {cap} members that it may")
     require(
-        verifier.verify(view.run.inviter, grant, invitation.grant)
+        is_granted(invitation, view.run.inviter, view.domain, verifier)
         and verifier.verify(invitation.key, message, invitation.use),
         "this invitation is not valid",
     )
@@ -91,10 +137,11 @@ def declare(view: View, state: State, signed: Signed, invitations: Invitations) 
     )
     require(organizer, "only the organizer issues invitations")
     voids = invitations.void_below > state.membership.void_below
-    news = withdrawn or voids or invitations.issued > state.membership.issued_invitations
+    revoked = set(invitations.revoked) - state.membership.withdrawn
+    news = withdrawn or revoked or voids or invitations.issued > state.membership.issued_invitations
     require(news, "nothing new about invitations")
     room = view.run.rules.max_invitations + SPARE_WITHDRAWALS - len(state.membership.withdrawn)
-    require(len(withdrawn) <= room, "too many withdrawals")
+    require(len(withdrawn | revoked) <= room, "too many withdrawals")
     view.check_signed(signed)
 
     if voids:
@@ -104,9 +151,7 @@ def declare(view: View, state: State, signed: Signed, invitations: Invitations) 
             state.membership.issued_invitations, state.membership.void_below
         )
     _count_issued(view, state, invitations.issued)
-    state.membership.withdrawn |= withdrawn
+    state.membership.withdrawn |= withdrawn | revoked
     state.membership.unused_invitations = max(0, state.membership.unused_invitations - len(withdrawn))
-    state.membership.counted_invitations = min(
-        state.membership.counted_invitations, state.membership.unused_invitations
-    )
+    roll.end_days(state, [key for key in state.membership.delegates if voids or key in revoked])
     return []

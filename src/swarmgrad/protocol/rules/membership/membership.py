@@ -1,6 +1,6 @@
 """Ledger rules for coming, going and seating. Only a ban changes the voters without a new layout."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from fractions import Fraction
 from typing import NamedTuple
 
@@ -40,7 +40,11 @@ CONTRIBUTORS_PER_SEAT = 3
 PROBATION_GRADIENTS = 3
 """The confirmed gradients that end probation."""
 PROBATION_STEPS = 64
-"""After so many steps without one, it makes way. It has a step more for each other place."""
+"""After so many steps without one, it makes way. A large swarm allows a little longer."""
+DOUBT_STEPS = 4
+"""A contributor without a vote is doubted once so many of its gradients in a row are missing."""
+TURN_STEPS = 16
+"""Where more wait for a seat than there are places, they take turns of so many steps."""
 NO_ROOM_ON_PROBATION = "too many peers are on probation: try later"
 
 
@@ -61,15 +65,15 @@ def _active(state: State) -> list[PeerId]:
     return [PeerId(peer) for peer in range(len(state.membership.members)) if peer not in gone]
 
 
-def _room_without_votes(seats: Sequence[PeerId]) -> int:
-    """So few contributors besides the voters that a slice's bounds hold even if all are hostile."""
+def _tenth(seats: Sequence[PeerId]) -> int:
     return max(1, len(seats) // 10)
 
 
 def _has_room_on_probation(state: State) -> bool:
-    return len(
-        state.membership.probation.keys() - state.membership.away - state.membership.banned
-    ) < _room_without_votes(state.membership.layout.seats)
+    """The doubted take room even once they have gone, or fresh keys could waste checks without end."""
+    membership = state.membership
+    gone = (membership.away | membership.banned) - membership.doubted.keys()
+    return len(membership.probation.keys() - gone) < CONTRIBUTORS_PER_SEAT * len(membership.layout.seats)
 
 
 def check_room_on_probation(state: State) -> None:
@@ -125,34 +129,65 @@ def changes_standing(state: State, peer: PeerId, presence: Presence) -> bool:
     return presence.leaving != (peer in state.membership.away)
 
 
-def count_confirmed(state: State, target: PeerId, work: Work) -> list[LedgerEvent]:
-    """A gradient counts towards probation if the step has used most of it."""
-    if target not in state.membership.probation or work.share_of(target) < 0.5:
-        return []
-    state.membership.probation[target] -= 1
-    state.membership.unproven_steps.pop(target, None)
-    if state.membership.probation[target]:
-        return []
-    roll.promote(state, target)
-    return [LedgerEvent("promoted", target)]
+def _promotions(rules: Rules, state: State) -> int:
+    """How many more strangers may get a vote in the next layout.
+
+    Even if all are hostile, the hostile stay under a third of its seats. Only a swarm that is tiny or at
+    its floor takes more, since it could not grow otherwise.
+    """
+    membership, layout = state.membership, state.membership.layout
+    if not _seating(rules, state).whole:
+        return len(membership.probation)  # Nobody is seated until there are enough for the new floor.
+    safe = (len(layout.seats) - 3 * layout.hostile - 1) // 2
+    coming = membership.uncounted - membership.away - membership.banned
+    return max(safe, _tenth(layout.seats)) - len(coming)
 
 
-def _end_probations(state: State) -> list[LedgerEvent]:
-    """Call at each step. Whoever gets none confirmed must not keep others out, so it waits ever longer."""
-    term, news = PROBATION_STEPS + _room_without_votes(state.membership.layout.seats) - 1, []
-    for peer in state.membership.layout.probationers:
-        if (
-            peer in state.membership.probation
-            and peer not in state.membership.away
-            and peer not in state.membership.banned
-        ):
-            state.membership.unproven_steps[peer] = steps = state.membership.unproven_steps.get(peer, 0) + 1
-            if steps > term and not _has_room_on_probation(state):
-                del state.membership.unproven_steps[peer]
+def count_confirmed(rules: Rules, state: State, authors: Iterable[PeerId], work: Work) -> list[LedgerEvent]:
+    """A gradient counts towards probation if the step has used most of it. The earliest pass first."""
+    probation, ready = state.membership.probation, []
+    for peer in sorted(probation.keys() & authors):
+        if work.share_of(peer) >= 0.5:
+            if probation[peer] > 1:
+                probation[peer] -= 1
+            else:
+                ready.append(peer)
+    passed = ready and ready[: max(0, _promotions(rules, state))]
+    for peer in passed:
+        roll.promote(state, peer)
+    return [LedgerEvent("promoted", peer) for peer in passed]
+
+
+def _review_contributors(view: View, state: State, work: Work) -> list[LedgerEvent]:
+    """Voters repeat a gradient whether or not it comes, and a lie costs an exchange.
+
+    So contributors without a vote that lie or give nothing are doubted, and share a few places. Those on
+    probation must not keep others out, and so wait ever longer.
+    """
+    membership, step, news = state.membership, state.training.step, []
+    term, refuted = PROBATION_STEPS + _tenth(membership.layout.seats) - 1, state.suspended("author")
+    membership.doubted = {peer: until for peer, until in membership.doubted.items() if until > step}
+    for peer in membership.layout.probationers:
+        if peer not in refuted and work.share_of(peer) >= 0.5:
+            membership.unproven_steps.pop(peer, None)
+            if peer not in state.trials.marks:
+                membership.doubted.pop(peer, None)
+        elif peer in view.authors or peer in view.benched or peer in membership.doubted:
+            membership.unproven_steps[peer] = steps = membership.unproven_steps.get(peer, 0) + 1
+            if steps >= DOUBT_STEPS or peer in refuted:
+                membership.doubted[peer] = step + PROBATION_STEPS
+            present = peer in membership.probation and peer not in membership.away | membership.banned
+            if steps > term and present and _others_want_its_place(state):
+                del membership.unproven_steps[peer], membership.doubted[peer]
                 roll.mark_away(state, peer)
                 state.suspend(peer, "probationer")
                 news.append(LedgerEvent("suspended", peer, "probationer"))
     return news
+
+
+def _others_want_its_place(state: State) -> bool:
+    crowded = len(state.membership.doubted) > _tenth(state.membership.layout.seats)
+    return crowded or not _has_room_on_probation(state)
 
 
 def note_signers(state: State, signers: bytes) -> None:
@@ -181,7 +216,7 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
     for peer in absent:
         roll.mark_away(state, peer)
     if block.work:
-        news += _end_probations(state)
+        news += _review_contributors(view, state, block.work)
 
     if block.redraw:
         drawn = _draw(view.run, state, _seated(state), state.membership.redraws)
@@ -191,46 +226,42 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
     if state.membership.layout_since == state.height:
         state.membership.layout_tries = state.tries
     if block.work:
-        _add_contributors(rules, state)
+        _add_contributors(state)
     if state.membership.next_layout is None:
         _prepare_layout(view, state, block)
     return [*news, *(LedgerEvent("evicted", peer) for peer in absent)]
 
 
-def _add_contributors(rules: Rules, state: State) -> None:
+def _add_contributors(state: State) -> None:
     """A member's gradients count at once. Only its vote must wait for a layout that nobody could steer."""
     layout = state.membership.layout
-    if (added := _contributors(rules, state, layout.seats, layout.probationers)) != layout.probationers:
+    if (added := _contributors(state, layout.seats, layout.probationers)) != layout.probationers:
         state.membership.layout = replace(layout, probationers=added)
 
 
-def _contributors(
-    rules: Rules, state: State, seats: Sequence[PeerId], kept: Sequence[PeerId] = ()
-) -> tuple[PeerId, ...]:
+def _contributors(state: State, seats: Sequence[PeerId], kept: Sequence[PeerId] = ()) -> tuple[PeerId, ...]:
     """Who has a place without a vote, beginning with those who are `kept`.
 
-    The wait for a vote may have no end, so the room is spent only on those who may be hostile: all on
-    probation, and the hostile share of the others. Probation goes first, since nothing else ends it.
+    Voters repeat their gradients, so all of them may be hostile. Probation goes first, since nothing else
+    ends it. The wait for a vote may have no end, so those who wait take turns.
     """
-    if len(state.membership.members) == len(seats):
+    membership = state.membership
+    if len(membership.members) == len(seats):
         return tuple(kept)
-    added, placed, room = list(kept), {*seats, *kept}, _room_without_votes(seats)
-    hostile, planned = roll.hostile(rules, state), roll.planned_hostile(rules, state)
-    untried, unenrolled = (
-        len(state.membership.probation.keys() & kept),
-        not state.membership.waiting.isdisjoint(kept),
-    )
-    others = (peer for peer in _active(state) if peer not in placed)
-    for peer in sorted(
-        others, key=lambda peer: (peer not in state.membership.probation, peer in state.membership.waiting)
-    ):
-        doubted, most = untried + (peer in state.membership.probation), hostile
-        if unenrolled or peer in state.membership.waiting:
-            most = planned
-        if doubted + min(len(added) + 1 - doubted, most) <= room:
-            added.append(peer)
-            untried = doubted
-    return tuple(added[: max(len(kept), CONTRIBUTORS_PER_SEAT * len(seats))])
+
+    def choose(peers: list[PeerId], places: int) -> list[PeerId]:
+        waiting = [peer for peer in peers if peer in membership.waiting]
+        first = [peer for peer in peers if peer not in membership.waiting]
+        first.sort(key=lambda peer: peer not in membership.probation)
+        left = max(0, places - len(first))
+        turn = state.training.step // TURN_STEPS * left % len(waiting) if len(waiting) > left else 0
+        return [*first, *waiting[turn:], *waiting[:turn]][: max(0, places)]
+
+    placed, doubted = {*seats, *kept}, membership.doubted
+    others, places = [p for p in _active(state) if p not in placed], CONTRIBUTORS_PER_SEAT * len(seats)
+    added = [*kept, *choose([peer for peer in others if peer not in doubted], places - len(kept))]
+    spare = min(places - len(added), _tenth(seats) - len(doubted.keys() & kept))
+    return (*added, *choose([peer for peer in others if peer in doubted], spare))
 
 
 def _call_roll(view: View, state: State, layout: Layout, block: Block) -> set[PeerId]:
@@ -374,7 +405,7 @@ def seating_is_outdated(rules: Rules, state: State) -> bool:
     voters, layout = _seating(rules, state).voters, state.membership.layout
     if set(voters) != set(layout.seats):
         return True
-    return set(_contributors(rules, state, voters)) != set(layout.probationers)
+    return set(_contributors(state, voters)) != set(layout.probationers)
 
 
 def needs_handover(rules: Rules, state: State) -> bool:
@@ -454,7 +485,7 @@ def _fill_floor(state: State, hostile: int, barred: set[PeerId]) -> list[PeerId]
 
 def _roster(rules: Rules, state: State) -> Roster:
     voters, hostile, _ = _seating(rules, state)
-    probationers = _contributors(rules, state, voters)
+    probationers = _contributors(state, voters)
     willing = preferred_owners(state, voters)
     dialable = tuple(peer for peer in willing if state.membership.members[peer].address)
     capturable = capture_odds(len(voters), committee_count(len(voters), len(voters), hostile), hostile) > 0

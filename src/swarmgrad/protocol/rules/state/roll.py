@@ -9,7 +9,7 @@ from math import inf
 from typing import TypeVar
 
 from swarmgrad.protocol.rules.parts.grid import fewest_voters, most_hostile, quorum
-from swarmgrad.protocol.rules.state.state import LedgerEvent, State
+from swarmgrad.protocol.rules.state.state import Allowance, LedgerEvent, State
 from swarmgrad.protocol.types.run import PeerId, Rules
 
 P = TypeVar("P", bound=int)
@@ -39,13 +39,15 @@ def hostile(rules: Rules, state: State) -> int:
     )
 
 
+def expected(state: State) -> int:
+    """How many may still come: one for each unused invitation, and what is left of the sign-up keys' days."""
+    today = sum(allowance.left_today for allowance in state.membership.delegates.values())
+    return state.membership.unused_invitations + today
+
+
 def planned_size(state: State) -> int:
-    """The roll once everybody who has been invited is on it."""
-    return (
-        size(state)
-        + len(state.membership.waiting - state.membership.banned)
-        + state.membership.unused_invitations
-    )
+    """The roll once everybody who is expected is on it."""
+    return size(state) + len(state.membership.waiting - state.membership.banned) + expected(state)
 
 
 def planned_hostile(rules: Rules, state: State) -> int:
@@ -59,16 +61,11 @@ def planned_voters(rules: Rules, state: State) -> int:
 
 def enrol(rules: Rules, state: State) -> None:
     """Put the waiting members on the roll, all together, once it is then large enough for the planned one."""
-    if state.membership.waiting and planned_size(
-        state
-    ) - state.membership.unused_invitations >= planned_voters(rules, state):
+    if state.membership.waiting and planned_size(state) - expected(state) >= planned_voters(rules, state):
         for peer in state.membership.waiting:
             state.membership.seen[peer] = state.height
         state.membership.uncounted |= state.membership.waiting
-        state.membership.waiting, state.membership.counted_invitations = (
-            set(),
-            state.membership.unused_invitations,
-        )
+        state.membership.waiting, state.membership.counted_invitations = set(), expected(state)
 
 
 def promote(state: State, peer: PeerId) -> None:
@@ -146,16 +143,31 @@ def _strike_off(state: State, peer: PeerId) -> None:
     state.membership.waiting.discard(peer)
 
 
+def awaits_end_of_day(state: State) -> bool:
+    """A run that has not begun keeps its clock going only for this."""
+    return not state.first_step and any(day.day_ends for day in state.membership.delegates.values())
+
+
+def end_days(state: State, keys: Iterable[bytes]) -> None:
+    """Nobody else is expected through these sign-up keys, until one of them admits somebody again."""
+    membership = state.membership
+    membership.delegates |= {key: Allowance(membership.delegates[key].used) for key in keys}
+    membership.counted_invitations = min(membership.counted_invitations, expected(state))
+
+
 def expire(rules: Rules, state: State) -> list[LedgerEvent]:
-    """End whatever the ledger's clock has outrun: long absences and unused invitations."""
+    """End whatever the ledger's clock has outrun: sign-up days, long absences and unused invitations."""
+    if over := [key for key, day in state.membership.delegates.items() if 0 < day.day_ends <= state.clock]:
+        end_days(state, over)
     if not rules.expiry_days:
         return []
     oldest = state.clock - rules.expiry_days * DAY_SECONDS
     if not state.first_step:
         # Whoever came first must not get the run by waiting out the others' invitations.
         state.membership.invited_at = state.clock
-    elif state.membership.invited_at < oldest:
-        state.membership.unused_invitations = state.membership.counted_invitations = 0
+    elif state.membership.unused_invitations and state.membership.invited_at < oldest:
+        state.membership.unused_invitations = 0
+        end_days(state, ())
     expired = [peer for peer, since in state.membership.away_since.items() if since < oldest]
     for peer in expired:
         _strike_off(state, peer)

@@ -97,6 +97,15 @@ class Silence(NamedTuple):
     """The block that put it out."""
 
 
+class Allowance(NamedTuple):
+    """What a sign-up key has admitted. Its day begins with an admission, and goes by the ledger's clock."""
+
+    used: int = 0
+    left_today: int = 0
+    day_ends: int = 0
+    """Zero between days."""
+
+
 class Suspension(Struct, frozen=True):
     until: int
     """In `State.tries`."""
@@ -163,7 +172,9 @@ class Membership(_Part, kw_only=True):
     probation: dict[PeerId, int] = {}
     """How many more confirmed gradients each probationer needs."""
     unproven_steps: dict[PeerId, int] = {}
-    """The steps in which each of them has had a place since its last one."""
+    """The steps for which each contributor without a vote has owed a gradient, and given none."""
+    doubted: dict[PeerId, int] = {}
+    """The step until which those that have lied, or missed several, share a few places."""
 
     invitations: set[bytes] = set()
     """The keys of those that have been used."""
@@ -176,6 +187,8 @@ class Membership(_Part, kw_only=True):
     unused_invitations: int = 0
     counted_invitations: int = 0
     """How many were unused when the roll last grew."""
+    delegates: dict[bytes, Allowance] = {}
+    """The sign-up keys that have admitted anybody."""
 
     layout: Layout
     layout_since: int = 0

@@ -1,0 +1,97 @@
+"""A public run with real peers: the example's sign-up page, and watchers."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+from urllib.error import HTTPError
+from urllib.request import ProxyHandler, build_opener
+
+import pytest
+
+from swarmgrad.signup import UserError, invitation
+
+PAGE = Path(__file__).parents[2] / "examples/signup.py"
+
+
+def test_people_sign_up_on_the_example_page_until_its_key_is_revoked(collective):
+    collective.found()
+    home, key, codes = (collective.folder / name for name in ("organizer", "signup.key", "codes.txt"))
+    made = collective.command("invite", "--home", home, "--delegate", "--per-day", 2)
+    key.write_text(made.stdout)
+    codes.write_text("\ufeffred\r\ngreen \r\n\r\nblue\r\n", "utf-8")
+    assert len({invitation(made.stdout) for _ in range(200)}) == 200
+    organizer = collective.join("organizer").takes_part()
+
+    words = [sys.executable, PAGE, key, codes, "--port=0", f"--home={home}"]
+    with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as page:
+        try:
+            address, browser = page.stdout.readline().strip(), build_opener(ProxyHandler({}))
+
+            def sign_up(code):
+                with browser.open(address, f"code={code}".encode()) as answer:
+                    return re.search("swarmgrad join (.*)</pre>", answer.read().decode())[1]
+
+            for wrong in "", "pink":
+                with pytest.raises(HTTPError, match="403"):
+                    sign_up(wrong)
+            assert sign_up("red") == sign_up("red")
+            for peer in [collective.join(code, sign_up(code)) for code in ("red", "green")]:
+                peer.until(lambda peer=peer: any(event.get("share") for event in peer.events("applied")))
+            third = collective.join("blue", sign_up("blue"))
+            third.until(lambda: "today's sign-ups are used up" in third.output)
+            collective.succeed("invite", "--home", home, "--revoke", made.stderr.split()[-1])
+            assert third.wait() == 2 and "withdrawn" in third.output
+            with pytest.raises(HTTPError, match="503"):
+                sign_up("blue")
+        finally:
+            page.kill()
+    assert len(organizer.events("joined")) == 2
+
+
+def test_outsiders_watch_verify_and_export(collective):
+    collective.found()
+    home = collective.folder / "organizer"
+    line = collective.succeed("invite", "--home", home, "--watch").strip()
+    organizer = collective.join("organizer").takes_part()
+    collective.join("member", *collective.invite()).takes_part()
+    first, second = (collective.start("watch", name, line) for name in "ab")
+    first.advances()
+    second.advances()
+    first.leave()
+    collective.succeed("verify", first.home)
+    exported = collective.succeed("export", first.home, collective.folder / "model.safetensors")
+    assert any(event["state_hash"] in exported for event in organizer.events("applied"))
+    assert "only watches" in collective.succeed("status", second.home)
+    assert "only for watching" in collective.command("join", "--home", first.home).stderr
+    assert "nothing to leave" in collective.command("leave", "--home", first.home).stderr
+    collective.start("watch", "a").advances()
+    collective.succeed("invite", "--home", home, "--revoke", line)
+    assert second.wait() == 2 and "withdrawn" in second.output
+    assert len(organizer.events("joined")) == 1
+
+
+def test_a_watcher_of_an_open_run_takes_no_seat_until_it_joins(collective):
+    collective.found(admission="open")
+    organizer = collective.join("organizer").takes_part()
+    watcher = collective.start("watch", "a", *collective.invite())
+    watcher.advances()
+    watcher.advances(100)
+    watcher.leave()
+    assert not organizer.events("joined")
+    collective.join("a").takes_part()
+
+
+def test_mistakes_with_keys_get_one_clear_line(collective, cli):
+    collective.found()
+    words = "invite", "--home", (home := collective.folder / "organizer")
+    key, line = cli(*words, "--delegate"), cli(*words)
+    assert "add --delegate" in cli(*words, "--uses", 5, fails=True)
+    assert "max_invitations" in cli(*words, "--delegate", "--uses", 500, fails=True)
+    assert "no key with that id" in cli(*words, "--revoke", "0" * 12, fails=True)
+    assert "Withdrew 1" in cli(*words, "--revoke", key)
+    assert "not an invitation" in collective.command("join", key, "--home", home.parent / "a").stderr
+    assert "a member's folder" in collective.command("watch", "--home", home).stderr
+    for wrong, complaint in (line, "not a sign-up key"), (key[:-9], "cut short"):
+        with pytest.raises(UserError, match=complaint):
+            invitation(wrong)

@@ -1,0 +1,223 @@
+"""Sign-up keys, watchers and crowds, in a simulated swarm."""
+
+from dataclasses import replace as changed
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.simulator import Profile
+from swarmgrad.lab.simulator.fakes import FakeIdentity
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.shell import Parts
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.net import serving
+from swarmgrad.protocol.peer import Peer
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.membership import admission, membership
+from swarmgrad.protocol.rules.state import roll
+from swarmgrad.protocol.types import messages as wire
+from swarmgrad.protocol.types.blocks import Delegation
+
+KEY = FakeIdentity(derive("sign-up key"))
+
+
+def members(swarm):
+    return swarm.checker.view.state.membership
+
+
+def running(peers, **rules):
+    swarm = WatchedSwarm(peers, gradient=1, rules={"max_invitations": 1000, **rules})
+    swarm.advance(2)
+    return swarm
+
+
+def delegation(swarm, per_day=20, uses=100, inviter=0):
+    terms = Delegation(KEY.key, per_day, uses, 0, b"")
+    return replace(
+        terms, grant=swarm.hosts[inviter].identity.sign(swarm.checker.view.domain.delegation(terms))
+    )
+
+
+def shown(swarm, guest, terms=None, *, signer=KEY, issued=0, watching=False):
+    domain, ticket = swarm.checker.view.domain, FakeIdentity(derive("ticket", guest.key))
+    grant = signer.sign(domain.grant(ticket.key, issued, watching=watching))
+    return domain.apply(guest, "", (ticket, grant), issued, terms, watching=watching)
+
+
+def arrive(swarm, terms=None, **pass_):
+    def peer(options, memory):
+        application = shown(swarm, options.identity, terms, **pass_)
+        return Peer(changed(options, application=application, watching="watching" in pass_), memory)
+
+    return swarm.join(Profile(1, parts=Parts(peer)))
+
+
+def watcher(swarm):
+    return arrive(swarm, signer=swarm.hosts[0].identity, watching=True)
+
+
+@pytest.fixture
+def short_day(monkeypatch):
+    monkeypatch.setattr(roll, "DAY_SECONDS", 120)
+
+
+def test_a_stolen_key_cannot_exceed_its_terms():
+    swarm, guest = running(3), FakeIdentity(derive("guest"))
+    view, terms, organizer = swarm.checker.view, delegation(swarm), swarm.hosts[0].identity
+
+    def entry(application, **changes):
+        return view.domain.application_with(
+            guest, "", replace(application.invitation, **changes), view.height
+        )
+
+    watching = shown(swarm, guest, signer=organizer, watching=True)
+    for forged in (
+        entry(shown(swarm, guest, replace(terms, per_day=21))),
+        entry(shown(swarm, guest, replace(terms, uses=101))),
+        entry(shown(swarm, guest, replace(terms, issued=1))),
+        entry(shown(swarm, guest, delegation(swarm, inviter=1))),
+        entry(shown(swarm, guest, terms, signer=guest)),
+        entry(shown(swarm, guest, terms, watching=True)),
+        entry(shown(swarm, guest)),
+        entry(watching, watching=False),
+    ):
+        with pytest.raises(Invalid, match="not valid"):
+            ledger.check_entry(view, forged)
+    with pytest.raises(Invalid, match="only for watching"):
+        ledger.check_entry(view, entry(watching))
+    after = ledger.foresee(view, [entry(shown(swarm, guest, terms, issued=900))])
+    assert roll.planned_size(after) == 3 + 20 and not after.membership.issued_invitations
+
+
+def test_a_key_admits_so_many_a_day_and_in_all(short_day):
+    swarm = running(3)
+    hosts = [arrive(swarm, delegation(swarm, per_day=2, uses=3)) for _ in range(5)]
+    swarm.wait(90)
+    assert len(members(swarm).members) == 5 and all(host.peer for host in hosts)
+    assert {note["reason"] for note in swarm.noted("refused")} == {admission.DAY_IS_FULL}
+    swarm.wait(200)
+    assert len(swarm.checker.view.grid.voters) == len(members(swarm).members) == 6
+    assert ["used up" in host.stop.reason for host in hosts if host.stop] == [True, True]
+
+
+def test_the_first_of_a_day_train_at_once_and_vote_only_when_it_ends(short_day):
+    swarm = running(1)
+    hosts = [arrive(swarm, delegation(swarm)) for _ in range(3)]
+    assert swarm.run_until(lambda: all(map(swarm.contributed, hosts)), 30)
+    swarm.wait(60)
+    assert swarm.checker.view.grid.voters == {0}
+    assert swarm.run_until(lambda: len(swarm.checker.view.grid.voters) == 4, 120)
+
+
+def test_the_seats_allow_for_the_hostile_of_a_whole_day():
+    swarm = running(1)
+    for _ in range(12):
+        arrive(swarm, delegation(swarm))
+    assert swarm.run_until(lambda: len(swarm.checker.view.grid.voters) == 13, 60)
+    assert swarm.checker.view.hostile == 3
+
+
+def test_a_day_ends_although_the_run_has_not_begun(short_day):
+    swarm = WatchedSwarm(1, gradient=1, rules={"min_peers": 6})
+    for _ in range(5):
+        arrive(swarm, delegation(swarm, per_day=3, uses=5))
+    assert swarm.run_until(lambda: swarm.step > 0, 200) and swarm.now > 120
+    assert len(swarm.checker.blocks) < 30
+
+
+@pytest.mark.parametrize("word", [fx.Issued(revoked=frozenset({KEY.key})), fx.Issued(5, void_below=5)])
+def test_a_revoked_key_admits_nobody_and_nobody_waits_for_its_day(word):
+    swarm = running(3)
+    swarm.advance(4, [arrive(swarm, delegation(swarm))])
+    assert members(swarm).waiting == {3}
+    swarm.feed(swarm.hosts[0], word)
+    swarm.advance(3)
+    late = arrive(swarm, delegation(swarm), issued=10)
+    assert swarm.run_until(lambda: late.stop, 30) and "withdrawn" in late.stop.reason
+    assert len(members(swarm).members) == 4 and not members(swarm).waiting
+
+
+def test_a_key_leaves_the_room_that_printed_invitations_need():
+    swarm = running(2, max_invitations=2)
+    swarm.feed(swarm.hosts[0], fx.Issued(2))
+    swarm.advance(3)
+    late = arrive(swarm, delegation(swarm))
+    assert swarm.run_until(lambda: late.stop, 30) and "used up" in late.stop.reason
+
+
+def test_more_newcomers_than_places_take_turns_while_200_invitations_are_unused():
+    swarm = running(1)
+    swarm.feed(swarm.hosts[0], fx.Issued(200))
+    swarm.advance(2)
+    for _ in range(6):
+        swarm.join(Profile(1))
+    swarm.advance(2 * membership.TURN_STEPS, seconds=600)
+    works = [block.work for block in swarm.checker.blocks if block.work]
+    assert all(sum(work.share_of(peer) for work in works) >= 5 for peer in range(1, 7))
+    assert swarm.checker.view.grid.voters == {0}
+
+
+@pytest.mark.parametrize("door", ["invitation", "open"])
+def test_a_crowd_that_triples_the_swarm_is_soon_at_work(door):
+    swarm = running(7, admission=door)
+    hosts = [swarm.join(Profile(1), invited=door != "open") for _ in range(14)]
+    swarm.advance(5)
+    assert sum(map(swarm.contributed, hosts)) >= 13
+
+
+def test_no_layout_seats_so_many_strangers_that_they_could_take_a_third():
+    swarm = running(8, admission="open")
+    for _ in range(10):
+        swarm.join(Profile(1), invited=False)
+    gains = []
+    while (seats := len((view := swarm.checker.view).grid.voters)) < 18 and swarm.step < 40:
+        swarm.advance(1)
+        gains.append(len(swarm.checker.view.grid.voters) - seats)
+        assert 3 * (view.hostile + gains[-1]) < seats + gains[-1]
+    assert sum(gains) == 10 and max(gains) > 2
+
+
+@pytest.mark.parametrize("attack", ["sign-flip", "swarmgrad.lab.attacks.network:Freeload"])
+def test_a_crowd_that_lies_or_gives_nothing_soon_has_one_place(attack):
+    swarm = running(4, admission="open")
+    swarm.checker.hostile = frozenset(allies := range(4, 12))
+    calm = swarm.advance(4)
+    for _ in allies:
+        swarm.join(
+            Profile(1, parts=parts_for(attack, first_step=1, settings={}, allies=allies)), invited=False
+        )
+    swarm.advance(12, seconds=600)
+    assert len(members(swarm).members) == 12 and len(members(swarm).layout.probationers) <= 1
+    assert swarm.advance(4) < 2.5 * calm
+    swarm.join(Profile(1), invited=False)
+    assert swarm.run_until(lambda: 12 in swarm.checker.view.grid.voters, 120)
+
+
+def test_a_watcher_follows_without_joining_until_its_pass_is_revoked():
+    swarm = running(3)
+    swarm.advance(10, [host := watcher(swarm)])
+    assert len(members(swarm).members) == roll.planned_size(swarm.checker.view.state) == 3
+    key = host.peer.ctx.options.application.invitation.key
+    swarm.feed(swarm.hosts[0], fx.Issued(revoked=frozenset({key})))
+    assert swarm.run_until(lambda: host.stop, 30) and "withdrawn" in host.stop.reason
+
+
+def test_the_last_voter_does_not_wait_for_a_watcher_to_take_over():
+    swarm = running(1)
+    swarm.advance(3, [watcher(swarm)])
+    assert swarm.leave(swarm.hosts[:1], 1) < 5
+
+
+def test_any_number_of_watchers_get_two_rations_from_a_member(monkeypatch):
+    monkeypatch.setattr(serving, "CHUNK_BYTES", 0)
+    swarm = running(3)
+    for _ in range(20):
+        watcher(swarm)
+    swarm.advance(5)
+    given, view = swarm.sent(wire.Give), swarm.checker.view
+    swarm.advance(10)
+    sent = sum(send.blob.size for host, send, _ in given if host.number == 0 and send.to[0] < 0)
+    assert 0 < sent <= 10 * (serving.WATCHERS_RATIONS + 1) * view.grid.columns * view.codec().size("slice")
