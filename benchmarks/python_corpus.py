@@ -14,9 +14,11 @@ import torch
 from tokenizers import ByteLevelBPETokenizer
 from transformers import LlamaConfig, LlamaForCausalLM, PreTrainedTokenizerFast
 
+TORCH = Path(torch.__file__).parent
 
-def sources(size: int) -> list[str]:
-    files = sorted(Path(torch.__file__).parents[1].rglob("*.py"))
+
+def sources(size: int, root: Path = TORCH.parent) -> list[str]:
+    files = sorted(root.rglob("*.py"))
     # These repeat each other.
     files = [file for file in files if 2e3 < file.stat().st_size < 2e5 and "/models/" not in str(file)]
     random.Random(0).shuffle(files)

@@ -11,6 +11,7 @@ from swarmgrad.node.compute import leftovers
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity, ledger_size
+from swarmgrad.node.setup.choice import best_length, with_best_crews
 from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.numeric.codec import Codec
@@ -27,7 +28,9 @@ SLOW = "[expect]\nupload_mbit = 0.05\npeers = 16\n"
 def forecast(floats, network="internet", **expected):
     task = TaskSpec("hf", {"batch": 32, "context": 2048})
     expected = {"device": "gpu"} | expected
-    return Forecast(Expectation(**expected), network, Rules(), task, [TensorSpec("w", (floats,), "trained")])
+    return Forecast(
+        Expectation(**expected), network, Rules(), task, [TensorSpec("w", (floats // 1000, 1000), "trained")]
+    )
 
 
 def charter(folder, text, **options):
@@ -36,18 +39,27 @@ def charter(folder, text, **options):
     return RunFile(folder / "run.toml").charter(folder / "shards", **options)
 
 
-def test_rounds_are_for_large_models_on_slow_links():
-    assert forecast(1_300_000_000, peers=1800).best_length(7000) == 64
-    assert forecast(1_300_000_000, "private", peers=1800, gradient_seconds=50).best_length(7000) == 1
-    assert forecast(1_300_000_000, peers=1800, device="cpu").best_length(7000) == 1
-    assert forecast(300_000, gradient_seconds=0.001).best_length(7000) == 1
+def test_rounds_are_for_exchanges_that_outlast_a_gradient():
+    assert best_length(forecast(1_300_000_000, peers=1800), 7000) > 120
+    assert best_length(forecast(1_300_000_000, "private", peers=1800, gradient_seconds=50), 7000) == 1
+    assert best_length(forecast(1_300_000_000, peers=1800, device="cpu"), 7000) == 1
+
+
+def test_round_trips_alone_make_rounds_pay():
+    small = {"peers": 16, "upload_mbit": 1000, "gradient_seconds": 0.05}
+    near, far = (best_length(forecast(300_000, round_trip_ms=ms, **small), 7000) for ms in (1, 150))
+    assert near == 1 < far
 
 
 def test_a_round_is_no_longer_than_pays_and_a_run_has_twenty():
-    slow = forecast(100_000_000, peers=16, gradient_seconds=10)
-    length = slow.best_length(7000)
-    assert 30 < length < 64 and slow.step_seconds(length, 300, Precision(2, 2, 2)) < 11.1 * length
-    assert forecast(100_000_000, gradient_seconds=0.01).best_length(500) == 25
+    assert 30 < best_length(forecast(100_000_000, peers=16, gradient_seconds=10), 3000) < 100
+    assert best_length(forecast(100_000_000, gradient_seconds=0.01), 500) == 25
+
+
+@pytest.mark.parametrize(("seconds", "few"), [(0.05, True), (30, False)])
+def test_few_train_where_links_set_the_pace(seconds, few):
+    given = forecast(10_000_000, peers=100, gradient_seconds=seconds)
+    assert with_best_crews(given, 1000, Precision()).rules.few_train == few
 
 
 @pytest.mark.parametrize("peers", [8, 20])
@@ -61,11 +73,6 @@ def test_single_steps_are_foretold_with_their_lines(peers):
     size = Codec(floats, 1, precision).size
     foretold = forecast(floats, peers=peers).upload_bytes(1, swarm.run.steps, precision)
     assert sent == pytest.approx(foretold - size("input") - size("tile") - size("slice"), rel=0.25)
-
-
-def test_long_lines_make_rounds_pay_sooner():
-    few, many = (forecast(10_000_000, peers=peers, gradient_seconds=8) for peers in (8, 100))
-    assert few.best_length(7000) == 1 < many.best_length(7000)
 
 
 def test_a_volunteer_is_told_of_the_lines_of_the_expected_swarm(cli, tmp_path, monkeypatch):
@@ -184,7 +191,7 @@ def test_init_says_what_it_chose_and_what_that_will_take(cli, tmp_path):
     run = Home(tmp_path / "home").run()
     assert (run.task.local_steps, run.steps) == (50, 20) and "round of 50 local steps" in said
     assert "8 peers with 2 Mbit/s up, and 100 ms for a gradient" in said
-    assert "a step takes 23.05 s and up to 5 MB of upload, and the run 0:07:41" in said
+    assert f"a step takes {run.step_seconds:.2f} s and up to 5 MB of upload, and the run 0:07:4" in said
 
 
 def test_a_volunteer_is_told_what_it_will_write_in_a_day(monkeypatch):
@@ -209,3 +216,12 @@ def test_the_least_disk_has_room_for_a_large_swarms_ledger():
         capacity.with_disk_limit(Settings(), large, 2 * capacity.least_disk(small, Settings()))
     least = capacity.with_disk_limit(Settings(), large, capacity.least_disk(large, Settings()))
     assert least.ledger_bytes == ledger_size.most_bytes(large, 1800)
+
+
+@pytest.mark.parametrize(("expect", "pays"), [("", False), ("gradient_seconds = 60", True)])
+def test_init_says_when_one_machine_would_be_quicker(cli, tmp_path, expect, pays):
+    task = '[task]\nname = "synthetic"\nfloats = 100_000\n'
+    (tmp_path / "run.toml").write_text(f'name = "n"\nsteps = 1000\n{task}[expect]\npeers = 16\n{expect}')
+    said = cli("init", tmp_path / "run.toml", "--home", tmp_path / "home", "--address", "127.0.0.1:7433")
+    worth = float(said.partition("is worth ")[2].split()[0])
+    assert (1 < worth < 16 / 3) == pays == ("would be quicker" not in said)

@@ -315,3 +315,10 @@ def test_machines_that_share_nothing_run_one_swarm(tmp_path):
     report = json.loads((tmp_path / "report.json").read_text())
     assert (report["steps"], report["violations"], report["peers_without_logs"]) == (10, [], [])
     assert sorted(report["peer_shares"]) == list("01234")
+
+
+def test_a_scenario_that_expects_slow_links_gets_rounds_and_its_steps_count_gradients(lab):
+    scenario = "[expect]\ngradient_seconds = 0.01\n"
+    assert lab.run(*SMALL, "--peers", 3, "--steps", 160, scenario=scenario)["steps"] == 20
+    assert lab.home(0).run().task.local_steps == 8
+    assert lab.run("--steps", 176)["steps"] == 22

@@ -29,6 +29,7 @@ from swarmgrad.node.succession.swap import exclusive, vacant
 from swarmgrad.node.succession.undoing import undo, undo_target
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import member_of
+from swarmgrad.tasks.founding.stopwatch import Stopwatch
 from swarmgrad.terminal import duration, say, stages
 
 
@@ -68,6 +69,7 @@ def run(arguments: Namespace) -> None:
     home: Home = arguments.home or old or home_at(DEFAULT_HOME)
     if old and home.path.resolve() == old.path:
         home = old
+    stopwatch = Stopwatch()
     with nullcontext() if home == old else vacant(home):
         settings = _with_address(old.settings() if old else Settings(), arguments)
         if old:
@@ -77,10 +79,10 @@ def run(arguments: Namespace) -> None:
             charter = _charter(arguments.file, home, settings)
             founders = [member_of(home.create_identity(), settings.address)]
             with stages() as tell:
-                founded, initial = found(charter, home.shards, founders, tell=tell)
+                founded, initial = found(charter, home.shards, founders, tell=tell, stopwatch=stopwatch)
             home.save_settings(capacity.with_disk_limit(settings, founded))
             settle(home, founded.encode(), initial, fresh=True)
-    return _describe(founded, home, settings, charter.expected)
+    return _describe(founded, home, settings, charter.expected.measured(stopwatch.seconds))
 
 
 def _continue(old: Home, home: Home, settings: Settings, arguments: Namespace) -> tuple[Run, Charter]:
@@ -144,7 +146,8 @@ def _describe(founded: Run, home: Home, settings: Settings, expected: Expectatio
         inner = "Muon and AdamW" if local.name == "muon" else "AdamW"
         inner = "SGD" if local.name == "sgd" else inner
         say(f"Each is a round of {founded.task.local_steps} local steps of {inner}, which others recompute.")
-    _foretell(founded, Forecast(expected, network, founded.rules, founded.task, founded.task.tensors))
+    task = founded.task
+    _foretell(founded, Forecast(expected, network, founded.rules, task, task.tensors, founded.optimizer.name))
     if measured.exact:
         say("Its gradients are exact, so an audit finds a lie of any size.")
     else:
@@ -181,6 +184,13 @@ def _foretell(founded: Run, forecast: Forecast) -> None:
     computing = f"{duration(gradient)} for a gradient" if gradient else "without the time for gradients"
     say(f"Expected for {forecast.peers:,} peers with {forecast.mbit:g} Mbit/s up, and {computing}:")
     say(f"a step takes {duration(step)} and up to {upload} of upload, and the run {duration(steps * step)}.")
+    if founded.rules.few_train:
+        say("To send less, few members will train in a step, each on several batches. The others will check.")
+    if gradient:
+        worth = forecast.worth(*plan)
+        say(f"By its time to a loss, the swarm is worth {worth:.2f} such machines with plain PyTorch.")
+        if worth < 1:
+            say("One machine alone would be quicker. Pooling needs more peers, or larger batches.")
     if turnout := forecast.expected.turnout(founded.rules):
         say(f"{turnout}.")
 

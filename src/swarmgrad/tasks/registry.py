@@ -249,9 +249,13 @@ def default_optimizer(spec: TaskSpec, steps: int) -> OptimizerSpec:
         plain = BUILT_IN[spec.name].optimizer(_own_options(spec), gradients)
     if not spec.has_rounds:
         return plain
-    if spec.name in BUILT_IN and BUILT_IN[spec.name].from_scratch(_own_options(spec)):
+    if is_from_scratch(spec):
         plain = replace(plain, **SCRATCH_MOMENTS)
     return replace(in_rounds(plain, spec.local_steps), name="muon", final_rate_share=0.0)
+
+
+def is_from_scratch(spec: TaskSpec) -> bool:
+    return spec.name in BUILT_IN and BUILT_IN[spec.name].from_scratch(_own_options(spec))
 
 
 def script_steps(spec: TaskSpec) -> int | None:

@@ -83,7 +83,8 @@ def _fixed(plan: Plan) -> dict[str, object]:
     """What cannot change once a run is founded."""
     options = {f"--{name}": getattr(plan, name) for name in ("peers", "task", "data", "floats", "seed")}
     tables = {
-        f"[{name}]": getattr(plan.scenario, name) for name in ("task", "optimizer", "precision", "rules")
+        f"[{name}]": getattr(plan.scenario, name)
+        for name in ("task", "optimizer", "precision", "rules", "expect")
     }
     return options | tables | {"set of attacks": plan.attackers()}
 

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from swarmgrad.errors import UserError
+from swarmgrad.node.setup.forecast import Expectation
 from swarmgrad.node.setup.founding import check_choices
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.types.run import Positive, Rules
@@ -101,6 +102,8 @@ class Scenario(Table, frozen=True):
     """Changes to the task's own choice."""
     precision: Precision = Precision()
     rules: Rules = Rules()
+    expect: Expectation | None = None
+    """With it, the way of training is chosen as by `init` at a public address."""
 
     def __post_init__(self) -> None:
         try:
@@ -108,6 +111,8 @@ class Scenario(Table, frozen=True):
         except msgspec.ValidationError as error:
             raise ValueError(f"[optimizer]: {error}") from error
         check_choices(self.optimizer, self.precision, self.rules)
+        if self.expect:
+            self.expect.check(self.rules)
 
     def traits(self, number: int) -> Traits:
         """Later tables add to earlier ones."""

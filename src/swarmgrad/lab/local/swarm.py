@@ -26,14 +26,18 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.marks import Marks
 from swarmgrad.node.migration.procedure import migrate_together
 from swarmgrad.node.settings import Contact, Pass, Settings
+from swarmgrad.node.setup.choice import with_best_rounds
+from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.founding import Charter, found, settle
 from swarmgrad.node.setup.overrides import overridden
 from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
 from swarmgrad.node.storage.store import Store
+from swarmgrad.numeric.rates import in_rounds
 from swarmgrad.numeric.specs import OptimizerSpec
-from swarmgrad.protocol.types.run import MAX_SOURCES, PeerId, Rules, Run
+from swarmgrad.protocol.types.run import MAX_SOURCES, PeerId, Rules, Run, TaskSpec
 from swarmgrad.protocol.types.signing import Domain, member_of
-from swarmgrad.tasks.registry import default_optimizer, prepare_task, script_steps
+from swarmgrad.tasks.founding.stopwatch import Stopwatch
+from swarmgrad.tasks.registry import LOCAL_STEPS, default_optimizer, prepare_task, script_steps
 from swarmgrad.tasks.rounds.rounds import default_outer
 from swarmgrad.terminal import say
 
@@ -185,10 +189,26 @@ def _charter(plan: Plan, given: argparse.Namespace, shards: Path) -> Charter:
     task = prepare_task(plan.task, options, given.data or (), shards, plan.seed, say)
     steps = given.steps or script_steps(task) or plan.steps
     own = msgspec.convert(scenario.optimizer, OptimizerSpec)
+    rules, expected = structs.replace(scenario.rules, sources=_sources(plan)), Expectation()
+    if scenario.expect:
+        expected = structs.replace(scenario.expect, peers=scenario.expect.peers or plan.peers)
+        if not (
+            task.script_optimizer or LOCAL_STEPS in options or "name" in scenario.optimizer or rules.few_train
+        ):
+            chosen = with_best_rounds(Forecast(expected, "internet", rules, task, ()), shards, steps, say)
+            task, rules, expected = chosen.task, chosen.rules, chosen.expected
+            steps, own = _exchanges(task, steps), in_rounds(own, task.local_steps)
     optimizer = overridden(default_optimizer(task, steps), own, scenario.optimizer)
-    rules = structs.replace(scenario.rules, sources=_sources(plan))
     outer = default_outer(optimizer, task.local_steps, steps, script=bool(task.script_optimizer))
-    return Charter("local", plan.seed, steps, task, optimizer, scenario.precision, rules, outer)
+    return Charter(
+        "local", plan.seed, steps, task, optimizer, scenario.precision, rules, outer, expected,
+        chooses_crews=bool(scenario.expect) and not rules.few_train,
+    )  # fmt: skip
+
+
+def _exchanges(task: TaskSpec, steps: int) -> int:
+    """`--steps` still counts gradients if the rounds were not asked for."""
+    return -(-steps // task.local_steps) if task.counts_gradients else steps
 
 
 def _sources(plan: Plan) -> tuple[PeerId, ...]:
@@ -211,7 +231,8 @@ def _found(folder: Path, plan: Plan, given: argparse.Namespace, site: Site) -> R
     charter = _charter(plan, given, shards)
     seeds = [site.key_seed(plan.seed, number) for number in range(plan.peers)]
     members = [member_of(Identity(seed), _address(plan, site, number)) for number, seed in enumerate(seeds)]
-    run, initial = found(charter, shards, members)
+    stopwatch = Stopwatch() if plan.scenario.expect and site.holds_all else None
+    run, initial = found(charter, shards, members, stopwatch=stopwatch)
     encoded = run.encode()
 
     def make(number: int) -> None:
@@ -304,6 +325,8 @@ def open_swarm(options: argparse.Namespace, site: Site) -> Iterator[Swarm]:
         if len({home.run_blob() for home in homes_in(folder)}) > 1:
             # They were migrated one by one, and had stopped at different steps.
             migrate_together(homes_in(folder))
+        if earlier and options.steps:
+            plan = structs.replace(plan, steps=_exchanges(homes_in(folder)[0].run().task, options.steps))
         swarm = Swarm(folder, plan, site)
         if site.holds_all:
             stack.enter_context(_only_copy(swarm.run_blob.digest))

@@ -1,48 +1,56 @@
-"""What a step will cost on the machines and links that the organizer expects, and how long a round pays."""
+"""What a step will cost on the machines and links that the organizer expects, and what the run is worth."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from math import ceil
-from pathlib import Path
-from typing import Annotated, Literal
+from math import ceil, inf
+from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct, structs
 
 from swarmgrad.node.settings import Network
-from swarmgrad.node.setup import capacity, lines
+from swarmgrad.node.setup import learning, lines
 from swarmgrad.node.setup.turnout import Turnout
-from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.muon import ITERATIONS
-from swarmgrad.numeric.specs import FITTED_BITS, Precision, TensorSpec
+from swarmgrad.numeric.specs import Precision, TensorSpec
 from swarmgrad.protocol.rules.parts.grid import most_hostile
-from swarmgrad.protocol.rules.parts.lines import FEWEST_TRAINERS, turns
+from swarmgrad.protocol.rules.parts.lines import turns
 from swarmgrad.protocol.rules.parts.pledges import Account
 from swarmgrad.protocol.step.registrar import PLEDGE_ROUND_TRIPS
-from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, MAX_LOCAL_STEPS, Rules, TaskSpec
-from swarmgrad.tasks.base import Machine
-from swarmgrad.tasks.founding.arithmetic import may_be_exact
-from swarmgrad.tasks.registry import founding_threads, least_floats, load_task
-from swarmgrad.terminal import stages
+from swarmgrad.protocol.types.run import Rules, TaskSpec
+from swarmgrad.tasks.registry import is_from_scratch
 
 UPLINK_MBIT: dict[Network, float] = {"internet": 20, "private": 1000, "machine": 10_000}
 ROUND_TRIP_SECONDS: dict[Network, float] = {"internet": 0.15, "private": 0.002, "machine": 0.002}
 ROUND_TRIPS = 6
 """In a step."""
-OPERATIONS_PER_SECOND = {"cpu": 1.5e11, "gpu": 2e13}
-"""In exact arithmetic: measured for the one thread that `join` uses, and guessed for a gaming PC."""
-SHORTEST_GRADIENT_SECONDS = 0.02
-LEAST_SENDING_SECONDS = 2.0
-"""A model that is sent faster than this is better off with exact steps than with rounds."""
-LONGEST_CHOSEN_ROUND = 64
+STEP_SECONDS, FLOAT_SECONDS = 0.05, 3e-8
+"""Of a peer's processor besides its gradients: in any step, and for each float of the vector."""
+SHORTEST_GRADIENT_SECONDS = 0.01
+MATRIX_SECONDS = 3e-4
+"""What Muon takes for each matrix besides its products."""
+SHARED_MUON_OPERATIONS = 6e10
+"""In a second. In single steps each peer runs Muon on its processor, in float32."""
+PLAIN_SHARES = {"exact": 0.75, "float64": 1 / 3}
+"""Of a gradient's time, that one machine would take in PyTorch's own arithmetic."""
 FEWEST_ROUNDS = 20
-"""These stay near what has been measured (journal/local-steps.md)."""
 FEWEST_TOKENS = 1024
 """In a trainer's batch. With half as many on more trainers, rounds fell far behind single steps."""
 MOST_TOKENS_GAIN = 1.5
 """Trainers who take on the others' batches read at most so many times the tokens of all the members."""
-LEAST_GAIN = 3.0
-"""Rounds need up to 1.5 times the gradients, so they are chosen only if each takes this much less time."""
+
+
+class Device(NamedTuple):
+    """Its speed in exact arithmetic."""
+
+    operations: float
+    """In a second of matrix products."""
+    activations: float
+    """In a second of all else: the values that enter or leave a matrix."""
+
+
+DEVICES = {"cpu": Device(3e11, 3.5e8), "gpu": Device(2e13, inf)}
+"""Measured for the one thread that `join` uses, and guessed for a gaming PC."""
 
 
 class Expectation(Struct, frozen=True, forbid_unknown_fields=True):
@@ -50,6 +58,7 @@ class Expectation(Struct, frozen=True, forbid_unknown_fields=True):
 
     peers: Annotated[int, Meta(ge=1, le=100_000)] | None = None
     upload_mbit: Annotated[float, Meta(ge=0.01, le=1e6)] | None = None
+    round_trip_ms: Annotated[float, Meta(ge=0.01, le=1e6)] | None = None
     device: Literal["cpu", "gpu"] = "cpu"
     """The default is that of `join`."""
     gradient_seconds: Annotated[float, Meta(ge=1e-6, le=1e6)] | None = None
@@ -57,6 +66,13 @@ class Expectation(Struct, frozen=True, forbid_unknown_fields=True):
     hours_awake: Annotated[float, Meta(ge=0.1, le=24)] | None = None
     daily_swing: Annotated[float, Meta(ge=1, le=1000)] = 1
     """How many times as many are awake at the best hour as at the worst."""
+
+    @property
+    def names_links(self) -> bool:
+        return bool(self.upload_mbit or self.round_trip_ms)
+
+    def measured(self, seconds: float | None) -> "Expectation":
+        return structs.replace(self, gradient_seconds=self.gradient_seconds or seconds)
 
     def turnout(self, rules: Rules) -> Turnout | None:
         if self.hours_awake and self.peers:
@@ -85,6 +101,8 @@ class Forecast:
     rules: Rules
     task: TaskSpec
     tensors: Sequence[TensorSpec]
+    optimizer: str = "adamw"
+    """That of single steps."""
 
     @property
     def peers(self) -> int:
@@ -93,6 +111,14 @@ class Forecast:
     @property
     def mbit(self) -> float:
         return self.expected.upload_mbit or UPLINK_MBIT[self.network]
+
+    @property
+    def round_trip_seconds(self) -> float:
+        return (self.expected.round_trip_ms or 0) / 1000 or ROUND_TRIP_SECONDS[self.network]
+
+    @property
+    def floats(self) -> int:
+        return sum(tensor.size for tensor in self.tensors if tensor.role in ("trained", "averaged"))
 
     @property
     def tokens(self) -> int | None:
@@ -126,90 +152,66 @@ class Forecast:
     def gradient_seconds(self) -> float | None:
         if self.expected.gradient_seconds or not self.tokens:
             return self.expected.gradient_seconds
-        weights = sum(tensor.size for tensor in self.tensors if tensor.saved)
-        operations = 6 * weights * self.tokens
-        return max(operations / OPERATIONS_PER_SECOND[self.expected.device], SHORTEST_GRADIENT_SECONDS)
+        device, matrices = DEVICES[self.expected.device], [t for t in self.tensors if t.saved and t.shape[1:]]
+        each = sum(6 * t.size / device.operations + sum(t.shape) / device.activations for t in matrices)
+        return SHORTEST_GRADIENT_SECONDS + self.tokens * each
+
+    def _muon_seconds(self, operations_per_second: float) -> float:
+        sides = [sorted((t.shape[0], t.size // t.shape[0])) for t in self.tensors if t.hidden and t.size]
+        operations = sum(ITERATIONS * 2 * short**2 * (2 * long + short) for short, long in sides)
+        return operations / operations_per_second + len(sides) * MATRIX_SECONDS
+
+    def _has_muon(self, length: int) -> bool:
+        local = self.task.local_optimizer
+        return (self.optimizer if length == 1 else local.name if local else "muon") == "muon"
 
     def computing_seconds(self, length: int) -> float:
-        """Of one contribution. With small batches, Muon's products take as long as a round's gradients."""
-        local = self.task.local_optimizer
-        muon = length > 1 and self.tokens and (local is None or local.name == "muon")
-        sides = (
-            sorted((t.shape[0], t.size // t.shape[0]))
-            for t in self.tensors
-            if muon and t.hidden and t.shape and t.size
-        )
-        operations = sum(ITERATIONS * 2 * short**2 * (2 * long + short) for short, long in sides)
-        own = (
-            0 if self.expected.gradient_seconds else operations / OPERATIONS_PER_SECOND[self.expected.device]
-        )
-        passes = 2 if self.peers == 1 and self.task.arithmetic != "plain" else 1  # It is its own checker.
-        return passes * length * ((self.gradient_seconds or 0) + own)
+        """Of one gradient or round."""
+        seconds = self.gradient_seconds or 0
+        if length > 1 and seconds and self._has_muon(length) and not self.expected.gradient_seconds:
+            seconds += self._muon_seconds(DEVICES[self.expected.device].operations)
+        return (2 if self.peers == 1 else 1) * length * seconds  # A lone peer is its own checker.
+
+    def _authors(self, length: int, steps: int) -> tuple[int, int]:
+        """How many send a vector in a step, and how many gradients or rounds each vector holds."""
+        if length > 1:
+            return self.trainers(steps), 1
+        unlimited = structs.replace(self.rules, trainers=self.peers)
+        count = lines.trainers(unlimited, self.peers, steps) if self.rules.few_train else self.peers
+        return (count, each) if (each := self.peers // count) > 1 else (self.peers, 1)
 
     def upload_bytes(self, length: int, steps: int, precision: Precision) -> int:
         """A peer sends its input, tiles and slices of that size, and its tile's bundle to each attester.
 
-        With rounds few members train, so that comes to about one more input.
+        Where few members train, that comes to about one more input.
         """
-        floats = sum(tensor.size for tensor in self.tensors if tensor.role in ("trained", "averaged"))
-        size = Codec(floats, 1, precision).size
-        bundles = (
-            lines.length(self.rules, self.peers, steps) * lines.bundle_bytes(floats, precision, self.peers)
-            if length == 1
-            else size("input")
+        size, bundle = (
+            Codec(self.floats, 1, precision).size,
+            lines.bundle_bytes(self.floats, precision, self.peers),
         )
+        few = length > 1 or self._authors(length, steps)[0] < self.peers
+        bundles = size("input") if few else lines.length(self.rules, self.peers, steps) * bundle
         return size("input") + bundles + size("tile") + size("slice")
-
-    def sending_seconds(self, length: int, steps: int, precision: Precision) -> float:
-        return self.upload_bytes(length, steps, precision) * 8e-6 / self.mbit
-
-    def _exchange_seconds(self, length: int, steps: int, precision: Precision) -> float:
-        return self.sending_seconds(length, steps, precision) + ROUND_TRIPS * ROUND_TRIP_SECONDS[self.network]
 
     def step_seconds(self, length: int, steps: int, precision: Precision) -> float:
         """With rounds of this `length`. Others' work is checked during the exchange."""
-        computing, exchange = self.computing_seconds(length), self._exchange_seconds(length, steps, precision)
-        repeats = turns(self.peers, self.trainers(steps) if length > 1 else self.peers, steps)
-        checking = repeats * computing
-        if length == 1 and self.task.arithmetic != "plain":
+        authors, each = self._authors(length, steps)
+        computing = each * self.computing_seconds(length)
+        sending = self.upload_bytes(length, steps, precision) * 8e-6 / self.mbit
+        checking = turns(self.peers, authors, steps) * computing
+        if length == each == 1:
             late = 1 + Account().lead(self.peers, most_hostile(self.peers, self.rules.hostile_percent))
-            checking = min(checking, late * computing + PLEDGE_ROUND_TRIPS * ROUND_TRIP_SECONDS[self.network])
-        return max(computing + exchange, checking)
+            checking = min(checking, late * computing + PLEDGE_ROUND_TRIPS * self.round_trip_seconds)
+        muon = self._muon_seconds(SHARED_MUON_OPERATIONS) if length == 1 and self._has_muon(1) else 0
+        besides = ROUND_TRIPS * self.round_trip_seconds + STEP_SECONDS + FLOAT_SECONDS * self.floats + muon
+        return max(computing + sending, checking) + besides
 
-    def best_length(self, gradients: int) -> int:
-        """For a run in which each peer computes so many. It is 1 unless rounds are clearly faster.
-
-        Longer rounds learn less from each gradient, so this is the shortest whose exchange adds a tenth.
-        """
-        longest, rounds = min(LONGEST_CHOSEN_ROUND, gradients // FEWEST_ROUNDS), self.with_joined_batches()
-        if self.task.dataset:
-            longest = min(longest, MAX_BATCH_BYTES // (self.joined * self.task.dataset.batch_bytes))
-        if (
-            longest < 2
-            or not self.gradient_seconds
-            or (self.joined > 1 and rounds.trainers() < FEWEST_TRAINERS)
-            or self.sending_seconds(1, gradients, Precision()) < LEAST_SENDING_SECONDS
-        ):
-            return 1
-        fitted = Precision(FITTED_BITS, FITTED_BITS, FITTED_BITS)
-
-        def pace(length: int) -> float:
-            return rounds.step_seconds(length, gradients // length or 1, fitted) / length
-
-        length = next((n for n in range(2, longest) if pace(n) <= 1.1 * pace(MAX_LOCAL_STEPS)), longest)
-        # Rounds also need fewer checks, but only because fewer members train. That is no gain.
-        single = self.computing_seconds(1) + self._exchange_seconds(1, gradients, Precision())
-        return length if LEAST_GAIN * pace(length) <= single else 1
-
-
-def choose_length(forecast: Forecast, shards: Path, gradients: int) -> int:
-    """The length of a round for a task that has none yet. This builds the model, unless links are fast."""
-    spec, fast = forecast.task, forecast.network != "internet" and not forecast.expected.upload_mbit
-    if fast or not forecast.gradient_seconds:
-        return 1
-    capacity.check_founders_memory(least_floats(spec))
-    with stages() as tell:
-        tell("choosing the length of a round")
-        task = load_task(spec, Machine(Shelf(shards).path, founding_threads(spec)))
-        length = replace(forecast, tensors=task.table()).best_length(gradients)
-        return length if length > 1 and may_be_exact(spec, task, shards) else 1
+    def worth(self, length: int, steps: int, precision: Precision) -> float:
+        """How many times as long one such machine would take to the run's loss, in plain PyTorch."""
+        (authors, each), tokens = self._authors(length, steps), self.tokens or FEWEST_TOKENS
+        excess = learning.excess_of_rounds(authors, steps) if length > 1 else 1
+        if is_from_scratch(self.task) and not self._has_muon(length):
+            excess *= learning.ADAMW_EXCESS
+        batches = learning.taught(steps * length, authors * each * tokens, excess) / tokens
+        alone = batches * (self.gradient_seconds or 0) * PLAIN_SHARES.get(self.task.arithmetic or "exact", 1)
+        return alone / (steps * self.step_seconds(length, steps, precision))

@@ -16,6 +16,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.marks import Marks
 from swarmgrad.node.settings import Network
 from swarmgrad.node.setup import capacity
+from swarmgrad.node.setup.choice import with_best_crews
 from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.storage.files import sync_directory
 from swarmgrad.node.storage.shelf import Shelf, room_for
@@ -35,6 +36,7 @@ from swarmgrad.tasks.founding.arithmetic import choose_arithmetic
 from swarmgrad.tasks.founding.calibrate import calibrate, reference_point, small_references
 from swarmgrad.tasks.founding.flags import find_flags
 from swarmgrad.tasks.founding.rare_batches import check_rare_batches
+from swarmgrad.tasks.founding.stopwatch import Stopwatch
 from swarmgrad.tasks.founding.unlike_rows import unlike_rows
 from swarmgrad.tasks.registry import BUILT_IN, founding_threads, least_floats, load_task
 from swarmgrad.tasks.rounds.rounds import OUTER, Rounds
@@ -60,6 +62,8 @@ class Charter:
     network: Network = "internet"
     nonce: bytes = b""
     """Random, unless several machines must found the same run, each by itself."""
+    chooses_crews: bool = False
+    """Whether founding is to set `rules.few_train`."""
 
     @property
     def swarms_optimizer(self) -> OptimizerSpec:
@@ -106,10 +110,11 @@ def found(
     founders: Sequence[Member],
     inherited: Inheritance | None = None,
     tell: Callable[[str], None] = lambda _: None,
+    stopwatch: Stopwatch | None = None,
 ) -> tuple[Run, list[Blob]]:
     """The run, whose first founder signs invitations, and its initial checkpoint if that must be stored.
 
-    `tell` learns of each stage as it begins.
+    `tell` learns of each stage as it begins. A `stopwatch` makes the forecast depend on this machine.
     """
     capacity.check_founders_memory(least_floats(charter.task))
     rules = replace(charter.rules, aggregation_digest=prove_rule(charter.rules.aggregation))
@@ -156,7 +161,9 @@ def found(
         def afresh(arithmetic: str) -> tuple[Run, list[Blob]]:
             """On a new build, since this one's caches hold values of another arithmetic."""
             chosen = replace(charter.task, arithmetic=arithmetic, obstacle=spec.obstacle)
-            return found(dataclasses.replace(charter, task=chosen), shards, founders, inherited, tell)
+            return found(
+                dataclasses.replace(charter, task=chosen), shards, founders, inherited, tell, stopwatch
+            )
 
         with suppress(Exception):  # If the task fails in plain arithmetic too, that error is the one to show.
             return afresh("float64")
@@ -173,6 +180,9 @@ def found(
         calibration = replace(calibration, initial_loss=float(f"{task.loss(initial):.3g}"))
         if custom:  # Only now is it known which files an evaluation writes.
             spec = replace(spec, configuration=configuration_of(spec.name), variables=variables_of(packages))
+    if stopwatch and charter.expected.device == "cpu" and not charter.expected.gradient_seconds:
+        tell("timing a gradient")
+        stopwatch.time(task, initial, charter.seed)
     tell("saving the data")
     if files := {shards / name.hex() for name in (() if by_each_member else spec.shard_names)}:
         # Until others have fetched them these are the only copies, and the run can never take other ones.
@@ -182,10 +192,13 @@ def found(
     origin, inviter = (inherited.origin, inherited.inviter) if inherited else (None, founders[0].key)
     blobs = checkpoints.initial(initial, *((inherited.origin.step, inherited.moments) if inherited else ()))
     precision = _precision(charter.precision, spec, calibration)
-    forecast = Forecast(charter.expected, charter.network, rules, spec, spec.tensors)
+    expected = charter.expected.measured(stopwatch.seconds if stopwatch else None)
+    forecast = Forecast(expected, charter.network, rules, spec, spec.tensors, optimizer.name)
+    if charter.chooses_crews and not spec.has_rounds:
+        forecast = with_best_crews(forecast, charter.steps, precision)
     run = Run(
         FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, optimizer,
-        precision, rules, blobs[0].digest, inviter,
+        precision, forecast.rules, blobs[0].digest, inviter,
         tuple(founders), origin,
         {} if by_each_member else loaded_versions(),
         forecast.step_seconds(spec.local_steps, charter.steps, precision), nonce=charter.nonce,

@@ -15,7 +15,8 @@ from msgspec import Meta, Struct, structs
 from swarmgrad.errors import UserError
 from swarmgrad.node.settings import Network
 from swarmgrad.node.setup import lines
-from swarmgrad.node.setup.forecast import Expectation, Forecast, choose_length
+from swarmgrad.node.setup.choice import with_best_rounds
+from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.founding import Charter, check_choices
 from swarmgrad.node.setup.overrides import PLAIN_MOMENTS, overridden
 from swarmgrad.numeric.rates import in_rounds
@@ -80,7 +81,7 @@ class _Document(Struct, frozen=True):
     @property
     def settles_rounds(self) -> bool:
         """Naming an optimizer asks for that optimizer's own steps."""
-        return LOCAL_STEPS in (self.task or {}) or "name" in self.optimizer
+        return LOCAL_STEPS in (self.task or {}) or "name" in self.optimizer or "few_train" in self.rules
 
 
 class _TaskKeys(Struct, frozen=True):
@@ -149,10 +150,11 @@ class RunFile:
         planned = expected.peers or (
             said if (said := max(rules.min_peers, rules.planned_peers)) > 1 else None
         )
-        length, forecast = 1, Forecast(expected, network, rules, spec, ())
+        forecast = Forecast(expected, network, rules, spec, ())
         if not (kept or spec.script_optimizer or document.settles_rounds):
             gradients = document.steps or self._steps(document.epochs, spec, rules, planned, lambda _: None)
-            length = choose_length(forecast, shards, gradients)
+            chosen = with_best_rounds(forecast, shards, gradients, report)
+            spec, rules, expected = chosen.task, chosen.rules, chosen.expected
         if kept and rejoins:
             # If the first founding joined this file's batches, so does this one.
             joined, chosen = forecast.joined, forecast.with_joined_batches()
@@ -162,12 +164,6 @@ class RunFile:
             dataset = spec.dataset and regrouped(spec.dataset, shards, kept.local_steps * joined)
             spec = structs.replace(chosen.task, local_steps=kept.local_steps, dataset=dataset)
             rules, expected = chosen.rules if "trainers" in document.rules else rules, chosen.expected
-        if length > 1:
-            chosen = forecast.with_joined_batches()
-            dataset = spec.dataset and regrouped(spec.dataset, shards, length * forecast.joined)
-            spec = structs.replace(chosen.task, local_steps=length, dataset=dataset)
-            rules, expected = chosen.rules, chosen.expected
-            _explain_rounds(length, chosen.trainers(gradients // length), forecast, report)
         if document.task is not None:
             spec = structs.replace(
                 spec, counts_gradients=spec.has_rounds and LOCAL_STEPS not in document.task
@@ -200,8 +196,9 @@ class RunFile:
         if document.outer and not spec.has_rounds:
             raise UserError(f"{self.path}: [outer] follows rounds, and this run has none: set {LOCAL_STEPS}")
         return Charter(
-            document.name, seed, steps, spec, optimizer, precision, rules, outer, expected, network
-        )
+            document.name, seed, steps, spec, optimizer, precision, rules, outer, expected, network,
+            chooses_crews="few_train" not in document.rules,
+        )  # fmt: skip
 
     def _steps(
         self,
@@ -291,20 +288,6 @@ def _has_former_outer_step(run: Run) -> bool:
         return False
     derived = default_outer(local, run.task.local_steps, run.steps, script=bool(run.task.script_optimizer))
     return (outer.momentum, outer.learning_rate) != (derived.momentum, derived.learning_rate)
-
-
-def _explain_rounds(length: int, trainers: int, given: Forecast, report: Callable[[str], None]) -> None:
-    report(
-        f"Sending a gradient would take far longer than computing it, so peers will take {length} of "
-        f"this file's steps for each exchange. To overrule that, set {LOCAL_STEPS} under [task]."
-    )
-    if trainers < given.peers or given.joined > 1:
-        larger = f", each on {given.joined} of this file's batches at a time," * (given.joined > 1)
-        report(
-            f"Of {given.peers:,} peers, {trainers} will train in a round{larger} and the rest will check. "
-            f"They will read {trainers * given.joined / given.peers:.0%} of the data that single steps would."
-        )
-    report("Rounds learn less from the same data. For the same loss, allow up to half as much more.")
 
 
 def _advice(key: str, known: list[str]) -> str:

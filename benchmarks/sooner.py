@@ -1,0 +1,215 @@
+"""How much sooner than one tuned core does a swarm of real peers reach a held-out loss?
+
+    python benchmarks/sooner.py DIR --jobs 32 text:16 text:16:2 text:28:4 llama:16 llama:16:2 llama:28:4
+
+Each run is MODEL:PEERS, and perhaps :ATTACKERS. The peers have one thread each, home links, and whatever
+`init` would choose for those. They read PyTorch's Python sources. The rival is `one_core.py`. It trains each
+of `RECIPES` for three lengths, and its time to the swarm's loss is the least that lies between two such runs.
+Its losses are kept in `--losses` and used again, but its steps are timed anew, on the idle machine.
+
+*Training* counts from when the peers are up. The *whole* adds the data's preparation and the imports on both
+sides, and the swarm's founding.
+"""
+
+import argparse
+import json
+import math
+import shutil
+import subprocess
+import time
+from concurrent.futures import ProcessPoolExecutor
+from functools import cache
+from itertools import product
+from multiprocessing import get_context
+from pathlib import Path
+from statistics import fmean
+from typing import Any, NamedTuple
+
+from cases import DELAY_MS, RATE_MBIT, Case
+from launching import events_of, home_of, local, report_of, table
+from one_core import Kernels, Recipe, final_loss, quickest
+
+from swarmgrad.protocol.types.run import TaskSpec
+from swarmgrad.tasks import Machine, Task
+from swarmgrad.tasks.registry import load_task, prepare_task
+
+VOCABULARY, HELD_OUT_BATCHES = 2048, 32
+LLAMA = {"hidden_size": 128, "intermediate_size": 384, "num_hidden_layers": 4, "num_attention_heads": 2}
+
+
+class Model(NamedTuple):
+    """Each has batches of 1,024 tokens."""
+
+    task: str
+    options: dict[str, Any]
+    steps: int
+    lengths: tuple[int, ...]
+    """Of the rival's runs, in batches."""
+    rate: float
+
+
+MODELS = {
+    "text": Model("text", {}, 3600, (3000, 6000, 12_000), 0.012),
+    "llama": Model(
+        "hf", {"batch": 8, "config": LLAMA | {"model_type": "llama"}}, 2200, (1800, 3600, 7200), 0.006
+    ),
+}
+RECIPES = [
+    *(Recipe("muon", rate, batches, 0.9, 0.05) for rate, batches in product((0.5, 1, 2), (4, 8))),
+    Recipe("adamw", 0.4, 2, 0.9, 0.1),
+]
+"""Their rates are multiples of the model's."""
+
+
+class Trial(NamedTuple):
+    """A whole run of the rival."""
+
+    model: str
+    data: str
+    recipe: Recipe
+    batches: int
+
+
+def corpus(folder: Path) -> Path:
+    if not (path := folder / "python.txt").exists():
+        from python_corpus import TORCH, sources, write_llama
+
+        folder.mkdir(parents=True, exist_ok=True)
+        write_llama(folder / "tokenizer", texts := sources(10**9, TORCH), VOCABULARY, 64, 1)
+        path.write_text("".join(texts))
+    return path
+
+
+def options_of(folder: Path, name: str) -> dict[str, Any]:
+    tokenizer = {"tokenizer": str(folder.absolute() / "tokenizer")} if MODELS[name].task == "hf" else {}
+    return MODELS[name].options | tokenizer | {"validation_batches": HELD_OUT_BATCHES}
+
+
+def loaded(shards: Path, spec: TaskSpec) -> Task:
+    return load_task(spec, Machine(lambda digest: shards / digest.hex()))
+
+
+def prepared(folder: Path, name: str) -> TaskSpec:
+    spec = prepare_task(MODELS[name].task, options_of(folder, name), [corpus(folder)], folder / name, 0)
+    loaded(folder / name, spec)
+    return spec
+
+
+def train(shards: Path, spec: TaskSpec, trial: Trial, kernels: Kernels) -> float:
+    return final_loss(loaded(shards, spec), trial.recipe, kernels, trial.batches // trial.recipe.batches)
+
+
+class Rival:
+    def __init__(self, folder: Path, name: str, losses: Path) -> None:
+        self._shards, self._name, self._losses = folder / name, name, losses
+        corpus(folder)
+        began = time.monotonic()
+        with ProcessPoolExecutor(1, get_context("spawn")) as pool:
+            self._spec = pool.submit(prepared, folder, name).result()
+            self.startup_seconds = time.monotonic() - began
+        self._data, task = self._spec.dataset.root.hex()[:12], loaded(self._shards, self._spec)
+        self._timed = cache(
+            lambda optimizer, batches: quickest(task, Recipe(optimizer, 1e-3, batches, 0.9, 0.1))
+        )
+
+    def _known(self) -> dict[Trial, float]:
+        rows = map(json.loads, self._losses.read_text().splitlines() if self._losses.exists() else ())
+        known = {
+            Trial(name, data, Recipe(*recipe), batches): loss for name, data, recipe, batches, loss in rows
+        }
+        return {trial: loss for trial, loss in known.items() if trial[:2] == (self._name, self._data)}
+
+    def tune(self, jobs: int) -> None:
+        """At each length that has no run yet."""
+        model, done = MODELS[self._name], {trial.batches for trial in self._known()}
+        recipes = [recipe._replace(rate=round(recipe.rate * model.rate, 6)) for recipe in RECIPES]
+        lengths = sorted(set(model.lengths) - done, reverse=True)
+        trials = [Trial(self._name, self._data, recipe, length) for length in lengths for recipe in recipes]
+        kernels = [self._timed(trial.recipe.optimizer, trial.recipe.batches)[1] for trial in trials]
+        with ProcessPoolExecutor(jobs, get_context("spawn")) as pool, self._losses.open("a") as file:
+            work = [
+                pool.submit(train, self._shards, self._spec, *pair)
+                for pair in zip(trials, kernels, strict=True)
+            ]
+            for trial, loss in zip(trials, work, strict=True):
+                print(json.dumps([*trial, round(loss.result(), 4)]), file=file, flush=True)
+
+    def seconds_to(self, loss: float) -> float:
+        """NaN if no two of its runs lie on both sides of that loss."""
+        curve = [
+            (self._timed(recipe.optimizer, recipe.batches)[0] * batches / recipe.batches, reached)
+            for (_, _, recipe, batches), reached in self._known().items()
+        ]
+        return min(
+            (
+                early * (late / early) ** ((high - loss) / (high - low))
+                for (early, high), (late, low) in product(curve, curve)
+                if high > loss >= low
+            ),
+            default=math.nan,
+        )
+
+
+def toml(values: dict[str, Any], prefix: str) -> str:
+    return "".join(
+        toml(value, f"{prefix}.{key}")
+        if isinstance(value, dict)
+        else f"{prefix}.{key} = {json.dumps(value)}\n"
+        for key, value in values.items()
+    )
+
+
+def race(given: argparse.Namespace, run: str, rival: Rival) -> dict[str, object]:
+    name, peers, attackers = (*run.split(":"), "0")[:3]
+    expect = {"upload_mbit": RATE_MBIT[0], "round_trip_ms": sum(DELAY_MS)}
+    scenario = toml(options_of(given.folder, name), "task") + toml(expect, "expect") + "\n".join(given.set)
+    scenario += "\n" + Case(int(peers), seed=given.seed).scenario()
+    if int(attackers):
+        scenario += table("attack", name=given.attack, count=int(attackers), first_step=2)
+    shutil.rmtree(folder := given.folder / run.replace(":", "-"), ignore_errors=True)
+    options = "--task", MODELS[name].task, "--peers", peers, "--steps", given.steps or MODELS[name].steps
+    began = time.time()
+    command = local(folder, *options, "--data", corpus(given.folder), scenario=scenario)
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    report, events, founded = report_of(folder), events_of(home_of(folder, 0)), home_of(folder, 0).run()
+    up = next(event["time"] for event in events if event["event"] == "resumed")
+    end = max(event["time"] for event in events if event["event"] == "applied")
+    alone = rival.seconds_to(report["last_loss"])
+    figures = {
+        "loss": report["last_loss"],
+        "training": end - up,
+        "forecast": founded.steps * founded.step_seconds,
+        "one core": alone,
+        "sooner": alone / (end - up),
+        "whole": end - began,
+        "sooner in all": (alone + rival.startup_seconds) / (end - began),
+        "counted": fmean(report["honest_gradients"]),
+        "median step": report["median_step_seconds"],
+        "task CPU": report["task_cpu_seconds_per_peer_step"],
+    }
+    plan = {"run": run, "steps": f"{founded.steps} x {founded.task.local_steps}", "banned": report["banned"]}
+    return plan | {key: float(f"{value:.4g}") for key, value in figures.items()}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("runs", nargs="+", help="a MODEL alone only trains its rival")
+    parser.add_argument("--losses", type=Path, help="by default, a file in the folder")
+    parser.add_argument("--jobs", type=int, default=1, help="runs of the rival at a time")
+    parser.add_argument("--attack", default="shirk")
+    parser.add_argument("--steps", type=int, help="in place of the model's")
+    parser.add_argument("--seed", type=int, default=0, help="of the links")
+    parser.add_argument(
+        "--set", action="append", default=[], help="a line of the scenario: task.local_steps=8"
+    )
+    given = parser.parse_args()
+    rival = cache(lambda name: Rival(given.folder, name, given.losses or given.folder / "losses.jsonl"))
+    for run in given.runs:
+        rival(name := run.partition(":")[0]).tune(given.jobs)
+        if run != name:
+            print(json.dumps(race(given, run, rival(name))), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,81 @@
+"""The way of training that reaches a loss soonest, for a run whose organizer has left that open."""
+
+import dataclasses
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from swarmgrad.node.setup import capacity
+from swarmgrad.node.setup.forecast import FEWEST_ROUNDS, Forecast
+from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.numeric.specs import FITTED_BITS, Precision
+from swarmgrad.protocol.rules.parts.lines import FEWEST_TRAINERS
+from swarmgrad.protocol.types.run import MAX_BATCH_BYTES
+from swarmgrad.tasks.base import Machine
+from swarmgrad.tasks.founding.arithmetic import may_be_exact
+from swarmgrad.tasks.registry import founding_threads, least_floats, load_task
+from swarmgrad.tasks.shards import regrouped
+from swarmgrad.terminal import stages
+
+LONGEST_CHOSEN_ROUND = 128
+"""It stays near what has been measured."""
+LEAST_GAIN = 1.3
+"""The forecast is no better than this, so rounds must promise more."""
+
+
+def with_best_crews(forecast: Forecast, steps: int, precision: Precision) -> Forecast:
+    """For single steps. They learn the same whether all train or few."""
+    ways = (
+        dataclasses.replace(forecast, rules=replace(forecast.rules, few_train=few)) for few in (False, True)
+    )
+    return min(ways, key=lambda way: way.step_seconds(1, steps, precision))
+
+
+def best_length(forecast: Forecast, gradients: int) -> int:
+    """Of a round, in a run of so many optimizer steps. It is 1 if single steps are about as good."""
+    longest, rounds = min(LONGEST_CHOSEN_ROUND, gradients // FEWEST_ROUNDS), forecast.with_joined_batches()
+    if dataset := forecast.task.dataset:
+        longest = min(longest, MAX_BATCH_BYTES // (forecast.joined * dataset.batch_bytes))
+    too_few = forecast.joined > 1 and rounds.trainers() < FEWEST_TRAINERS
+    if longest < 2 or too_few or not forecast.gradient_seconds:
+        return 1
+    fitted = Precision(FITTED_BITS, FITTED_BITS, FITTED_BITS)
+    worth, length = max((rounds.worth(n, -(-gradients // n), fitted), n) for n in range(2, longest + 1))
+    single = with_best_crews(forecast, gradients, Precision()).worth(1, gradients, Precision())
+    return length if worth >= LEAST_GAIN * single else 1
+
+
+def with_best_rounds(
+    given: Forecast, shards: Path, gradients: int, report: Callable[[str], None]
+) -> Forecast:
+    """For a task that has none yet. Unless links are fast this builds the model, and may regroup the data."""
+    spec, fast = given.task, given.network != "internet" and not given.expected.names_links
+    if fast or not given.gradient_seconds:
+        return given
+    capacity.check_founders_memory(least_floats(spec))
+    with stages() as tell:
+        tell("choosing the length of a round")
+        task = load_task(spec, Machine(Shelf(shards).path, founding_threads(spec)))
+        length = best_length(dataclasses.replace(given, tensors=task.table()), gradients)
+        if length == 1 or not may_be_exact(spec, task, shards):
+            return given
+    chosen = given.with_joined_batches()
+    _explain_rounds(length, chosen.trainers(gradients // length), given, report)
+    dataset = spec.dataset and regrouped(spec.dataset, shards, length * given.joined)
+    spec = replace(chosen.task, local_steps=length, dataset=dataset, counts_gradients=True)
+    return dataclasses.replace(chosen, task=spec)
+
+
+def _explain_rounds(length: int, trainers: int, given: Forecast, report: Callable[[str], None]) -> None:
+    report(
+        f"Single steps would reach a loss later, so peers will take {length} of this file's steps "
+        "for each exchange. To overrule that, set local_steps under [task]."
+    )
+    if trainers < given.peers or given.joined > 1:
+        larger = f", each on {given.joined} of this file's batches at a time," * (given.joined > 1)
+        report(
+            f"Of {given.peers:,} peers, {trainers} will train in a round{larger} and the rest will check. "
+            f"They will read {trainers * given.joined / given.peers:.0%} of the data that single steps would."
+        )
+    report("Rounds learn less from the same data. For the same loss, allow up to half as much more.")

@@ -1,0 +1,24 @@
+"""How much a run teaches, in the tokens that one machine would need for it. journal/worth.md has the fits."""
+
+CRITICAL_SCALE, CRITICAL_POWER = 96, 0.462
+"""Published for large models: the batch that doubles the tokens needed grows with that need."""
+FEWEST_STEPS = 100
+"""Even the smallest lesson takes so many, however large their batches."""
+ADAMW_EXCESS = 1.35
+"""From scratch, AdamW needs so many times Muon's tokens."""
+ROUND_EXCESS, ROUND_KNEE, LOST_ROUNDS = 1.0, 7, 3
+"""R trainers need ROUND_EXCESS + R / ROUND_KNEE times the tokens, and as if LOST_ROUNDS taught nothing."""
+
+
+def excess_of_rounds(trainers: int, rounds: int) -> float:
+    return (ROUND_EXCESS + trainers / ROUND_KNEE) * (1 + LOST_ROUNDS / rounds)
+
+
+def taught(steps: int, batch: float, excess: float = 1) -> float:
+    """By so many optimizer steps on `batch` tokens each, if the method needs `excess` times as many."""
+    low, high = 0.0, steps * batch
+    for _ in range(40):
+        lesson = (low + high) / 2
+        fewest = min(FEWEST_STEPS, steps / 2) + lesson ** (1 - CRITICAL_POWER) / CRITICAL_SCALE
+        low, high = (lesson, high) if excess * lesson + fewest * batch < steps * batch else (low, lesson)
+    return low
