@@ -4,7 +4,8 @@ from itertools import combinations
 
 import pytest
 
-from swarmgrad.protocol.net.routes import Routes, relays_needed
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.net.routes import Routes, relays_needed, routes_of
 from swarmgrad.protocol.rules.parts.grid import Grid, draw_layout
 
 SHAPES = [(2, 1, 100), (7, 1, 100), (20, 4, 100), (40, 11, 8), (59, 59, 8), (70, 52, 8), (120, 50, 100)]
@@ -68,3 +69,32 @@ def test_attackers_in_neighbouring_seats_cut_off_few_peers():
     hostile = set([peer for peer in grid.place if peer < 11][:6])
     pairs = list(combinations(range(11, 40), 2))
     assert sum(hostile.issuperset(found.relays(*pair, running)) for pair in pairs) < len(pairs) / 8
+
+
+@pytest.mark.parametrize("peers", [1200, 4000, 10_000])
+@pytest.mark.parametrize("percent, factor", [(28, 10), (15, 20)])
+def test_no_relay_of_a_large_swarm_links_to_more_than_a_multiple_of_its_root(peers, percent, factor):
+    found, grid = routes(peers, peers * percent // 100, 100)
+    some = range(0, peers, 37)
+    assert max(len(found.links(peer)) for peer in some) < factor * peers**0.5
+    for one, other in combinations(some[::8], 2):
+        relays = found.relays(one, other, running)
+        assert 2 * len(relays) >= found.width
+        assert all(
+            end == r or (r in found.links(end) and end in found.links(r))
+            for r in relays
+            for end in (one, other)
+        )
+    first = found.audience(peers - 1, peers - 1, running) & found.links(peers - 1)
+    second = (found.audience(relay, peers - 1, running) & found.links(relay) for relay in first)
+    assert first.union(*second) == set(grid.place)
+
+
+@pytest.mark.parametrize("attack", ["lurk", "purge"])
+def test_steps_commit_through_pooled_gateways_of_which_half_are_hostile(attack, monkeypatch):
+    monkeypatch.setattr("swarmgrad.protocol.net.routes.STAR_PEERS", 100)
+    monkeypatch.setattr("swarmgrad.protocol.consensus.collector.FEWEST_VOTERS", 100)
+    monkeypatch.setattr("swarmgrad.protocol.net.routes.sqrt", lambda _: 2)  # The bands.
+    swarm = WatchedSwarm(107, hidden=range(14, 91), hostile=range(91, 107), attack=attack)
+    assert (found := routes_of(swarm.checker.view)).pooled and not found.star
+    swarm.advance(5)

@@ -57,7 +57,8 @@ class Collector:
 
         def fit(rows: Iterable[int]) -> Iterable[PeerId]:
             gateways = (peer for row in rows for peer in routes.gateways(row, stage.columns[0]))
-            return (peer for peer in gateways if peer not in doubted and peer not in ctx.down)
+            mates = filter(self._committee.__contains__, gateways)
+            return (peer for peer in mates if peer not in doubted and peer not in ctx.down)
 
         onward = ((first + turn) % stage.grid.rows for turn in range(stage.grid.rows))
         chosen = islice(dict.fromkeys(fit(onward)), COLLECTORS)

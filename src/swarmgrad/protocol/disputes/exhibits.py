@@ -66,7 +66,7 @@ class Exhibits:
             stuck = juries.is_hung(view.state, case) and _parties(case)[0] not in view.dialable
             if stuck and key not in self._carried and ctx.me in view.dialable:
                 routes, self._carried[key] = routes_of(view), ctx.forever.child()
-                if routes.star and routes.width > MIN_RELAYS:
+                if (routes.star or routes.pooled) and routes.width > MIN_RELAYS:
                     self.collect(case, self._carried[key], lambda _: None)
 
     def keep(self) -> None:

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from functools import cache, lru_cache
 from itertools import islice
-from math import comb
+from math import comb, sqrt
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
@@ -21,6 +21,8 @@ LOSS_ODDS = 0.05
 MIN_RELAYS, MAX_RELAYS = 2, 16
 TEAMS = 64
 """Pairs of peers share so many independent draws of relays, so that an unlucky draw cuts off few."""
+STAR_PEERS = 1000
+"""In a larger swarm, a star costs a relay too many links."""
 TRIAL_PARTNERS = 4
 """The peers on each side, in the ring of those behind NAT, with which a member learns if it can punch."""
 
@@ -36,6 +38,7 @@ class Routes:
 
     There a cell has *gateways*: dialable voters of its column, starting with the one that sits there. They
     are linked to the cell's row and column. Only the seats count, so routes last as long as a layout.
+    Where few can be dialled, each would serve most rows, so a *band* of committees pools its gateways.
     """
 
     def __init__(self, grid: Grid, dialable: frozenset[PeerId], hostile: int, mesh_peers: int) -> None:
@@ -44,27 +47,39 @@ class Routes:
         self._relays = [peer for peer in grid.place if peer in dialable and peer in grid.voters]
         self.width = relays_needed(hostile, len(self._relays))
         """How many relays a message takes, while all are running."""
+        self._per_cell, count = (self.width + 1) // 2, len(grid.committees)
+        """Two cells lie between any two peers, so each has half of the relays."""
+        # A gateway has the fewest links if its rows have as many members as its band.
+        best = max(sqrt(len(self._relays) / self._per_cell), 1)
+        bands = count // max(round(count / best), 1) if len(grid.place) > STAR_PEERS else count
+        self._band_of = [column % count * bands // count for column in range(grid.columns)]
+        self._bands = [list[PeerId]() for _ in range(bands)]
+        for committee in range(count):
+            self._bands[self._band_of[committee]] += grid.column_members[committee]
+        self.pooled = bands < count
         # A column with few dialable voters may have no honest one, and a star then costs few more links.
-        few = len(self._relays) <= 2 * (self.width - 1) * grid.columns
+        few = len(self._relays) <= 2 * (self.width - 1) * (bands if self.pooled else grid.columns)
         self._meshed = len(grid.place) <= mesh_peers
         self.star = few or self._meshed or any(map(dialable.isdisjoint, grid.column_voters))
         self._hidden = {peer: i for i, peer in enumerate(sorted(grid.place.keys() - dialable))}
         self._gateways = [] if self.star else [self._choose_gateways(c) for c in range(grid.columns)]
-        self._rows_served: defaultdict[PeerId, list[int]] = defaultdict(list)
+        self._rows_served: defaultdict[PeerId, set[int]] = defaultdict(set)
         for column in self._gateways:
             for row, gateways in enumerate(column):
                 for gateway in gateways:
-                    self._rows_served[gateway].append(row)
+                    self._rows_served[gateway].add(row)
         self._orders: dict[int, list[PeerId]] = {}
         self._links: dict[PeerId, frozenset[PeerId]] = {}
 
     def _choose_gateways(self, column: int) -> list[set[PeerId]]:
-        """Two cells lie between any two peers, so each has half of the relays."""
-        grid, spares = self._grid, (self.width - 1) // 2
-        ring = [peer for peer in grid.column_voters[column] if peer in self._dialable]
+        grid, size = self._grid, self._per_cell
+        ring = [peer for peer in self._band(column) if peer in self._dialable and peer in grid.voters]
         seats = {grid.place[peer]: turn for turn, peer in reversed(list(enumerate(ring)))}
-        starts = (seats.get((row, column), row) for row in range(grid.rows))
-        return [{ring[(start + turn) % len(ring)] for turn in range(1 + spares)} for start in starts]
+        starts = (row * size if self.pooled else seats.get((row, column), row) for row in range(grid.rows))
+        return [{ring[(start + turn) % len(ring)] for turn in range(size)} for start in starts]
+
+    def _band(self, column: int) -> list[PeerId]:
+        return self._bands[self._band_of[column]]
 
     def place(self, peer: PeerId) -> tuple[int, int]:
         """A member without a seat is reached as if it sat at a place that follows from its number."""
@@ -91,7 +106,7 @@ class Routes:
             else:
                 peers = self._hubs(peer)
                 for row in self._rows_served.get(peer, ()):
-                    peers.update(grid.row_members[row], grid.column_members[self.place(peer)[1]])
+                    peers.update(grid.row_members[row], self._band(self.place(peer)[1]))
             open_door = peer in self._dialable and peer in grid.place
             self._links[peer] = frozenset(peers if open_door else peers & self._dialable) - {peer}
         return self._links[peer]
@@ -143,8 +158,8 @@ class Routes:
         row, column, own_column = grid.place[origin][0], grid.columns_of(origin)[0], grid.columns_of(relay)[0]
         peers = self._hubs(origin) if relay == origin else set()
         if relay in self._gateways[own_column][row]:
-            peers.update(grid.column_members[own_column])
-        if own_column == column:
+            peers.update(self._band(own_column))
+        if self._band_of[own_column] == self._band_of[column]:
             cells = zip(grid.row_members, self._gateways[column], strict=True)
             peers.update(*(members for members, gateways in cells if relay in gateways))
         return peers
