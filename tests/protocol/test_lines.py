@@ -8,6 +8,7 @@ from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.rules.parts.grid import fewest_voters
 from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.messages import Attested
 from swarmgrad.protocol.types.statements import Attestation
 
 HOSTILE = range(34, 40)
@@ -18,7 +19,7 @@ class Dawdle(Attack):
 
     def sends(self, send):
         word = statement_in(send.message)
-        if not isinstance(word, Attestation) or send.message.signer != self.ctx.me or len(send.to) != 1:
+        if not isinstance(word, Attestation) or isinstance(send.message, Attested):
             return [send]
         self.ctx.forever.after(0.05 * 1.15**word.height, lambda: self.send(send.to, send.message))
         return []
@@ -29,8 +30,8 @@ def test_a_tile_counts_although_all_but_its_owner_ignore_its_attester(monkeypatc
     receive, passed_on = Peer._receive, []
 
     def after_a_forgery(peer, sender, message, blob):
-        relayed = isinstance(statement_in(message), Attestation) and message.signer != sender
-        forgers = {message.signer} & {17, 18, 19} if relayed else set()
+        words = message.words if isinstance(message, Attested) else ()
+        forgers = {word.signer for word in words} & {17, 18, 19} - {sender}
         passed_on.extend(forgers)
         peer._neighbourhood.ignored |= forgers
         receive(peer, sender, message, blob)

@@ -296,6 +296,10 @@ class Peer:
                         height.on_slice(sender)
             case wire.Routed():
                 self._router.relay(sender, message)
+            case wire.Batch():
+                occasion = ctx.view.height, height and height.stage.round
+                for signed in self._router.batches.news_in(sender, message, occasion):
+                    self._receive(sender, signed, None)
             case wire.Parcel():
                 self._on_parcel(sender, message, blob)
             case wire.Returned():
@@ -409,6 +413,8 @@ class Peer:
         # The commit follows my precommit closely, and a peer that is one ahead has merely had it first.
         if reached > ctx.view.height + (height is not None and height.agreement.precommitted):
             self._sync.notice(sender, reached, chosen=near)
+        if isinstance(message, Signed):
+            self._router.batches.put_off(message)
         if number <= ctx.view.height + 1 and sender >= 0:
             self._early.keep(ctx.view, sender, number, message, blob, near=near)
         return False

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 from typing import Any
 
 import numpy as np
@@ -16,6 +16,7 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.lifecycle import REJECTIONS
+from swarmgrad.protocol.net.batches import unpacked
 from swarmgrad.protocol.peer import Peer, RecoveredState
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import roots
@@ -25,7 +26,7 @@ from swarmgrad.protocol.rules.trials.claims import Claim
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Signed
-from swarmgrad.protocol.types.messages import Message, Routed, Submit
+from swarmgrad.protocol.types.messages import Attested, Batch, Message, Routed, Submit
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, AnyStatement, Ballot, EntryBatch, Statement, read
 from swarmgrad.tasks.base import Vector
@@ -34,10 +35,17 @@ from swarmgrad.tasks.base import Vector
 def statement_in(message: Message) -> AnyStatement | None:
     """The statement that a message carries, directly or for relaying."""
     signed = message.signed if isinstance(message, Routed) else message
+    signed = message.words[0] if isinstance(message, Attested) else signed
     try:
         return read(signed) if isinstance(signed, Signed) else None
     except Invalid:
         return None
+
+
+def _singly(effect: fx.Effect) -> list[fx.Effect]:
+    if isinstance(effect, fx.Send) and isinstance(effect.message, Batch):
+        return [fx.Send(effect.to, signed) for signed in unpacked(effect.message)]
+    return [effect]
 
 
 class HostilePeer(Peer):
@@ -83,6 +91,9 @@ class HostilePeer(Peer):
     def handle(self, event: fx.Event, now: float) -> list[fx.Effect]:
         self.ctx.now, attack = now, self.attack
         if attack and isinstance(event, fx.Received):
+            if isinstance(event.message, Batch):  # An attack chooses among its statements.
+                singly = (fx.Received(event.sender, signed) for signed in unpacked(event.message))
+                return [effect for single in singly for effect in self.handle(single, now)]
             heard = attack.hears(event) and not (attack.covers and self._harms_ally(event.message))
             event = event if heard else fx.Tick()
         effects = super().handle(event, now)
@@ -99,7 +110,7 @@ class HostilePeer(Peer):
             attack.on_height()
             effects += super().handle(fx.Tick(), now)
         kept: list[fx.Effect] = []
-        for effect in effects:
+        for effect in chain.from_iterable(map(_singly, effects)):
             if not isinstance(effect, fx.Send):
                 kept.append(effect)
             elif not (attack.covers and self._harms_ally(effect.message)):

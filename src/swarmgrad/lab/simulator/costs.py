@@ -17,6 +17,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.lab.simulator.hosts import Action, Clock, Host
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
+from swarmgrad.protocol.net.batches import unpacked
 from swarmgrad.protocol.types import messages
 from swarmgrad.protocol.types.blocks import Signed, decode_block
 from swarmgrad.protocol.types.statements import Certified, Proof, Proposal
@@ -34,6 +35,8 @@ JOB_BYTE_SECONDS: dict[type, float] = {
 }
 COPIED_BYTE_SECONDS, LINK_BYTE_SECONDS, HEADER_BYTE_SECONDS = 0.4e-9, 0.85e-9, 100e-9
 EVENT_SECONDS, MESSAGE_SECONDS, SIGNATURE_SECONDS, PAIRING_SECONDS = 60e-6, 45e-6, 75e-6, 2e-3
+COPY_SECONDS = 1e-6
+"""To find out whether a statement in a batch is news."""
 
 
 class _Machine:
@@ -79,6 +82,12 @@ class _Process:
     """The first is being handled."""
     known: deque[object] = field(default_factory=partial(deque, maxlen=16))
     """What it has lately checked or computed, and so gets for nothing a second time."""
+    batched: set[bytes] = field(default_factory=set)
+
+    def is_unread(self, signed: Signed) -> bool:
+        new = (name := signed.digest) not in self.batched
+        self.batched.add(name)
+        return new
 
     def is_new(self, work: object) -> bool:
         if new := work not in self.known:
@@ -150,10 +159,20 @@ class Processors:
     def _to_take(self, process: _Process, event: fx.Event) -> float:
         if not isinstance(event, fx.Received):
             begins_step = isinstance(event, fx.Done) and isinstance(event.request.job, jobs.Apply)
+            if begins_step:
+                process.batched.clear()
             return PAIRING_SECONDS if begins_step else EVENT_SECONDS
-        seconds, message = EVENT_SECONDS + self._on_link(event.blob), event.message
+        return EVENT_SECONDS + self._on_link(event.blob) + self._to_read(process, event.message)
+
+    def _to_read(self, process: _Process, message: messages.Message) -> float:
+        seconds = 0.0
+        if isinstance(message, messages.Attested):
+            return SIGNATURE_SECONDS * len(message.words)
+        if isinstance(message, messages.Batch):
+            news = (signed for signed in unpacked(message) if process.is_unread(signed))
+            return COPY_SECONDS * len(message.statements) + sum(self._to_read(process, s) for s in news)
         if isinstance(message, Certified):
-            return seconds + PAIRING_SECONDS * process.is_new(message.certificate)
+            return PAIRING_SECONDS * process.is_new(message.certificate)
         if isinstance(message, Signed):
             told = None
             with suppress(Invalid):

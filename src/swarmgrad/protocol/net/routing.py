@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Collection
 
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.net.batches import Batches
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routes import Routes, routes_of
 from swarmgrad.protocol.types.blocks import Signed
@@ -39,6 +40,7 @@ def stand_ins(ctx: Context, routes: Routes) -> frozenset[PeerId]:
 class Router:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
+        self.batches = Batches(ctx)
         self._quota = Quota(RELAY_QUOTA)
         self._polled: dict[tuple[PeerId, PeerId], deque[float]] = {}
         """When I passed on each unanswered poll, by its poller and the polled."""
@@ -82,6 +84,7 @@ class Router:
 
     def refill(self) -> None:
         self._quota.refill()
+        self.batches.refill()
         oldest = self._ctx.now - ANSWER_SECONDS
         self._polled = {pair: times for pair, times in self._polled.items() if times and times[-1] > oldest}
 
@@ -131,7 +134,9 @@ class Router:
             self._polled.setdefault(pair, deque(maxlen=RELAY_QUOTA)).append(ctx.now)
         # In a star, whoever takes calls has a link to everybody that can be reached at all.
         onward = routed.detour and own and not (self.routes.star and ctx.me in ctx.view.dialable)
-        if routed.to == ctx.me or routed.to in ctx.links or onward:
+        if routed.to in ctx.links:
+            self.batches.pass_on(routed.to, routed.signed, self.routes.width)
+        elif routed.to == ctx.me or onward:
             self._forward(Routed(routed.to, routed.signed))
 
     def spread(self, origin: PeerId, message: Message) -> None:

@@ -30,6 +30,7 @@ from swarmgrad.protocol.types.blocks import Signed, Work, require
 from swarmgrad.protocol.types.messages import (
     Abstain,
     Ask,
+    Attested,
     Inspect,
     Offer,
     Part,
@@ -59,7 +60,7 @@ from swarmgrad.protocol.types.statements import (
     read_as,
 )
 
-StepMessage = Abstain | Ask | Inspect | Offer | Part | Push | WantTile | WantInputs | Show
+StepMessage = Abstain | Ask | Attested | Inspect | Offer | Part | Push | WantTile | WantInputs | Show
 MIN_FALLBACK_SECONDS = 0.5
 """The shortest wait before the fallback closes my tiles."""
 TILE_LIMIT = 0.4
@@ -253,7 +254,7 @@ class Cell:
             case Attestation():
                 if owner := self._owned.get((statement.row, column.index)):
                     owner.on_attestation(signed, statement)
-                column.on_attestation(sender, signed, statement)
+                column.on_attestations(sender, [signed])
             case Claim():
                 column.on_claim(signed, statement)
 
@@ -280,6 +281,8 @@ class Cell:
                 self._attester.on_part(sender, message, blob)
             case Inspect() if stage.training and sender == message.tile.signer:
                 self._attester.on_inspect(message.tile, blob)
+            case Attested() if stage.training and message.column in self.columns:
+                self.columns[message.column].on_attestations(sender, message.words)
             case WantTile() if message.column in self.columns:
                 self.columns[message.column].on_want(sender, message)
             case WantInputs() if stage.training:

@@ -1,7 +1,7 @@
 """A committee member's duty in one column: hold the tiles, and recompute the slice."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cache
 
@@ -21,8 +21,8 @@ from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.rules.trials.evidence import recipe_for
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, MOST, Gather
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Signed, SliceResult
-from swarmgrad.protocol.types.messages import WantTile
+from swarmgrad.protocol.types.blocks import Signed, SliceResult, require
+from swarmgrad.protocol.types.messages import Attested, WantTile
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
@@ -159,17 +159,25 @@ class Column:
             self.tiles[fingerprint] = HeldTile(signed, tile)
             self._complete(fingerprint)
 
-    def on_attestation(self, sender: PeerId, signed: Signed, attestation: Attestation) -> None:
-        stage, row, fingerprint = self._stage, attestation.row, attestation.tile[:FINGERPRINT_BYTES]
-        known = self._attestations.get((row, attestation.tile), {})
-        if row >= stage.grid.rows or signed.signer in known or signed.signer not in self._attesters(row).line:
+    def on_attestations(self, sender: PeerId, words: Sequence[Signed]) -> None:
+        """Of one tile."""
+        stage, attestation = self._stage, read_as(words[0], Attestation)
+        row, fingerprint = attestation.row, attestation.tile[:FINGERPRINT_BYTES]
+        if (attestation.height, attestation.column) != (stage.height, self.index) or row >= stage.grid.rows:
             return
-        if self._attesters(row).suffice(known):
+        known, attesters = self._attestations.get((row, attestation.tile), {}), self._attesters(row)
+        if attesters.suffice(known):
             return
-        stage.signatures.verify(signed, attestation)
-        # Counted by who brings it, or an attester could use up the room for the one that the owner passes on.
-        if self._has_room(f"attestation of {signed.signer} from {sender}", row, fingerprint):
-            self._attestations[row, attestation.tile] = known | {signed.signer: signed}
+        try:
+            for signed in {word.signer: word for word in words}.values():
+                if signed.signer in known or signed.signer not in attesters.line:
+                    continue
+                require(read_as(signed, Attestation) == attestation, "attestations of several tiles")
+                stage.signatures.verify(signed, attestation)
+                # Counted by who brings it, or an attester could use up the room for the owner's copy.
+                if self._has_room(f"attestation of {signed.signer} from {sender}", row, fingerprint):
+                    self._attestations.setdefault((row, attestation.tile), known)[signed.signer] = signed
+        finally:
             self._complete(fingerprint)
 
     def close(self) -> None:
@@ -368,8 +376,7 @@ class Column:
     def _serve(self, peer: PeerId, fingerprint: bytes, lane: Urgency) -> None:
         ctx = self._stage.ctx
         if held := self._attested.get(fingerprint):
-            for attestation in self._attestations_of(held):
-                ctx.send([peer], attestation)
+            ctx.send([peer], Attested(self._stage.height, self.index, (*self._attestations_of(held),)))
             ctx.send([peer], held.signed, ctx.blobs.held(held.tile.outcome.digest), lane, self._stage.expiry)
 
     @property

@@ -13,7 +13,7 @@ from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.step.deposits import Deposits
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, Gather
 from swarmgrad.protocol.types.blocks import Outcome, Signed
-from swarmgrad.protocol.types.messages import Abstain, Inspect, Part
+from swarmgrad.protocol.types.messages import Abstain, Attested, Inspect, Part
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, Attestation, Input, Tile
 
@@ -236,7 +236,6 @@ class TileOwner:
         if self._tile:
             members = stage.grid.column_members[self._column]
             # To myself as well: the attester may have used up its own room in my column with false ones.
-            for word in self._attestations.values():
-                stage.outbox.post(members, word)
+            stage.outbox.post(members, Attested(stage.height, self._column, (*self._attestations.values(),)))
             if self._unsent:
                 stage.outbox.post(members, self._tile, self._unsent)

@@ -27,6 +27,7 @@ MAX_COMMITS = 64
 MAX_STATE_PIECES, MAX_PIECE_BYTES = 32, 4 << 20
 MAX_REASON = 200
 MAX_ENDPOINTS = 3
+MAX_BATCH = 128
 PieceBytes = Annotated[int, Meta(ge=1, le=MAX_PIECE_BYTES)]
 LastRound = Annotated[int, Meta(ge=-1, le=1 << 48)]
 """A round, or -1 for none."""
@@ -38,6 +39,12 @@ class Routed(Record, tag="routed", frozen=True):
     to: MemberId
     signed: Signed
     detour: bool = False
+
+
+class Batch(Record, tag="batch", frozen=True):
+    """Statements that were routed to you. An empty body stands for the one before it."""
+
+    statements: Annotated[tuple[Signed, ...], Meta(max_length=MAX_BATCH)]
 
 
 class Parcel(Record, tag="parcel", frozen=True):
@@ -88,6 +95,14 @@ class Inspect(Record, tag="inspect", frozen=True):
 
     height: Count
     tile: Signed
+
+
+class Attested(Record, tag="attested", frozen=True):
+    """The attestations that make one tile of this column count."""
+
+    height: Count
+    column: Count
+    words: Annotated[tuple[Signed, ...], Meta(min_length=1)]
 
 
 class Part(Record, tag="part", frozen=True):
@@ -308,6 +323,7 @@ Message = (
     | Lack | WantInputs | Show | Submit | Deposit | Kept
     | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
     | Parcel | Returned | Meet | Compare | Rival | WantCommits | Pruned | WantBase | Base
+    | Batch | Attested
 )  # fmt: skip
 _MESSAGE: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _SENT: msgspec.msgpack.Decoder[AnyStatement | Poll | StatusReply | Whereabouts] = msgspec.msgpack.Decoder(
