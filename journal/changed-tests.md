@@ -473,3 +473,12 @@ These await a second reader.
 | `test_comings_and_goings.py`: only one of two waiting members contributes | Both do. Neither votes, and the dead one still loses its place | [The rule has changed](sign-up.md#places-without-a-vote) |
 | `test_ledger.py`: probation is capped | At 24 for 8 seats, where it was 1 | The same |
 | `lab/promises.py`: no gradient counts unchecked | The only voter's own root counts as checked from the step that confirms it, and not only from one that uses it | Such a gradient came late at step 12, and fell due at step 16, when there were two voters |
+
+## Attestations in one message
+
+These await a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_hostile_lines.py`: the next leader cannot call off the checks | Its seed and three more, with at least four attempts in all | Its attacker had been the next leader once, at the last height, and with other timing never was |
+| `test_lines.py`: an ignored attester, and one that dawdles | They find the passed-on attestations in `Attested` | Those no longer travel singly |

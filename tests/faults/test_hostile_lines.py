@@ -71,10 +71,14 @@ def test_a_lie_in_the_first_exchange_after_a_pause_is_refuted_at_once():
 
 
 def test_the_next_leader_cannot_call_off_the_checks_of_this_round():
-    skirmish = Skirmish("swarmgrad.lab.attacks.checks:Dismiss", 14, 16, gradient_seconds=1)
-    calls = WatchedSwarm.sent(skirmish.simulation, Call)
-    skirmish.run()
-    assert calls and not any(block.round for block in skirmish.checker.blocks)
+    attempts = 0
+    for seed in range(4):  # In one run of twelve, no attacker is ever the next leader.
+        skirmish = Skirmish("swarmgrad.lab.attacks.checks:Dismiss", 14, 16, seed=seed, gradient_seconds=1)
+        calls = WatchedSwarm.sent(skirmish.simulation, Call)
+        skirmish.run()
+        assert not any(block.round for block in skirmish.checker.blocks)
+        attempts += len(calls)
+    assert attempts >= 4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="checkers give up on an author that is swamped")
