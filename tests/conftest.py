@@ -1,8 +1,10 @@
 import os
 import re
+import shutil
 import sys
 from functools import cache
 from pathlib import Path
+from urllib.parse import urlsplit
 
 # Before NumPy and PyTorch load. A pool with a thread for each core spins on small arrays, for up to 20 times
 # the processor time, and starves the other tests' swarms. A test of several threads asks for them itself.
@@ -107,3 +109,29 @@ def no_second_chance(monkeypatch):
         return convict(view, state, peer, *details)
 
     monkeypatch.setattr(ladder, "convict", as_marked)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    from playwright.sync_api import expect, sync_playwright
+
+    expect.set_options(timeout=60_000)
+    program = shutil.which("chromium") or shutil.which("chromium-browser")
+    if program is None:
+        pytest.skip("chromium is not on PATH")
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=program, args=["--disable-quic"])
+
+
+@pytest.fixture
+def page(browser):
+    page, trouble = browser.new_page(), []
+    page.on("console", lambda message: "Failed to load" in message.text or trouble.append(message.text))
+    page.on("pageerror", lambda error: trouble.append(error))
+    page.on("dialog", lambda dialog: trouble.append(dialog))
+    page.on(
+        "request", lambda request: urlsplit(request.url).hostname == "127.0.0.1" or trouble.append(request)
+    )
+    yield page
+    page.close()
+    assert trouble == []

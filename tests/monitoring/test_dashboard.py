@@ -1,16 +1,18 @@
+import gzip
 import http.client
 import json
-import shutil
 import socket
 import subprocess
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from urllib.parse import urlsplit
+from urllib.request import Request, urlopen
 
 import psutil
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
 from swarmgrad.cli import dashboard
@@ -19,16 +21,14 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.storage.store import Store
 from swarmgrad.terminal import inert
 
-expect.set_options(timeout=60_000)
-
 
 @pytest.fixture
 def serve(monkeypatch):
     monkeypatch.setattr(dashboard, "FRESH_SECONDS", -1)
     servers = []
 
-    def start(home):
-        servers.append(server := dashboard._Server(home, socket.create_server(("127.0.0.1", 0))))
+    def start(home, **options):
+        servers.append(server := dashboard._Server(home, socket.create_server(("127.0.0.1", 0)), **options))
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         return dashboard._url(server.socket)
 
@@ -107,29 +107,6 @@ def test_the_background_server_ends_with_a_killed_parent(recording, home):
         assert parent.stderr.read() == ""
 
 
-@pytest.fixture(scope="module")
-def browser():
-    program = shutil.which("chromium") or shutil.which("chromium-browser")
-    if program is None:
-        pytest.skip("chromium is not on PATH")
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=program, args=["--disable-quic"])
-
-
-@pytest.fixture
-def page(browser):
-    page, trouble = browser.new_page(), []
-    page.on("console", lambda message: "Failed to load" in message.text or trouble.append(message.text))
-    page.on("pageerror", lambda error: trouble.append(error))
-    page.on("dialog", lambda dialog: trouble.append(dialog))
-    page.on(
-        "request", lambda request: urlsplit(request.url).hostname == "127.0.0.1" or trouble.append(request)
-    )
-    yield page
-    page.close()
-    assert trouble == []
-
-
 def test_the_page_shows_strangers_text_as_text(page, serve, recording, home):
     page.goto(serve(home))
     expect(page.locator("#peers tr")).to_have_count(20)
@@ -181,3 +158,61 @@ def test_the_page_draws_a_run_without_steps_in_both_schemes(page, serve, home):
         page.emulate_media(color_scheme=scheme)
         colours.add(page.evaluate("getComputedStyle(document.body).color"))
     assert len(colours) == 2
+
+
+def test_a_public_dashboard_holds_no_address_or_path(serve, recording, home):
+    secret = "/home/somebody/private"
+    with home.events_file.open("a") as file:
+        for event in "disk", "failed":
+            file.write(json.dumps({"event": event, "reason": secret, "peer": 1, "time": 1}) + "\n")
+    private, public = serve(home), serve(home, public=True)
+    addresses = [json.dumps(member.address)[1:9] for member in recording.state.membership.members]
+    for word in secret, str(home.path), *filter(lambda address: len(address) == 8, addresses):
+        assert word in fetch(private, "/overview.json")[1]
+        for path in "/overview.json", "/metrics":
+            status, text, _ = fetch(public, path, Host="proxied.example")
+            assert status == 200 and word not in text
+
+
+def test_a_hundred_pollers_share_one_reading_of_the_folder(serve, home, monkeypatch):
+    request = Request(f"{serve(home, public=True)}overview.json", headers={"Accept-Encoding": "gzip"})
+    looks, look = [], dashboard.Watcher.look
+    monkeypatch.setattr(dashboard, "FRESH_SECONDS", 1e9)
+    monkeypatch.setattr(dashboard.Watcher, "look", lambda self: looks.append(1) or look(self))
+    with ThreadPoolExecutor(100) as pool:
+        (body,) = set(pool.map(lambda _: urlopen(request).read(), range(100)))
+    assert json.loads(gzip.decompress(body))["public"] and len(looks) == 1
+
+
+def test_the_first_screen_tells_a_stranger_how_the_run_goes(page, serve, home):
+    page.set_viewport_size({"width": 1280, "height": 720})
+    page.goto(serve(home, public=True))
+    expect(page.locator("#about")).to_contain_text("Volunteers train a synthetic model, with")
+    for name in "Held-out loss", "Batches a second", "Awake":
+        expect(page.locator("#figures dt", has_text=name)).to_be_in_viewport()
+    expect(page.locator("#leaders tr").last).to_be_in_viewport()
+    expect(page.locator("#own")).to_be_hidden()
+    expect(page.locator("#bans summary").first).to_contain_text("signed by peer")
+
+
+def test_long_names_fit_a_phone_and_the_banned_lead_no_board(page, serve, home):
+    def rename(route):
+        seen = route.fetch().json()
+        for row in seen["peers"]:
+            row |= {
+                "name": "W" * 32,
+                "batches": row["batches"] * (1e6 if row["standing"] == "banned" else 1e3),
+            }
+        route.fulfill(json=seen | {"reason": "run `swarmgrad resume`"})
+
+    page.route("**/overview.json", rename)
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.goto(serve(home))
+    expect(page.locator("#peers tr").first).to_contain_text("W" * 32)
+    assert page.evaluate("document.documentElement.scrollWidth") <= 390
+    assert not any(f"Peer {liar} " in page.locator("#leaders").text_content() for liar in (17, 18, 19))
+    expect(page.locator("#notice code")).to_have_text("swarmgrad resume")
+    expect(page.locator(".check").first).to_have_text(f"swarmgrad verify {home.path}")
+    page.locator("#loss").press("ArrowLeft")
+    expect(page.locator("#loss .caption")).to_contain_text("step ")
+    page.unroute_all(behavior="ignoreErrors")

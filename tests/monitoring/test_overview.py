@@ -287,3 +287,28 @@ def test_a_real_peer_is_seen_to_train_pause_and_stop(tmp_path):
     finally:
         swarm.send_signal(signal.SIGINT)
         swarm.wait()
+
+
+def log_of(tmp_path, *lines):
+    (path := tmp_path / "events.jsonl").write_text(
+        "".join(json.dumps({"time": 0} | line) + "\n" for line in lines)
+    )
+    (log := Log(path)).refresh()
+    return log
+
+
+def commit(step, time):
+    return {"event": "committed", "step": step, "time": time, "marks": {"plan": 0.8, "commit": 1}}
+
+
+def test_a_pause_is_marked_and_waiting_is_not_computing(tmp_path):
+    computed = {"event": "computed", "step": 1, "seconds": 0.1}
+    log = log_of(tmp_path, computed, commit(1, 1), commit(2, 2), commit(3, 52), commit(4, 53))
+    assert [step.paused for step in log.steps] == [False, True, False]
+    assert (log.steps[0].phases["gradient"], log.steps[0].phases["tiles"]) == pytest.approx((0.1, 0.7))
+
+
+def test_a_download_shows_its_progress_while_blocks_come(tmp_path):
+    progress = {"event": "downloaded", "step": 64, "pieces": 1200}
+    log = log_of(tmp_path, {"event": "downloading"}, progress, commit(70, 1) | {"marks": {}})
+    assert log.condition(2) == ("starting", "fetching a checkpoint: 1,200 pieces are left")

@@ -119,7 +119,10 @@ def _peer_table(overview: Overview) -> Iterator[str]:
 
 
 def _leaderboard(overview: Overview) -> Iterator[str]:
-    ranked = sorted((row for row in overview.peers if row.batches), key=lambda row: -row.batches)
+    ranked = sorted(
+        (row for row in overview.peers if row.batches and row.standing != "banned"),
+        key=lambda row: -row.batches,
+    )
     if ranked:
         yield f"Rank   Peer   {'Tokens' if overview.batch_tokens else 'Batches':>15} in audited steps"
     for rank, row in enumerate(ranked, 1):

@@ -214,6 +214,7 @@ class Neighbourhood:
         changed, self._cut_off = cut_off != self._cut_off, cut_off
         if paused != self._paused:
             self._paused, changed = paused, True
-            ctx.note("paused" if paused else "unpaused", reason=paused, links=len(ctx.links))
+            absent = sorted(missing) if paused else []
+            ctx.note("paused" if paused else "unpaused", reason=paused, links=len(ctx.links), missing=absent)
         if changed or self.stalled or not self._in_place():
             self.update()

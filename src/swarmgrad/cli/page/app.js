@@ -1,15 +1,15 @@
 // Polls overview.json and draws it.
 
 import { barChart, lineChart } from "./charts.js";
-import { count, element, figure, percent, plural, size, span } from "./text.js";
+import { compact, count, element, figure, percent, plural, size, span, withCode } from "./text.js";
 
 const POLL_MILLISECONDS = 1000;
 const PATIENCE_MILLISECONDS = 15000;
-const LEADERS = 5;
+const LEADERS = 8;
 const PHASES = {
   apply: "Saving the last block and applying its step",
   gradient: "Computing this peer's gradient",
-  tiles: "Waiting for other gradients, and clipping them by row",
+  tiles: "Sending gradients, waiting for others, and clipping them",
   slices: "Combining tiles into slices, by column",
   audit: "Checking the step and saving it, until a quorum has",
   agreement: "The final vote",
@@ -43,31 +43,32 @@ function ownWork({ contribution: mine, running }) {
     element("h2", "", "This machine"),
     element("p", "", element("b", "", percent(mine.used)), ` of its work ${running ? "is" : "was"} used `, meter(mine.used)),
     quiet(`Over its last ${plural(mine.steps, "step")}.${pace}`),
-    ...(mine.advice ? [element("p", "notice", `That is low, because ${mine.advice}.`)] : []),
+    ...(mine.advice ? [element("p", "notice", withCode(`That is low, because ${mine.advice}.`))] : []),
   ];
 }
 
 function leaders({ peers, me, batch_tokens: tokens }) {
-  const ranked = peers.filter((row) => row.batches > 0).sort((a, b) => b.batches - a.batches);
+  const ranked = peers.filter((row) => row.batches > 0 && row.standing !== "banned").sort((a, b) => b.batches - a.batches);
   return ranked.flatMap((row, place) => {
     const amount = element("td", "number", count(Math.round(row.batches * (tokens ?? 1))));
-    const who = element("td", "", `Peer ${row.peer} `, element("bdi", "", row.name), row.peer === me ? quiet(" you") : null);
+    const who = element("td", "who", `Peer ${row.peer} `, element("bdi", "", row.name), row.peer === me ? quiet(" you") : null);
     return place < LEADERS || row.peer === me ? [element("tr", "", element("td", "", String(place + 1)), who, amount)] : [];
   });
 }
 
 function figures(seen) {
-  const { losses, audits, radius, step_seconds: seconds } = seen;
+  const { losses, audits, step_seconds: seconds, batches_a_second: pace, batch_tokens: tokens } = seen;
   const standing = (name) => seen.peers.filter((row) => row.standing === name).length;
+  const awake = standing("voting") + standing("probation") - seen.missing.length;
   const left = seen.condition === "training" && seen.seconds_left ? `, ${span(seen.seconds_left)} left` : "";
   const loss = seen.loss?.toPrecision(4) ?? (losses.length ? "not finite" : "–");
   return [
     ["Step", count(seen.step), `of ${count(seen.steps)}${left}`, meter(seen.step / seen.steps)],
-    ["Held-out loss", loss, losses.length ? `from ${losses[0][1].toPrecision(4)}` : "not measured yet"],
+    ["Held-out loss", loss, losses.length ? `from ${losses[0][1].toPrecision(4)}; lower is better` : "not measured yet"],
+    [`${tokens ? "Tokens" : "Batches"} a second`, pace === null ? "–" : compact(pace * (tokens ?? 1)), "trained on by all together"],
+    ["Awake", count(awake), `of ${plural(seen.roll, "member")}; ${count(standing("banned"))} banned`],
     ["Step time", seconds === null ? "–" : span(seconds), `${figure(seen.gradients ?? 0)} gradients used`],
-    ["Voters", count(standing("voting")), `${count(standing("away"))} away, ${count(standing("banned"))} banned`],
-    ["Clipping radius", figure(radius.now), `capped at ${figure(radius.cap)}`],
-    ["Checkers", count(audits.checkers), "for each gradient"],
+    ["Checkers", count(audits.checkers), "repeat each gradient"],
   ].map(([name, value, note, extra = null]) =>
     element("div", "", element("dt", "", name), element("dd", "", element("b", "", value), quiet(note), extra)),
   );
@@ -77,19 +78,19 @@ function phaseItem([phase, seconds]) {
   return element("li", phase, `${phase} `, quiet(span(seconds)));
 }
 
-function peerRow(row, me) {
+function peerRow(row, { me, missing }) {
   const suspensions = Object.entries(row.suspended).map(([role, until]) =>
     badge("suspended", `suspended ${role} until block ${count(until)}`),
   );
-  const number = element("td", "", String(row.peer), row.peer === me ? quiet(" you") : null);
+  const number = element("td", "who", `${row.peer} `, element("bdi", "", row.name), row.peer === me ? quiet(" you") : null);
   number.title = `Key ${row.key}`;
   return element(
     "tr",
     "",
     number,
-    element("td", "standing", badge(row.standing), suspensions),
+    element("td", "standing", missing.includes(row.peer) ? badge("waiting", "missing") : badge(row.standing), suspensions),
     element("td", "optional", row.seat ? row.seat.join(", ") : quiet("–")),
-    element("td", "address optional", row.address ? element("bdi", "", row.address) : quiet("dials out")),
+    element("td", "address optional private", row.address ? element("bdi", "", row.address) : quiet("dials out")),
     element("td", "used", row.used === null ? quiet("–") : [meter(row.used), percent(row.used)]),
     element("td", "number", count(row.audited)),
   );
@@ -111,11 +112,12 @@ function statement(quote) {
     typeof value === "string" ? digest(value) : element("code", "", JSON.stringify(value)),
   ]);
   const proof = [["statement", digest(quote.digest)], ["signature", digest(quote.signature)]];
-  const title = `${quote.kind} for block ${count(quote.fields.height)}, signed by peer ${quote.signer}`;
+  const block = "height" in quote.fields ? ` for block ${count(quote.fields.height)}` : "";
+  const title = `${quote.kind}${block}, signed by peer ${quote.signer}`;
   return element("details", "", element("summary", "", title), pairs([...fields, ...proof]));
 }
 
-function ban(record) {
+function ban(record, check) {
   const rows = [["Statement", record.statements.map(statement)]];
   if (record.case) {
     const needed = record.votes_needed ? `, ${record.votes_needed} needed` : "";
@@ -125,7 +127,7 @@ function ban(record) {
     rows.push(["Case", digest(record.case)]);
     rows.push(["Jury", votes, quiet(`: peers ${record.signers.join(", ")}`)]);
   }
-  rows.push(["Check it", element("code", "", "swarmgrad verify"), quiet(" on any peer's folder")]);
+  rows.push(["Check it", element("code", "check", check)]);
   const when = quiet(`step ${count(record.step)}, block ${count(record.height)}`);
   const title = element("h3", "", badge("banned"), `Peer ${record.peer}: ${record.reason}`, when);
   return element("article", "", title, pairs(rows));
@@ -140,12 +142,12 @@ function moment(time) {
 function happening({ time, step, event, peer, reason }) {
   const clock = element("time", "quiet", time === null ? `step ${count(step)}` : moment(time));
   const text = `${peer === null ? "" : `peer ${peer} `}${event}`;
-  return element("li", "", clock, element("span", "", text, reason ? quiet(": ", element("bdi", "", reason)) : null));
+  return element("li", "", clock, element("span", "", text, reason ? quiet(": ", element("bdi", "", withCode(reason))) : null));
 }
 
 function notify(text) {
   byId("notice").hidden = !text;
-  fill("notice", text, () => [text]);
+  fill("notice", text, withCode);
 }
 
 function metricSection([name, value]) {
@@ -170,7 +172,8 @@ function draw(seen) {
   const who = seen.me === null ? "" : ` · seen by peer ${seen.me}`;
   const texts = {
     name: seen.name,
-    about: `${seen.task} · ${count(seen.floats)} floats · run ${seen.run_id.slice(0, 12)}${who}`,
+    about: `Volunteers train ${seen.about}, with ${compact(seen.floats)} parameters · run ${seen.run_id.slice(0, 12)}${who}`,
+    clipping: `${figure(seen.radius.now)}, and at most ${figure(seen.radius.cap)}: how far liars could shift a step`,
     unit: `${seen.batch_tokens ? "tokens" : "batches"} in audited steps`,
     grid: `grid of ${seen.rows} × ${seen.columns}, quorum ${seen.quorum}`,
     resources:
@@ -182,8 +185,10 @@ function draw(seen) {
   document.title = `Step ${count(seen.step)} · ${seen.name} · swarmgrad`;
   document.querySelector("main").hidden = false;
   for (const [id, text] of Object.entries(texts)) fill(id, text, () => [text]);
-  const old = seen.running || !seen.last_commit_time ? "" : `These figures are old: this peer's last block came ${span(Math.max(1, seen.time - seen.last_commit_time))} ago.`;
-  document.querySelector("main").classList.toggle("old", !seen.running);
+  const stale = condition !== "finished" && (!seen.running || ["paused", "banned", "failed"].includes(condition));
+  const old = !stale || !seen.last_commit_time ? "" : `These figures are old: this peer's last block came ${span(Math.max(1, seen.time - seen.last_commit_time))} ago.`;
+  document.querySelector("main").classList.toggle("old", stale);
+  document.body.classList.toggle("public", seen.public);
   notify(seen.reason ? `${condition[0].toUpperCase()}${condition.slice(1)}: ${seen.reason}` : old);
   const unused = condition === "training" && Boolean(seen.contribution?.advice);
   fill("condition", [condition, unused], () => [unused ? badge("waiting", "mostly unused") : badge(condition)]);
@@ -192,19 +197,24 @@ function draw(seen) {
   fill("legend", PHASES, (phases) => [pairs(Object.entries(phases))]);
   fill("figures", seen, figures);
   fill("phases", seen.phases, (phases) => Object.entries(phases).map(phaseItem));
-  fill("peers", seen.peers, (rows) => rows.map((row) => peerRow(row, seen.me)));
+  fill("peers", [seen.peers, seen.missing], ([rows]) => rows.map((row) => peerRow(row, seen)));
   fill("cases", seen.cases, (cases) => cases.map(openCase));
   fill("bans", seen.bans, (bans) =>
-    bans.length ? bans.map(ban).reverse() : [element("p", "empty", "Nobody has been banned.")],
+    bans.length ? bans.map((record) => ban(record, seen.check)).reverse() : [element("p", "empty", "Nobody has been banned.")],
   );
   fill("happenings", seen.happenings, (items) => items.map(happening).reverse());
   drawCharts(seen);
   window.onresize = () => drawCharts(seen);
 }
 
+let last;
+
+// The server of `join --dashboard` ends with its peer.
 function lose(text) {
-  notify(text);
-  fill("condition", "unknown", () => [badge("unknown", "no data")]);
+  const ended = ["finished", "banned", "failed"].includes(last?.condition);
+  if (last) draw({ ...last, running: false, ...(ended ? {} : { condition: "stopped", reason: "" }) });
+  else fill("condition", "unknown", () => [badge("unknown", "no data")]);
+  if (last?.condition !== "finished") notify(ended ? `${text} It had ${last.condition === "failed" ? "failed" : "been banned"}: ${last.reason}` : text);
 }
 
 async function poll() {
@@ -217,7 +227,7 @@ async function poll() {
     lose("The dashboard's server does not answer. This is the last that it said.");
   }
   setTimeout(poll, POLL_MILLISECONDS);
-  if (seen) draw(seen);
+  if (seen) draw((last = seen));
 }
 
 poll();

@@ -46,13 +46,14 @@ function frame(box, label, [first, last], [low, high], format) {
   return { svg, x, y, right, bottom };
 }
 
-// Names the point nearest to the pointer, and keeps doing so when the chart is redrawn under it.
+// Names the point nearest to the pointer, which the arrow keys also move, and keeps doing so after a redraw.
 function readOut(box, { svg, x, right, bottom }, items) {
   const cursor = shape("line", { class: "cursor", y1: MARGIN.top, y2: bottom });
   const caption = shape("text", { class: "caption", x: right, y: 11, "text-anchor": "end" });
+  const distance = ([step]) => Math.abs(x(step) - (box.pointerX ?? right));
+  const nearest = () => items.reduce((best, item) => (distance(item) < distance(best) ? item : best));
   const show = () => {
-    const distance = ([step]) => Math.abs(x(step) - box.pointerX);
-    const [step, text] = items.reduce((best, item) => (distance(item) < distance(best) ? item : best));
+    const [step, text] = nearest();
     cursor.setAttribute("x1", x(step));
     cursor.setAttribute("x2", x(step));
     caption.textContent = `step ${count(step)}: ${text}`;
@@ -62,7 +63,15 @@ function readOut(box, { svg, x, right, bottom }, items) {
     box.pointerX = event.clientX - box.getBoundingClientRect().left;
     show();
   };
-  box.onpointerleave = () => {
+  box.tabIndex = 0;
+  box.onkeydown = ({ key }) => {
+    const move = { ArrowLeft: -1, ArrowRight: 1 }[key];
+    if (!move) return;
+    box.pointerX = x((items[items.indexOf(nearest()) + ("pointerX" in box ? move : 0)] ?? nearest())[0]);
+    show();
+    svg.setAttribute("aria-description", caption.textContent);
+  };
+  box.onpointerleave = box.onblur = () => {
     delete box.pointerX;
     cursor.remove();
     caption.remove();
@@ -107,13 +116,13 @@ export function barChart(box, label, steps, format) {
   const { svg, x, y } = plot;
   const width = 0.78 * (x(1) - x(0));
   const level = (seconds) => Math.max(MARGIN.top, y(seconds));
-  for (const { step, phases } of steps) {
+  for (const { step, phases, paused, seconds: whole } of steps) {
     let below = 0;
-    for (const [phase, seconds] of Object.entries(phases)) {
+    for (const [phase, seconds] of Object.entries(paused ? { paused: whole } : phases)) {
       const [top, base] = [level(below + seconds), level(below)];
       svg.append(shape("rect", { class: phase, x: x(step) - width / 2, width, y: top, height: base - top }));
       below += seconds;
     }
   }
-  readOut(box, plot, steps.map(({ step, seconds }) => [step, format(seconds)]));
+  readOut(box, plot, steps.map(({ step, seconds, paused }) => [step, format(seconds) + (paused ? ", with a pause" : "")]));
 }

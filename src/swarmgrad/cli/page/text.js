@@ -8,6 +8,8 @@ export function element(tag, className, ...children) {
 }
 
 export const count = (value) => value.toLocaleString("en");
+export const compact = (value) => value.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
+export const withCode = (text) => text.split(/`([^`]*)`/).map((part, at) => (at % 2 ? element("code", "", part) : part));
 export const percent = (share) => `${Math.round(100 * share)}%`;
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
+from msgspec.structs import replace
 
 from swarmgrad.node.events import Event, older, parse_events, summary
 from swarmgrad.node.overview.own_work import OwnWork
@@ -26,8 +27,9 @@ STALL_SECONDS, STALL_STEPS = 10, 3
 """A wait is a stall once it is this long, and this many times the slowest recent step."""
 MISSED_BLOCKS = 4
 """A slow peer is often too late for a block. Only after more in a row is it said to be catching up."""
+FETCHING = "fetching a checkpoint"
 
-_ROUTINE = ("applied", "replayed", "committed", "computed", "checked", "abstained", "round")
+_ROUTINE = ("applied", "replayed", "committed", "computed", "checked", "abstained", "round", "downloaded")
 _NOT_ROUTINE = re.compile(rb'\n(\{"event":"(?!%b).*)' % "|".join(_ROUTINE).encode())
 _CONDITIONS: dict[str, Condition] = {
     "started": "starting",
@@ -81,6 +83,7 @@ class Log:
         self.pid: int | None = None
         """The process that wrote the latest lines."""
         self.refusal = ""
+        self.missing: list[int] = []
         self.alone = False
         """It last said that it has no link."""
         self.loss: float | None = None
@@ -101,12 +104,18 @@ class Log:
             return self._condition
         if self._paused:
             return "paused", self._paused
-        if self._condition[0] == "training" and self.steps:
-            # Voters that are frozen or overloaded keep their links, so the peer does not miss them.
-            waited, slowest = now - self._progress_time, max(step.seconds for step in self.steps)
-            if waited > max(STALL_SECONDS, STALL_STEPS * slowest):
-                return "paused", f"no block has been committed for {waited:.0f} seconds"
+        # Voters that are frozen or overloaded keep their links, so the peer does not miss them.
+        if self._condition[0] == "training" and self._is_stall(waited := now - self._progress_time):
+            return "paused", f"no block has been committed for {waited:.0f} seconds"
         return self._condition
+
+    def _is_stall(self, seconds: float) -> bool:
+        slowest = max((step.seconds for step in self.steps), default=seconds)
+        return seconds > max(STALL_SECONDS, STALL_STEPS * slowest)
+
+    @property
+    def fetching(self) -> bool:
+        return self._condition[1].startswith(FETCHING)
 
     def refresh(self) -> None:
         with suppress(FileNotFoundError), self._path.open("rb") as file:
@@ -167,6 +176,10 @@ class Log:
             self.pid = event.get("pid")
         if name in ("paused", "unreachable", "unpaused", "started", "committed", "resumed", "downloading"):
             self.alone = name == "unreachable" or (name == "paused" and event.get("links") == 0)
+        if name in ("started", "paused", "unpaused"):
+            self.missing = msgspec.convert(event.get("missing", []), list[int])
+        if name == "loaded" and self.fetching:
+            self._condition = "starting", "catching up"
         if name in ("committed", "resumed"):
             self._progress_time = float(event["time"])
         if name == "committed":
@@ -174,11 +187,13 @@ class Log:
             self._catching_up = not event["marks"]
             self._missed = self._missed + 1 if self._catching_up else 0
             if self._catching_up and self._condition[0] != "training":
-                self._condition = "starting", "catching up"
+                self._condition = "starting", self._condition[1] if self.fetching else "catching up"
             else:
                 self._condition = "training", "catching up" if self._missed > MISSED_BLOCKS else ""
         if step := self._stopwatch.observe(event):
-            self.steps.append(step)
+            self.steps.append(replace(step, paused=step.paused or self._is_stall(step.seconds)))
+        if name == "downloaded":
+            self._condition = "starting", f"{FETCHING}: {event['pieces']:,} pieces are left"
         if name == "applied":
             self.resources = msgspec.convert(event, Resources)
         elif name not in _ROUTINE:
@@ -213,6 +228,6 @@ class Log:
         if name == "refused":
             self.refusal = reason
         elif name in _CONDITIONS:
-            self._condition = _CONDITIONS[name], "fetching a checkpoint" if name == "downloading" else reason
+            self._condition = _CONDITIONS[name], FETCHING if name == "downloading" else reason
         elif name == "unreachable" and self._condition[0] in ("starting", "waiting"):
             self._condition = "waiting", reason

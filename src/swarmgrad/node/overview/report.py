@@ -18,6 +18,8 @@ class Step(Struct, frozen=True):
     step: int
     seconds: float
     phases: dict[str, float]
+    paused: bool = False
+    """The run stood still during it, so its time says nothing of the pace."""
 
 
 class Contribution(Struct, frozen=True):
@@ -133,6 +135,8 @@ class Overview(Struct, frozen=True, kw_only=True):
     ledger_id: str
     """The digest of the block with the first step, or empty before it. Members of one ledger share it."""
     task: str
+    about: str
+    """What is being trained, in words."""
     floats: int
     libraries: dict[str, str]
     """The founder's versions."""
@@ -157,9 +161,10 @@ class Overview(Struct, frozen=True, kw_only=True):
     metrics: dict[str, list[tuple[int, float]]]
     """The task's other figures on held-out data, likewise."""
     step_seconds: float | None
-    """The mean of the last few steps, which `phases` adds up to."""
+    """The mean of the last few steps without a pause, which `phases` adds up to."""
     seconds_left: float | None
     """By the median step, which a pause does not move."""
+    batches_a_second: float | None
     phases: dict[str, float]
     recent_steps: list[Step]
     gradients: float | None
@@ -186,3 +191,9 @@ class Overview(Struct, frozen=True, kw_only=True):
     cases: list[OpenCase]
     bans: list[Ban]
     happenings: list[Happening]
+    missing: list[int] = []
+    """In a pause, the voters that this peer cannot reach."""
+    public: bool = False
+    """All that concerns this machine has been left out, and every address."""
+    check: str = "swarmgrad verify HOME"
+    """The command that tries the bans again. A dashboard names the folder only to its own machine."""

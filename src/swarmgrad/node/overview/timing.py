@@ -1,5 +1,7 @@
 """Where a step's time goes, from the marks of "committed" events."""
 
+from math import inf
+
 from swarmgrad.node.events import Event
 from swarmgrad.node.overview.report import Step
 
@@ -38,19 +40,30 @@ class Stopwatch:
         self._step: int | None = None
         self._since: float | None = None
         self._excused = 0
+        self._paused = False
+        self._computed = inf
+        """The seconds that this peer's last gradient took."""
 
     def observe(self, event: Event) -> Step | None:
         if event["event"] == "started":
             self._step = self._since = None
         elif event["event"] == "abstained":
             self._excused = event["step"]
+        elif event["event"] == "paused":
+            self._paused = True
+        elif event["event"] == "computed":
+            self._computed = float(event["seconds"])
         elif event["event"] == "resumed":
-            self._step, self._since = event["step"], event["time"]
+            self._step, self._since, self._paused = event["step"], event["time"], False
         elif event["event"] == "committed" and (event["step"] != self._step or event["step"] == 0):
             since, self._step, self._since = self._since, event["step"], event["time"]
+            paused, self._paused = self._paused, False
             if since is not None and event["marks"] and event["step"]:
                 seconds = max(0.0, event["time"] - since)
-                # A gradient that is not ready by the commit has no mark, and has run all along.
-                unfinished = {} if event["step"] == self._excused else {"gradient": seconds}
-                return Step(event["step"], seconds, split(seconds, unfinished | event["marks"]))
+                return Step(event["step"], seconds, self._phases(event, seconds), paused)
         return None
+
+    def _phases(self, event: Event, seconds: float) -> dict[str, float]:
+        # Without a mark, the gradient was not ready by the commit, or the link was still busy with the last.
+        unmarked = {} if event["step"] == self._excused else {"gradient": min(seconds, self._computed)}
+        return split(seconds, unmarked | event["marks"])

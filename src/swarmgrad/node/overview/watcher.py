@@ -49,6 +49,13 @@ def batch_tokens(task: TaskSpec) -> int | None:
     return batch * context if isinstance(batch, int) and isinstance(context, int) else None
 
 
+def _about(task: TaskSpec) -> str:
+    if task.name == "hf" and (model := task.options.get("model")):
+        return f"a {'LoRA ' if task.options.get('lora') else ''}fine-tune of {model}"
+    kinds = {"hf": "a language model", "text": "a language model on bytes", "synthetic": "a synthetic model"}
+    return kinds.get(task.name, "the organizer's own model")
+
+
 class Watcher:
     """Each `look` reads only what is new. It writes nothing, and takes no lock that a peer would wait for.
 
@@ -130,7 +137,7 @@ class Watcher:
             return "paused", "its process was suspended by a signal"
         if trouble := self._home.trouble():
             return "paused", trouble
-        if condition in ("starting", "training"):
+        if condition in ("starting", "training") and not self._log.fetching:
             joined, needed = roll.size(view.state) + len(view.state.membership.waiting), view.voters_to_begin
             if self._settings.watching:
                 return "training" if self._log.last_commit_time else condition, "it only watches"
@@ -160,14 +167,16 @@ class Watcher:
             None,
         )
         condition, reason = self._condition(process, me)
-        steps = list(log.steps)[-AVERAGED_STEPS:]
+        steps = [step for step in log.steps if not step.paused][-AVERAGED_STEPS:]
         usual = median(step.seconds for step in steps) if steps else None
+        seconds, gradients = fmean(step.seconds for step in steps) if steps else None, chain.gradients()
         voters = len(view.grid.voters)
         return Overview(
             name=view.run.name,
             run_id=view.domain.run_id.hex(),
             ledger_id=view.state.first_step.hex(),
             task=view.run.task.name,
+            about=_about(view.run.task),
             floats=view.run.calibration.floats,
             libraries=view.run.libraries,
             batch_tokens=batch_tokens(view.run.task),
@@ -185,11 +194,12 @@ class Watcher:
             loss=log.loss,
             losses=log.curve.points(),
             metrics={name: points for name, curve in log.metrics.items() if (points := curve.points())},
-            step_seconds=fmean(step.seconds for step in steps) if steps else None,
+            step_seconds=seconds,
+            batches_a_second=gradients / seconds if gradients and seconds else None,
             seconds_left=usual and usual * (self._last_step - view.state.training.step),
             phases={phase: fmean(step.phases[phase] for step in steps) for phase in PHASES if steps},
             recent_steps=list(log.steps),
-            gradients=chain.gradients(),
+            gradients=gradients,
             radius=chain.radius(),
             audits=chain.audits(),
             resources=log.resources,
@@ -206,4 +216,5 @@ class Watcher:
             cases=chain.cases(),
             bans=[self._with_trial(ban) for ban in chain.bans.found.values()],
             happenings=list(log.happenings),
+            missing=log.missing if condition == "paused" else [],
         )

@@ -11,6 +11,7 @@ from swarmgrad.protocol.sync import stripes
 
 MANIFEST_BYTES, MANIFEST_BYTES_PER_STRIPE = 1 << 16, 128
 """The most that a manifest may have: a base, and so much for each stripe. The wait for it follows this."""
+REPORT_SECONDS = 10.0
 
 
 class Download:
@@ -30,7 +31,7 @@ class Download:
         self._manifests = self.manifest, ctx.view.run.checkpoint
         self._manifest_bytes = MANIFEST_BYTES + MANIFEST_BYTES_PER_STRIPE * len(stripes.cut(floats))
         self._piece_bytes = min(CHUNK_BYTES, max(4 * floats, MANIFEST_BYTES))
-        self._progress_at = ctx.now
+        self._progress_at = self._reported_at = ctx.now
         self._awaited: list[bytes] = []
         self._probes, self._timer = 0, scope.child()
 
@@ -79,4 +80,7 @@ class Download:
 
     def _stored(self, _: None) -> None:
         self._pending -= 1
+        if self._ctx.now >= self._reported_at + REPORT_SECONDS:
+            self._reported_at = self._ctx.now
+            self._ctx.note("downloaded", step=self.step, pieces=len(self._queue) + self._pending)
         self._on_piece()

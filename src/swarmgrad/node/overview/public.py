@@ -1,0 +1,35 @@
+"""What anybody may see of an overview. A field stays private until it is named here."""
+
+from msgspec.structs import replace
+
+from swarmgrad.node.overview.report import Ban, Overview
+from swarmgrad.tasks.registry import BUILT_IN
+
+_FIELDS = """
+    name run_id ledger_id floats about batch_tokens running condition time last_commit_time
+    step steps height loss losses metrics step_seconds seconds_left batches_a_second phases recent_steps
+    radius audits rows columns quorum roll hostile fewest_voters dialable dialable_wanted invitations_left
+    gradients cases missing
+"""
+_NEWS = "joined", "promoted", "left", "evicted", "expired", "readmitted", "accused", "suspended", "banned"
+
+
+def published(seen: Overview) -> Overview:
+    """Reasons can name paths and addresses, and so can a custom task's name and a signed statement."""
+    return Overview(
+        **{name: getattr(seen, name) for name in _FIELDS.split()},
+        task=seen.task if seen.task in BUILT_IN else "custom",
+        libraries={},
+        me=None,
+        contribution=None,
+        resources=None,
+        reason="",
+        peers=[replace(row, address="") for row in seen.peers],
+        bans=[_without_contents(ban) for ban in seen.bans],
+        happenings=[replace(news, reason="") for news in seen.happenings if news.event in _NEWS],
+        public=True,
+    )
+
+
+def _without_contents(ban: Ban) -> Ban:
+    return replace(ban, statements=[replace(quote, fields={}) for quote in ban.statements])
