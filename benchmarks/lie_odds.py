@@ -13,8 +13,9 @@ from itertools import count, islice
 from math import ceil, expm1, log1p, prod
 
 import numpy as np
+from msgspec.structs import replace
 
-from swarmgrad.protocol.rules.parts import grid
+from swarmgrad.protocol.rules.parts import grid, pledges
 from swarmgrad.protocol.types.run import Rules
 
 SAMPLE = 0.115
@@ -68,17 +69,19 @@ def early_lead(swarm: Swarm, steps: int) -> int:
 
 @dataclass(frozen=True)
 class Account:
-    """Each pledge that is not confirmed may have been a try, and spends the chance that it had."""
+    """The ledger's own, which counts one ally more than a liar has."""
 
     swarm: Swarm
     odds: float = GRADIENT_ODDS
 
-    def leads(self) -> Iterator[int]:
-        """What confirms a pledge after 0, 1, 2... failed ones."""
-        left = self.odds
-        for failed in count():
-            yield (lead := self.swarm.lead_for(left * 3 / (10 * failed + 4)))
-            left -= self.swarm.capture(lead)
+    def leads(self, burst: int = 1, rest: float = 0) -> Iterator[int]:
+        """What each lie meets if so many fail in a step, and the liars then `rest` for a share of the run."""
+        account, ring = pledges.Account(int(self.odds * pledges.UNIT)), (self.swarm.seats, self.swarm.hostile)
+        for failed in count(1):
+            yield min(account.lead(*ring), self.swarm.hostile)
+            account = account.charged([ring])
+            if failed % burst == 0:
+                account = replace(account.aged(1), calm=int(rest * pledges.UNIT))
 
     def lead(self, failed: int) -> int:
         return next(islice(self.leads(), failed, None))
@@ -138,11 +141,11 @@ def best_leads(swarm: Swarm, shape: tuple[int, int], draws: np.random.Generator)
     return best
 
 
-def played(swarm: Swarm, burst: int, runs: int, draws: np.random.Generator) -> str:
+def played(swarm: Swarm, burst: int, rest: float, runs: int, draws: np.random.Generator) -> str:
     """Liars pledge `burst` lies in a step, see the coin, and lead. They give up whichever lies suit them."""
     tries, won = LIVES * swarm.hostile, np.zeros(runs, bool)
-    needed = list(islice(Account(swarm).leads(), tries))
-    for failed in range(0, tries, burst := min(burst, swarm.hostile)):
+    needed = list(islice(Account(swarm).leads(burst := min(burst, swarm.hostile), rest), tries))
+    for failed in range(0, tries, burst):
         rising = needed[failed : failed + burst]
         won |= (np.sort(best_leads(swarm, (runs, len(rising)), draws)) >= rising).any(1)
     return percent(won.mean())
@@ -213,7 +216,12 @@ def main() -> None:
     )
     tails["early lines"] = lambda s: foreseen(s, s.capture(early_lead(s, steps)), steps)
     table("Any lie counts, and how many", tails)
-    bursts = {f"{size} at once": lambda s, size=size: played(s, size, runs, draws) for size in (1, 2, 8, 270)}
+    bursts = {
+        f"{size} at once{', with long rests' * bool(rest)}": lambda s, n=size, r=rest: played(
+            s, n, r, runs, draws
+        )
+        for size, rest in ((1, 0), (2, 0), (8, 0), (270, 0), (1, 0.5), (8, 0.5))
+    }
     table("The account, played out", bursts)
     leads = {
         "late, calm": lambda s: Account(s).lead(0),

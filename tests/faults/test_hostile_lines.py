@@ -94,5 +94,6 @@ def test_a_leader_cannot_swamp_an_honest_author_of_a_task_that_is_not_exact(monk
     monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
     machines = [Profile(1, delay_seconds=0.03, upload_bytes_per_second=20e6 / 8) for _ in range(14)]
     options = {"machines": machines, "task_options": {"floats": 4000}, "scale": 2000}
-    skirmish = Skirmish("swarmgrad.lab.attacks.checks:Disown", 14, 30, **options)
-    assert 0 not in skirmish.run_until(lambda: 0 in skirmish.suspended, further=1).suspended
+    for seed in range(4):
+        skirmish = Skirmish("swarmgrad.lab.attacks.checks:Disown", 14, 30, seed, **options)
+        assert 0 not in skirmish.run_until(lambda s=skirmish: 0 in s.suspended, further=1).suspended

@@ -7,10 +7,12 @@ import pytest
 from swarmgrad.lab import attacks
 from swarmgrad.lab.attacks import coins
 from swarmgrad.lab.attacks.gradients import SignFlip
+from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.schedules import PledgingSchedule
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules.parts.keepers import DEALING_STEPS
-from swarmgrad.protocol.types.statements import Toss
+from swarmgrad.protocol.rules.training import silence
+from swarmgrad.protocol.types.statements import Call, Toss
 
 PEERS, HOSTILE = 34, range(29, 34)
 LATE_LEAD, EARLY_LEAD = 3, 5
@@ -118,6 +120,34 @@ def test_withheld_coins_and_words_bring_no_long_lines(attack):
     assert any(host.number in HOSTILE for host, _, _ in swarm.tosses)
     assert all(set(swarm.checks(step).values()) == {LATE_LEAD} for step in range(3, 9))
     assert not any(block.round for block in swarm.checker.blocks[2:])
+
+
+def test_those_who_pledge_and_check_nothing_lose_their_places_in_the_ring():
+    swarm = Swarm(f"{coins.__name__}:Coast")
+    swarm.advance(1)
+    calls = swarm.sent(Call)
+    swarm.advance(3)
+    assert silence.timed_out(swarm.checker.view.state) == set(HOSTILE) and not calls
+
+
+class Balk(coins.Coast):
+    """Half check nothing, and the others only what needs no call."""
+
+    def sends(self, send):
+        return super().sends(send) if self.ctx.me % 2 else [send]
+
+    def hears(self, received):
+        return not isinstance(statement_in(received.message), Call)
+
+
+def test_new_leaders_do_not_ask_the_same_stand_ins_in_vain(monkeypatch):
+    """With such slow gradients, a beat brings another leader after each call."""
+    monkeypatch.setitem(attacks.BUILT_IN, "balk", Balk)
+    swarm = WatchedSwarm(60, hostile=range(51, 60), attack="balk", gradient=16, seed=1)
+    calls = swarm.sent(Call)
+    for _ in range(3):
+        swarm.advance(1, seconds=30 * 16)
+    assert calls and not any(block.redraw for block in swarm.checker.blocks)
 
 
 class LieAndPlayDead(SignFlip, coins.PlayDead):

@@ -1,7 +1,8 @@
 """The rules of pledges, of their account and of the coin's key, and what a voter accepts from a late line."""
 
+from collections import Counter
 from fractions import Fraction
-from itertools import islice
+from itertools import chain, islice
 from types import SimpleNamespace
 
 import pytest
@@ -16,8 +17,9 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership.shortage import FAILED_ATTEMPTS
 from swarmgrad.protocol.rules.parts import keepers
 from swarmgrad.protocol.rules.parts.grid import hostile_odds
-from swarmgrad.protocol.rules.parts.lines import capture, step_odds
-from swarmgrad.protocol.rules.parts.pledges import LATE_ODDS, Account, Lot, Pledges
+from swarmgrad.protocol.rules.parts.lines import Lines, Standard, capture, step_odds
+from swarmgrad.protocol.rules.parts.pledges import LATE_ODDS, Account, LateLines, Lot, Pledges
+from swarmgrad.protocol.rules.state.state import Mark
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.step.coin import Coin
@@ -70,13 +72,73 @@ def test_all_lies_together_stay_within_the_odds(ring):
     assert LATE_ODDS / 3 < spent < LATE_ODDS
 
 
+@pytest.mark.parametrize(("burst", "rest"), [(1, 0), (1, 30), (15, 0), (150, 5)])
+def test_no_spacing_of_lies_beats_the_odds_or_lowers_the_lead_within_a_step(burst, rest):
+    account, spent = Account(), Fraction()
+    for _ in range(600 // burst):
+        leads = []
+        for _ in range(burst):
+            leads.append(account.lead(1000, 150))
+            account = account.charged([(1000, 150)])
+        spent += sum(capture(1000, 150, lead) for lead in leads)
+        assert leads == sorted(leads)
+        for _ in range(1 + rest):
+            account = account.aged(1000)
+    assert spent < LATE_ODDS
+
+
+def test_the_lead_falls_after_a_burst_and_again_once_the_run_has_been_calm():
+    account, ring = Account(), (1000, 150)
+    for _ in range(150):
+        account = account.charged([ring])
+    assert (account.lead(*ring), account.aged(1000).lead(*ring)) == (8, 5)
+    for _ in range(150):
+        account = account.aged(1000).charged([ring])
+    leads = [(account := account.aged(1000)).lead(*ring) for _ in range(200)]
+    assert (leads[0], leads[-1]) == (8, 6)
+
+
+def test_bans_lower_the_hostile_by_half_at_most_and_admissions_bring_them_back(swarm):
+    def at_large(banned, admitted):
+        old, state = swarm.views[-1], swarm.views[-1].state.draft()
+        state.membership.banned.update(range(banned))
+        state.membership.members += state.membership.members[:admitted]
+        return View(old.run, old.domain, old.verifier, state).at_large
+
+    assert [at_large(banned, 0) for banned in (0, 2, 6)] == [6, 4, 3]
+    assert [at_large(2, admitted) for admitted in (1, 2, 9)] == [5, 6, 6]
+
+
+def test_late_lines_share_the_work_evenly_and_scatter_the_stand_ins():
+    full, checkers = Standard(12, 31), frozenset(range(200))
+    lot = Lot(1, bitmap.pack(range(200)), bitmap.pack(range(170)), 30, {})
+    lines = LateLines(Lines(range(200), checkers, full, full), lot, b"a coin", full)
+    assert all(sorted(lines.line(author)) == sorted(checkers - {author}) for author in checkers)
+    fronts = {author: list(islice(lines.line(author), 4)) for author in checkers}
+    assert set(Counter(chain(*fronts.values())).values()) == {4, 5}
+    failed = [author for author, front in fronts.items() if 0 in front]
+    assert set(islice(lines.before(0), len(failed))) == set(failed)
+    stand_ins = [peer for author in failed if author < 170 for peer in islice(lines.line(author), 4, 6)]
+    assert len(set(stand_ins)) == 8
+
+
+@pytest.mark.parametrize("liar", [0, 99])
+def test_allies_fill_a_late_line_no_more_often_than_the_account_is_charged(liar):
+    """The liar is in the ring, or a guest."""
+    needed, allies = Standard(2, 16), set(range(1, 16))
+    early = Lines(range(100), frozenset(range(100)), needed, needed)
+    lot = Lot(1, bitmap.pack(range(100)), bitmap.pack(range(90)), 15, {})
+    lines = (LateLines(early, lot, coin.to_bytes(2), needed).line(liar) for coin in range(5000))
+    assert sum(needed.is_met(line, allies) for line in lines) < 1.2 * 5000 * capture(90, 15, 2)
+
+
 @pytest.mark.parametrize("members", [40, 100, 1000, 1800])
 def test_a_calm_swarm_needs_a_lead_of_three(members):
     assert Account().lead(members, members * 15 // 100) == 3
 
 
 def test_no_more_pledges_are_charged_than_can_be_lies():
-    lot = Lot(1, bitmap.pack(range(100)), 15, dict.fromkeys(range(102)))
+    lot = Lot(1, bitmap.pack(range(102)), bitmap.pack(range(100)), 15, dict.fromkeys(range(102)))
     assert Pledges(lots=(lot,)).failing({3, 4}).account.failed == 2
     assert Pledges(lots=(lot,)).failing(range(102)).account.failed == 15 + 2
 
@@ -131,6 +193,20 @@ def test_only_the_last_resort_of_new_batches_ends_open_pledges_and_it_is_paid_fo
 def test_a_pledge_stays_open_when_its_author_comes_to_owe_a_smaller_batch(swarm):
     after = redrawn(swarm, lambda state: state.training.efforts.update({AUTHOR: (4, 3)}))
     assert after.effort(AUTHOR) == 4 and AUTHOR in after.pledged and AUTHOR not in after.authors
+
+
+def test_a_failed_pledge_gives_no_other_a_new_line(swarm):
+    guests = [pledge for pledge in swarm.blocks[2].pledges if pledge.signer < 3]
+    old, state = swarm.views[2], swarm.views[2].state.draft()
+    state.trials.marks = {pledge.signer: Mark(0, 0) for pledge in guests}
+    view = View(old.run, old.domain, old.verifier, state)
+    before = ledger.extend(view, ledger.sealed(view, swarm.blocks[2]))
+    state = before.state.draft()
+    state.training.pledges = state.training.pledges.failing({0, AUTHOR})
+    one, other = (
+        v.late_lines(0, b"a coin")[0] for v in (before, View(old.run, old.domain, old.verifier, state))
+    )
+    assert len(one.ring) == 37 and all(list(one.line(peer)) == list(other.line(peer)) for peer in range(40))
 
 
 def test_a_ban_fails_a_pledge(swarm):

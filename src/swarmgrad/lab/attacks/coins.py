@@ -45,6 +45,16 @@ class HoldBack(Attack):
         return [] if isinstance(told, Checked) and told.results[0].author == self.ctx.me else [send]
 
 
+class Coast(Attack):
+    """Pledges its own gradient, which earns it a place in the ring, and then checks nothing."""
+
+    punishable: ClassVar[bool] = False
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        told = statement_in(send.message)
+        return [] if isinstance(told, Checked) and told.results[0].author != self.ctx.me else [send]
+
+
 class Mumble(Attack):
     """Gives the leader its word in a form that no block of pledges can hold."""
 

@@ -268,7 +268,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     resting.note_deliveries(view, state, work)
     before, members = view.state.training, len(view.state.membership.members)
     state.training.credit = credit.after(before.credit, members, work, before.efforts)
-    state.training.pledges = state.training.pledges.ended(1 if work.pledging else -1)
+    pledging.conclude(view, state, 1 if work.pledging else -1)
     dealings.renew(view, state)
     silence.note(view, state, work, roots)
     return membership.count_confirmed(view.run.rules, state, roots, work)
@@ -306,7 +306,10 @@ def _cast(view: View, state: State, block: Block) -> Cast:
     picks = (earlier.picks if earlier else {}) | view.picks
     authors = view.authors.union(earlier.authors if earlier else ()) if view.few_train else frozenset()
     checkers = view.lines.regulars if view.hostile else frozenset()
-    return Cast(view.first_beacon, authors, view.batches * view.few_train, checkers, efforts, picks)
+    benched = earlier.benched if earlier and not block.redraw else frozenset()
+    if cases.justifies_veto(block.entries) and not block.redraw:
+        benched = view.benched - view.terms.unfit
+    return Cast(view.first_beacon, authors, view.batches * view.few_train, checkers, efforts, picks, benched)
 
 
 def extend(view: View, data: bytes, *, vouched: bool = False) -> View:

@@ -50,6 +50,7 @@ class Checker:
         """The numbers of my last report, and of that on my own gradient."""
         self._call = 0, 0, 0
         """The height, the round and the number of the last call."""
+        self._rivals: dict[PeerId, bytes] = {}
         self._pressed: set[PeerId] = set()
         """Those of my authors for whom a leader has called."""
         self._holding = False
@@ -156,7 +157,8 @@ class Checker:
     def _report(self) -> None:
         stage, self._holding = self._stage, False
         for result in [result for result in self._unsent if result.tag]:
-            if self._repeats.doubts(spec := self._spec(result.author), self._claimed(result.author)):
+            claimed = () if result.root == self._rivals.get(result.author) else self._claimed(result.author)
+            if self._repeats.doubts(spec := self._spec(result.author), claimed):
                 self._unsent.remove(result)
                 self._done.discard(result.author)
                 self._duties.append(result.author)
@@ -179,6 +181,8 @@ class Checker:
         self._call = call.height, call.round, call.number
         stage.router.spread(signed.signer, signed)
         wanted = {author: peers for author, peers in call.stand_ins if stage.view.is_checked(author)}
+        self._reports.note_call(wanted)
+        self._rivals = dict(call.rivals)
         mine = [author for author, peers in wanted.items() if me in peers and author != me]
         # A long step has many leaders, and no hostile one may make me throw away what I have begun.
         begun = [spec.peer for spec in islice(self._repeats.jobs, stage.is_long)]

@@ -33,6 +33,7 @@ class Coin:
         self._stage = stage
         self.expected = stage.view.pledging or bool(self._lots)
         """Nobody then begins on an early line unless the leader calls for it."""
+        self._fresh = not self._lots
         self.drawn: dict[int, Way] = {}
         """By lot, the late lines with the lead that confirms a pledged root."""
         self.drawn_at = 0.0
@@ -117,4 +118,6 @@ class Coin:
     def _learn(self, lot: int, coin: bytes) -> None:
         self._coins[lot], self.drawn[lot] = coin, Way(*self._stage.view.late_lines(lot, coin))
         self.drawn_at = self._stage.elapsed
+        if self._fresh and lot == 0:
+            self._stage.time("coin", self.drawn_at)
         self._stage.mark("coin")

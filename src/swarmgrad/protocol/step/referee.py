@@ -87,7 +87,11 @@ class Referee:
         roots = {author: root for author, root in confirmed if root}
         wrong = dict(self._wrong(roots))
         accusations = tuple(self._accuse(word, roots) for word in list(wrong.values())[:MAX_REFUTED])
-        silent = silence.owing(self._stage.view, roots) - self._reports.checking - self._words().keys()
+        silent = silence.owing(self._stage.view, roots)
+        if self._stage.view.few_train:
+            silent -= self._reports.checking.union(self._words())
+        else:
+            silent &= self._stand_ins.shirkers if silent else set()
         refuted = Refuted(accusations) if wrong else None
         kept = all(self._reports.confirms(a, self._reports.pledge(a)) for a in self._stage.view.pledged)
         return Ruling(roots if kept and self._used <= roots.items() else None, refuted, bitmap.pack(silent))

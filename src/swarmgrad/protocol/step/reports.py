@@ -1,7 +1,7 @@
 """The signed results that I have seen for a step's gradients, and what they prove."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from swarmgrad.protocol.consensus.stage import Stage
@@ -35,6 +35,10 @@ class Reports:
         """By author, root and signer."""
         self.checking: set[PeerId] = set()
         """Those who have reported on another's gradient."""
+        self.called: dict[PeerId, set[PeerId]] = {}
+        """By author, the stand-ins of the last call. Otherwise a new leader would ask refusers again."""
+        self.busy_since: dict[PeerId, float] = {}
+        """When each of them was last given an author, or finished one."""
         self.seen: dict[Signed, None] = {}
         self._confirmed: set[tuple[PeerId, bytes]] = set()
         self._specs: dict[PeerId, GradientSpec] = {}
@@ -42,6 +46,11 @@ class Reports:
     def follow(self) -> None:
         """Call after an interlude."""
         self.unpledged = {a: word for a, word in self.unpledged.items() if a not in self._stage.view.pledged}
+
+    def note_call(self, wanted: Mapping[PeerId, Collection[PeerId]]) -> None:
+        known, self.called = self.called, {author: set(peers) for author, peers in wanted.items()}
+        for author, peers in self.called.items():
+            self.busy_since |= dict.fromkeys(peers - known.get(author, set()), self._stage.ctx.now)
 
     def pledge(self, author: PeerId) -> bytes:
         """The root of its open pledge, if it has one. A voter needs few, so each is read when asked for."""
@@ -94,6 +103,9 @@ class Reports:
         self._stage.view.check_signed(signed)
         self.seen[signed] = None
         for place, result in enumerate(results):
+            called = self.called.get(result.author, ())
+            if signer in called and not any(signer in each for each in self.words[result.author].values()):
+                self.busy_since[signer] = self._stage.ctx.now
             self.words[result.author].setdefault(result.root, {}).setdefault(signer, Word(signed, place))
             if result.author != signer:
                 self.checking.add(signer)
@@ -114,6 +126,14 @@ class Reports:
         """Whether most of the checkers that confirm no root of this author's would excuse it."""
         words = self.backers(author, b"").values()
         return 2 * sum(self._results(signed)[place].tag == NEAR_MISS for signed, place in words) > len(words)
+
+    def is_doubted(self, author: PeerId, root: bytes) -> bool:
+        return len(self.dissenters(author, root)) > len(self.backers(author, root).keys() - {author})
+
+    def rival(self, author: PeerId, root: bytes) -> bytes:
+        """The other root that has the most signers, if there is one."""
+        others = {other: len(signers) for other, signers in self.words[author].items() if other != root}
+        return max(filter(None, others), key=others.__getitem__, default=b"")
 
     def ways(self, author: PeerId, root: bytes, *, sure: bool = False) -> list[Way]:
         """In which a root may be confirmed, the quickest first. A pledge's short lead is not `sure`."""

@@ -13,7 +13,8 @@ class Rota:
     def __init__(self, stage: Stage, coin: Coin) -> None:
         self._coin = coin
         self._ctx, self._view, self._lines = (ctx := stage.ctx), (view := stage.view), stage.view.lines
-        self._absent = ctx.down.union(
+        # Beyond a mesh few others know whom I have lost, and a leader would blame them for that.
+        self._absent = (ctx.down if view.meshed or not coin.expected else set()).union(
             peer for peer in (view.quiet | ctx.unheard) - {ctx.me, *view.pledged} if not ctx.is_lively(peer)
         )
         self._absent |= view.silent - {ctx.me}

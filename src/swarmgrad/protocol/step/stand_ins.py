@@ -1,11 +1,14 @@
 """A leader's calls for more checkers, where those at the front of a line are overdue or disagree."""
 
-from collections import Counter
-from collections.abc import Callable, Mapping
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping, Set
+from itertools import chain, count, islice
 from math import inf, sqrt
+from typing import NamedTuple
 
 from swarmgrad.protocol.consensus.pacemaker import BACKOFF
 from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.rules.parts.lines import Standard
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, TIMER_SLACK_SECONDS
 from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.step.rota import Rota
@@ -14,8 +17,49 @@ from swarmgrad.protocol.types.statements import MAX_CALLS, Call
 
 FLOWING = 20
 """Reports are still coming in if one in so many has since my last look."""
-LATE_SLACK = 1.2
-"""A needless stand-in is still busy as the next step begins, and would miss its block of pledges."""
+SLOWER = 1.25
+"""A check takes the slowest of a ring about so many times as long as the middle one."""
+LULL = 0.2
+"""Reports have dried up once none has come for so many checks' times, times the root of their number."""
+OVERDUE = 1.33
+"""In checks' times, since a stand-in last got or finished one."""
+
+
+class Need(NamedTuple):
+    """What would settle one gradient."""
+
+    line: list[PeerId]
+    standard: Standard
+    engaged: Set[PeerId]
+    """Those who have signed the likely outcome, or are at work."""
+    free: Set[PeerId]
+    """The others that may be asked."""
+
+    def recruits(self, load: Counter[PeerId], most: float) -> list[PeerId] | None:
+        """None if those with under `most` checks to make are too few."""
+        front = self.standard.front(
+            self.line, lambda peer: peer in self.engaged or (peer in self.free and load[peer] < most)
+        )
+        return [p for p in front if p not in self.engaged] if self.standard.is_met(self.line, front) else None
+
+
+def share_out(needs: Mapping[PeerId, Need], busy: Counter[PeerId]) -> tuple[dict[PeerId, list[PeerId]], int]:
+    """The recruits for needs that can be met, and the checks that the busiest of them then has.
+
+    To pass over a busy member takes two more further back, but those would only be idle.
+    """
+    for most in count(1):
+        load, chosen = busy.copy(), {}
+        for author, need in needs.items():
+            if need.standard.is_certain:
+                need.line.sort(key=load.__getitem__)
+            if (recruits := need.recruits(load, most)) is None:
+                break
+            chosen[author] = recruits
+            load.update(recruits)
+        else:
+            return chosen, most
+    raise AssertionError
 
 
 class StandIns:
@@ -23,21 +67,43 @@ class StandIns:
 
     def __init__(self, stage: Stage, reports: Reports, on_change: Callable[[], None]) -> None:
         self._stage, self._reports, self._on_change = stage, reports, on_change
-        self._due, self._calls = inf, 0
+        self._due, self._latest, self._calls = inf, 0.0, 0
         self._turn = 0.0
-        """How long one check takes the middle member."""
-        self._late: set[PeerId] = set()
-        self._asked: dict[PeerId, set[PeerId]] = {}
-        """By author."""
+        """How long one check takes."""
+        self._fronts: dict[PeerId, set[PeerId]] = {}
+        """By author, those who need no call."""
         self._expected: set[PeerId] = set()
-        self._coins, self._heard = -1, 0
+        self._duties: defaultdict[PeerId, list[PeerId]] = defaultdict(list)
+        """The authors of those of them who have yet to finish."""
+        self._finished_at = self._lull = 0.0
+        self._coins, self._read, self._finished = -1, 0, 0
 
-    def _follow_coins(self) -> None:
-        """Each brings new duties, so the clock starts again."""
-        if self._coins < len(self._reports.coin.drawn):
-            self._coins, self._due, self._turn = len(self._reports.coin.drawn), inf, 0.0
-            self._asked = Rota(self._stage, self._reports.coin).fronts()
-            self._expected = set().union(*self._asked.values())
+    def _follow(self) -> None:
+        """Each coin brings new duties, so the clock starts again."""
+        reports = self._reports
+        if self._coins < len(reports.coin.drawn):
+            self._coins, self._due, self._turn, self._read = len(reports.coin.drawn), inf, 0.0, 0
+            self._fronts, self._duties = Rota(self._stage, reports.coin).fronts(), defaultdict(list)
+            for author, front in self._fronts.items():
+                for peer in front:
+                    self._duties[peer].append(author)
+            self._expected = set(self._duties)
+        for signed in islice(reversed(reports.seen), len(reports.seen) - self._read):
+            authors = self._duties.get(peer := signed.signer)
+            if authors and not any(self._owing(author, [peer]) for author in authors):
+                del self._duties[peer]
+                self._finished_at = self._stage.ctx.now
+        self._read = len(reports.seen)
+
+    @property
+    def shirkers(self) -> Set[PeerId]:
+        """Those who have not signed the true root of each gradient that needed no call."""
+        self._follow()
+        reports, found = self._reports, set[PeerId]()
+        for author, front in self._fronts.items():
+            if root := reports.confirmed(author):
+                found |= front - reports.backers(author, root).keys()
+        return found
 
     def _wait(self, seconds: float) -> None:
         ctx = self._stage.ctx
@@ -50,92 +116,113 @@ class StandIns:
         view, words = self._stage.view, self._reports.words
         if view.few_train and 2 * sum(bool(words[a]) for a in view.authors) <= len(view.authors):
             return False
+        if self._reports.coin.drawn:
+            return 3 * len(self._duties) <= 2 * len(self._expected)
         return 3 * len(self._reports.checking & self._expected) >= len(self._expected)
 
     def review(self, unsettled: Callable[[], Mapping[PeerId, bytes]], *, awaited: bool) -> None:
         """`unsettled` gives the authors with their roots. Those are `awaited` once the slices are ready."""
-        self._follow_coins()
-        stage, coin = self._stage, self._reports.coin
+        self._follow()
+        stage, ctx, coin = self._stage, self._stage.ctx, self._reports.coin
         leads = (way.standard.lead for way in coin.drawn.values())
         turns = max(leads, default=1 + stage.view.lines.confirming.lead)
-        if not self._turn and self._enough_have_reported():
-            usual = elapsed = stage.elapsed - coin.drawn_at
-            if coin.drawn:
-                # Some reports are of earlier coins, and a leader that is new has only now got them.
-                own = turns * stage.ctx.gradient_seconds or usual
-                first = max(stage.height, stage.view.state.training.pledges.lots[-1].height + 1)
-                longest = own * LATE_SLACK if stage.round or stage.view.height > first else inf
-                usual = LATE_SLACK * min(max(usual, own / LATE_SLACK), longest)
-            elif stage.round or stage.view.height > stage.height:
+        if self._turn or not self._enough_have_reported():
+            if awaited and self._due == inf:
+                self._wait(max(ctx.step_seconds, turns * ctx.gradient_seconds))
+        elif coin.drawn:
+            # My own machine may be far from most. A coin takes their gradients and a block.
+            tossing = ctx.pace.typical("coin", ctx.step_seconds / turns)
+            self._turn = min(max(SLOWER * ctx.gradient_seconds, tossing / 2), tossing)
+            self._latest = ctx.now + (1 + turns / 4) * self._turn
+            self._wait(max(coin.drawn_at + BACKOFF * self._turn - stage.elapsed, 0))
+        else:
+            usual = stage.elapsed
+            if stage.round or stage.view.height > stage.height:
                 # The reports have only now been passed on to me, so I go by my own machine.
-                usual = min(usual, max(turns * stage.ctx.gradient_seconds, stage.marks.get("tiles", usual)))
+                usual = min(usual, max(turns * ctx.gradient_seconds, stage.marks.get("tiles", usual)))
             self._turn = max(usual / turns, TIMER_SLACK_SECONDS)
             trying = any(case.panels for case in stage.view.state.trials.cases.values())
-            self._wait(max(usual + usual / sqrt(4 * turns) + trying * self._turn - elapsed, 0))
-        elif awaited and self._due == inf:
-            self._wait(max(stage.ctx.step_seconds, turns * stage.ctx.gradient_seconds))
-        if stage.ctx.now + TIMER_SLACK_SECONDS >= self._due and self._calls < MAX_CALLS:
+            self._wait(max(usual + usual / sqrt(4 * turns) + trying * self._turn - stage.elapsed, 0))
+            self._latest = self._due + turns // 4 * self._turn
+        self._lull = LULL * sqrt(turns) * self._turn
+        if ctx.now + TIMER_SLACK_SECONDS >= self._due and self._calls < MAX_CALLS:
             self._call(unsettled())
 
-    def _is_premature(self) -> bool:
-        """While reports still pour in, a call would heap long lines' work on the few who are done."""
-        heard, before, expected = (
-            len(self._reports.checking & self._expected),
-            self._heard,
-            len(self._expected),
-        )
-        self._heard, long = heard, not self._stage.view.lines.confirming.is_certain
-        if waiting := long and 4 * heard < 3 * expected and FLOWING * (heard - before) >= expected:
-            self._due = inf
-            self._wait(self._turn / 2)
-        return waiting
+    def _respite(self) -> float:
+        """While reports still come in. A needless stand-in would be busy as the next step begins."""
+        now, before, expected = self._stage.ctx.now, self._finished, len(self._expected)
+        done = self._finished = expected - len(self._duties)
+        if now < self._latest and self._duties and self._is_long:
+            lull = (now if 3 * done < 2 * expected else self._finished_at) + self._lull
+            return min(lull, self._latest) - now
+        pouring = 4 * done < 3 * expected and FLOWING * (done - before) >= expected
+        return self._turn / 2 * (pouring and self._is_long)
+
+    @property
+    def _is_long(self) -> bool:
+        """In a small swarm any checkers will do, and few are needed."""
+        return bool(self._reports.coin.drawn) or not self._stage.view.lines.confirming.is_certain
 
     def _call(self, unsettled: Mapping[PeerId, bytes]) -> None:
-        stage, reports, rota, load = (
-            self._stage,
-            self._reports,
-            Rota(self._stage, self._reports.coin),
-            Counter[PeerId](),
-        )
-        if not unsettled or self._is_premature():
+        stage, ctx, reports = self._stage, self._stage.ctx, self._reports
+        if not unsettled:
             return
-        self._late = self._expected - reports.checking
-        for author in unsettled:
-            self._late |= self._asked.get(author, set()).difference(*reports.words[author].values())
-        stand_ins = tuple(
-            (author, self._choose(rota, author, root, load)) for author, root in unsettled.items()
-        )
-        self._due, self._calls = inf, self._calls + 1
-        turn = max(self._turn, min(stage.ctx.gradient_seconds, stage.ctx.step_seconds))
-        self._wait((max(load.values(), default=1) + BACKOFF**self._calls / 3) * turn)
-        stage.ctx.send(
-            [stage.ctx.me], stage.ctx.sign(Call(stage.view.height, stage.round, self._calls, stand_ins))
-        )
+        self._due = inf
+        if (respite := self._respite()) > 0:
+            self._wait(respite)
+            return
+        if not (self._turn and reports.coin.drawn):
+            self._turn = max(self._turn, min(ctx.gradient_seconds, ctx.step_seconds))
+        stand_ins = tuple((author, tuple(peers)) for author, peers in self._choose(unsettled).items())
+        rivals = tuple((a, rival) for a, root in unsettled.items() if (rival := reports.rival(a, root)))
+        self._calls, self._latest = self._calls + 1, 0
+        self._wait((1 + BACKOFF**self._calls / 3) * self._turn)
+        ctx.send([ctx.me], ctx.sign(Call(stage.view.height, stage.round, self._calls, stand_ins, rivals)))
 
-    def _choose(self, rota: Rota, author: PeerId, root: bytes, load: Counter[PeerId]) -> tuple[PeerId, ...]:
-        """As many as would settle it the way that most have gone so far."""
-        reports = self._reports
-        backers, dissenters = reports.backers(author, root).keys(), reports.dissenters(author, root).keys()
-        side, (lines, standard) = backers - {author}, reports.ways(author, root)[0]
-        if len(dissenters) > len(side):
-            side, standard = set(dissenters), reports.doubting(lines)
-            if not standard.is_certain:
-                # Each of its allies that I ask undoes one dissenter, which would take one call after another.
-                standard = standard._replace(lead=min(standard.lead * 3 // 2, standard.certain))
-        # Where any will do, those with the least to do go first.
-        line = (
-            sorted(lines.line(author), key=load.__getitem__)
-            if standard.is_certain
-            else list(lines.line(author))
-        )
+    def _owing(self, author: PeerId, asked: Iterable[PeerId]) -> set[PeerId]:
+        return set(asked).difference(*self._reports.words[author].values())
 
-        def is_quick(peer: PeerId) -> bool:
-            untried = not (peer in backers or peer in dissenters or peer in self._late)
-            return peer in side or (untried and rota.counts_on(peer, author))
+    def _unreliable(self, unsettled: Mapping[PeerId, bytes]) -> set[PeerId]:
+        """The overdue, and the losing side of each dispute, since liars sign nothing against each other."""
+        reports, found = self._reports, self._expected - self._reports.checking
+        overdue = self._stage.ctx.now - OVERDUE * self._turn
+        for author, root in unsettled.items():
+            found |= self._owing(author, self._fronts.get(author, ()))
+            called = self._owing(author, reports.called.get(author, ()))
+            found |= {peer for peer in called if reports.busy_since[peer] < overdue}
+            if self._is_long:
+                doubted = reports.is_doubted(author, root)
+                found.update(reports.backers(author, root) if doubted else reports.dissenters(author, root))
+        return found
 
-        if not standard.is_met(line, front := standard.front(line, is_quick)):
-            front = line[: lines.reach * (1 + self._calls)]
-        chosen = tuple(peer for peer in front if not (peer in backers or peer in dissenters))
-        self._asked.setdefault(author, set()).update(chosen)
-        load.update(chosen)
+    def _choose(self, unsettled: Mapping[PeerId, bytes]) -> dict[PeerId, list[PeerId]]:
+        """As many as would settle each the way that most have gone so far."""
+        reports, rota = self._reports, Rota(self._stage, self._reports.coin)
+        unreliable, needs, chosen = self._unreliable(unsettled), {}, {}
+        for author, root in unsettled.items():
+            side, (lines, standard) = reports.backers(author, root), reports.ways(author, root)[0]
+            if reports.is_doubted(author, root):
+                side, standard = reports.dissenters(author, root), reports.doubting(lines)
+            line = list(islice(lines.line(author), None if standard.is_certain else 3 * lines.reach))
+            free = {peer for peer in self._owing(author, line) - unreliable if rota.counts_on(peer, author)}
+            asked = self._owing(author, reports.called.get(author, ()))
+            need = Need(line, standard, side.keys() | (asked & free), free)
+            if need.recruits(Counter(), inf) is None:
+                front = islice(lines.line(author), lines.reach * (1 + self._calls))
+                chosen[author] = sorted(asked | self._owing(author, front))
+            else:
+                needs[author], chosen[author] = need, sorted(asked)
+        recruits, most = share_out(needs, load := Counter(chain(*chosen.values())))
+        load.update(chain(*recruits.values()))
+        for author, need in needs.items():
+            chosen[author] += recruits[author]
+            if reports.is_doubted(author, unsettled[author]) or unreliable.intersection(chosen[author]):
+                # Each attacker that I ask undoes one check, which would take one call after another.
+                ample = need.standard._replace(
+                    lead=min(need.standard.lead * 4 // 3 + 1, need.standard.certain)
+                )
+                engaged = need.engaged | set(recruits[author])
+                spares = need._replace(standard=ample, engaged=engaged).recruits(load, most) or []
+                chosen[author] += spares
+                load.update(spares)
         return chosen

@@ -141,7 +141,7 @@ class Work(Record, frozen=True):
     pledging: bool = False
     """Its leader finds that pledges would save time."""
     silent: Bitmap = b""
-    """In a run of rounds, those who owed the leader a result and gave none."""
+    """Where few train or lines are late, those who owed the leader a result and gave none."""
 
     @property
     def digests(self) -> tuple[bytes, ...]:

@@ -210,6 +210,8 @@ class Call(Statement, frozen=True):
     round: Count
     number: Annotated[int, Meta(ge=1, le=MAX_CALLS)]
     stand_ins: Annotated[tuple[tuple[MemberId, Peers], ...], Meta(max_length=MAX_AUTHORS)]
+    rivals: Annotated[tuple[tuple[MemberId, Digest], ...], Meta(max_length=MAX_AUTHORS)] = ()
+    """Roots that checkers have signed against these authors'. Whoever gets the same need not doubt it."""
 
 
 class Query(Statement, frozen=True):

@@ -44,3 +44,5 @@ class Cast(Struct, frozen=True):
     """All that have been present at some time of the step, unless nobody can be hostile."""
     efforts: dict[PeerId, int]
     picks: dict[PeerId, tuple[Pick, ...]]
+    benched: frozenset[PeerId] = frozenset()
+    """Those who sat out before a veto. If it set a liar free, one veto could follow another."""

@@ -7,7 +7,7 @@ the others by the *lead*. journal/lines.md has the arithmetic.
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from fractions import Fraction
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from itertools import chain, islice
 from math import ceil, prod
 from typing import NamedTuple
@@ -74,7 +74,7 @@ class Standard(NamedTuple):
         return chosen
 
 
-@cache
+@lru_cache(maxsize=1024)
 def standard(seats: int, allies: int, odds: Fraction, fewest: int = 1) -> Standard:
     """For a line of so many seats, which a lie may win at these odds. The `fewest` catch a faulty machine."""
     certain = max(allies + 1, min(fewest, seats))

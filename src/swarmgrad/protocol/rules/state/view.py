@@ -28,12 +28,11 @@ from swarmgrad.protocol.rules.parts.lines import (
     step_odds,
     trainer_count,
 )
-from swarmgrad.protocol.rules.parts.pledges import MAX_LOTS
+from swarmgrad.protocol.rules.parts.pledges import MAX_LOTS, LateLines
 from swarmgrad.protocol.rules.state import clock, roll
 from swarmgrad.protocol.rules.state.batches import Picks, draw, made_up
 from swarmgrad.protocol.rules.state.leaders import LIVELY_BLOCKS, LeaderOrder, leader_order
 from swarmgrad.protocol.rules.state.state import LedgerEvent, State
-from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Certificate, Phase, Signed, require
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId, Run
 from swarmgrad.protocol.types.signing import Domain
@@ -222,6 +221,7 @@ class View:
             return terms.benched
         suspended = self.state.suspended("contributor") | self.state.suspended("author")
         suspended |= self.state.training.pledges.outdated
+        suspended.update(self.state.training.cast.benched if self.state.training.cast else ())
         if not (self.state.membership.redraws or self.state.trials.idle_blocks):
             # Vetoes use up a suspension, and a second lie in the step of a mark would cost nothing.
             suspended |= {
@@ -309,8 +309,18 @@ class View:
         """By a late line. Rounds are checked while they are trained, and inexact work needs its author."""
         if self.few_train or not self.run.calibration.exact:
             return 0
-        late = self.state.training.pledges.account.lead(len(self.lines.regulars), self.hostile)
+        late = self.state.training.pledges.account.lead(len(self.lines.regulars), self.at_large)
         return max(self.lines.confirming.lead - late, 0)
+
+    @property
+    def at_large(self) -> int:
+        """The most hostile in a late ring. Each ban takes off one, and each admission may bring one back.
+
+        Bans take off half at most, in case faulty machines were among them.
+        """
+        membership = self.state.membership
+        left = len(membership.members) - len(membership.banned) - self.state.training.pledges.honest
+        return min(max(left, (self.hostile + 1) // 2), self.hostile)
 
     @cached_property
     def pledging(self) -> bool:
@@ -325,10 +335,8 @@ class View:
         if (number, coin) not in self.late:
             pledges, early = self.state.training.pledges, self.lines
             lot, certain = pledges.lots[number], early.overruling.certain
-            drawn = frozenset(bitmap.unpack(lot.checkers))
             full = Standard(standards(*lot.ring, self.places, self.odds)[1].lead, certain)
-            ring = draw_ring(drawn.union(early.ring), coin)
-            lines = Lines(ring, drawn | early.checkers, full, full, reserves=early.checkers - drawn)
+            lines = LateLines(early, lot, coin, full)
             self.late[number, coin] = lines, Standard(pledges.account.lead(*lot.ring), certain)
         return self.late[number, coin]
 

@@ -4,10 +4,12 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from swarmgrad.protocol.rules.parts.pledges import Lot
+from swarmgrad.protocol.rules.parts.lines import SLOW_ONE_IN
+from swarmgrad.protocol.rules.parts.pledges import MOST_FAVOUR, Lot, Pledges
+from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import bounds, gradients
+from swarmgrad.protocol.rules.training import bounds, gradients, silence
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Block, Refuted, Signed, encode, require
@@ -49,12 +51,13 @@ def _restore(view: View, pledge: Signed, state_hash: bytes) -> Signed:
 
 def _checkers(view: View, authors: set[PeerId]) -> frozenset[PeerId]:
     """Those who have just shown that they are quick. Any choice is safe: all the hostile count as in it."""
-    voters = view.lines.regulars
+    voters, lots = view.lines.regulars, view.state.training.pledges.lots
+    if lots and SLOW_ONE_IN * len(authors) <= len(view.pledged):
+        return frozenset(bitmap.unpack(lots[-1].checkers))
     awake = voters & authors.union(view.pledged)
-    quick = frozenset(peer for peer in awake if view.effort(peer) == FULL_EFFORT)
-    return next(
-        (ring for ring in (quick, awake) if len(ring) > max(len(voters) / 2, 3 * view.hostile)), voters
-    )
+    quick = frozenset(p for p in awake if view.effort(p) == FULL_EFFORT and p not in view.state.trials.marks)
+    rings = quick - silence.timed_out(view.state), quick, awake
+    return next((ring for ring in rings if len(ring) > max(len(voters) / 2, 3 * view.hostile)), voters)
 
 
 def enter(view: View, state: State, block: Block, *, vouched: bool) -> None:
@@ -65,7 +68,7 @@ def enter(view: View, state: State, block: Block, *, vouched: bool) -> None:
     for word in () if vouched else words.values():
         require(shorten(view, word), "a pledge that could not be refuted")
         view.check_signed(word)
-    lot = Lot(state.height, bitmap.pack(_checkers(view, authors)), view.hostile, words)
+    lot = Lot(state.height, bitmap.pack(authors), bitmap.pack(_checkers(view, authors)), view.at_large, words)
     state.training.pledges = replace(state.training.pledges, lots=(*state.training.pledges.lots, lot))
 
 
@@ -74,11 +77,22 @@ def _refuted(block: Block) -> Collection[int]:
     return {read_as(signed, Accusation).statement.signer for entry in entries for signed in entry.accusations}
 
 
+def conclude(view: View, state: State, opinion: int = 0) -> None:
+    """Call at a new draw, once each pledge is confirmed or charged. `opinion` is that of a step's leader."""
+    run, pledges = view.run, state.training.pledges
+    state.training.pledges = Pledges(
+        pledges.account.aged(max(run.steps, view.state.training.step + 1) - run.start),
+        favour=max(-MOST_FAVOUR, min(pledges.favour + opinion, MOST_FAVOUR)),
+        honest=max(pledges.honest, roll.size(view.state) - roll.hostile(run.rules, view.state)),
+    )
+
+
 def carry_over(view: View, state: State, block: Block) -> None:
     """Call last, for a block that ends an exchange without a step. A new draw fails all that is open."""
     pledges = state.training.pledges
     if state.training.cast is None:
-        state.training.pledges = pledges.failing(view.pledged).ended()
+        state.training.pledges = pledges.failing(view.pledged)
+        conclude(view, state)
     elif pledges.lots:
         caught = view.pledged.keys() & {*_refuted(block), *state.membership.banned}
         after = View(view.run, view.domain, view.verifier, state)

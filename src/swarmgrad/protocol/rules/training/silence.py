@@ -27,10 +27,15 @@ def _slow(view: View, state: State) -> set[PeerId]:
     return {p for p in view.lines.checkers if state.effort_of(p)[0] < FULL_EFFORT or p in state.trials.marks}
 
 
+def timed_out(state: State) -> set[PeerId]:
+    return {peer for peer, record in state.training.silences.items() if state.training.step < record.until}
+
+
 def owing(view: View, confirmed: Iterable[PeerId]) -> set[PeerId]:
-    """The trainers, and the fronts of confirmed rounds' lines."""
+    """The trainers and the fronts of confirmed rounds' lines, or else the rings of late lines."""
     if not view.few_train:
-        return set()
+        lots = view.state.training.pledges.lots
+        return {peer for lot in lots for peer in bitmap.among(lot.checkers, view.grid.voters)}
     lines, authors = view.lines, view.authors
     fronts = (islice(lines.line(author), lines.standard(author).lead) for author in confirmed)
     return set(authors.union(*fronts) & lines.regulars) - _slow(view, view.state)
@@ -40,12 +45,12 @@ def note(view: View, state: State, work: Work, confirmed: Iterable[PeerId]) -> N
     """Call once the step is counted."""
     training, owed, named = state.training, owing(view, confirmed), set(bitmap.unpack(work.silent))
     require(named <= owed and not work.silent.endswith(b"\0"), "a silent member that owed nothing")
-    if not view.few_train:
+    if not (view.few_train or owed):
         return
     records, step = training.silences, training.step
     for peer in records.keys() - view.grid.voters:
         del records[peer]
-    room = view.hostile - sum(step < record.until for record in records.values())
+    room = view.hostile - len(timed_out(state))
     for peer in sorted(owed, key=view.lines.place.__getitem__):
         strikes, until, since = records.pop(peer, Silence(0, 0, 0))
         if step >= until and peer not in named:
@@ -56,6 +61,8 @@ def note(view: View, state: State, work: Work, confirmed: Iterable[PeerId]) -> N
             room, until, since = room - 1, step + min(steps, LONGEST_STEPS), state.height
         if strikes > 0:
             records[peer] = Silence(strikes, until, since)
+    if not view.few_train:
+        return
     known = state.height - (0 if view.lines.overruling.is_certain else NOTICE_BLOCKS)
     slow = _slow(view, state)
     training.slow = slow if SLOW_ONE_IN * len(slow) <= len(view.lines.checkers) else set()
