@@ -49,7 +49,6 @@ def run_peer(args: argparse.Namespace, start: Barrier) -> dict[str, list[float]]
         "preview": preview,
         "apply": lambda: twin.apply(codec, slices, RADIUS),
         "hash alone": model.state_hash,
-        "gap": lambda: codec.gaps(0, codec.take(0, gradient), inputs[0]),
     }
     seconds = defaultdict(list)
     start.wait()

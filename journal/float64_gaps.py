@@ -1,44 +1,62 @@
-"""How far apart are honest packings on unlike machines, in float32 and in float64?
+"""How often do unlike machines pack a gradient in float64 to different bytes?
 
     python journal/float64_gaps.py
 
 The models train here, and other processes repeat 8 batches at several steps. A row gives, for one kind of
-machine, how many packings of 8 bits are the same, how many would count, and the median and the worst share
-of levels that differ. In float32, "count" means that each value is within 4e-5 of its size.
+machine, how many packings of 8 bits differ without a grain and with it. That is too rare to count, so it also
+gives the chance of it, from each value's true difference and the width of its level, at the first step and at
+the worst. Last come the largest difference, as a share of what a judge allows, and the share of gradients
+about which a judge is sure.
 """
 
 import os
 import pickle
 import subprocess
 import sys
-import time
-from collections import Counter
-from contextlib import nullcontext
 from itertools import product
+from types import SimpleNamespace
 
 import numpy as np
 import torch
-from fitted_gaps import BATCHES, LABELS, MODELS, POINTS
 from torch import nn
 from torch.nn.utils import parameters_to_vector, vector_to_parameters
-from torch.utils._python_dispatch import TorchDispatchMode
 
-from swarmgrad.node.compute.counting import counts, without_noise
+from swarmgrad.node.compute import last_digits
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.numeric.specs import Precision
-from swarmgrad.protocol.rules.trials.claims import slack
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.tasks.builtin.text_model import ByteTransformer
 from swarmgrad.tasks.builtin.text_options import TextOptions
 from swarmgrad.tasks.pytorch.float64 import widening
 from swarmgrad.tasks.twin import OLD_PROCESSOR
 
+LEVEL = 0.03
+"""A level of 8 bits is about this share of its value wide."""
 MACHINES = {
-    "3 threads": {"THREADS": "3"},
-    "AVX2": {"ATEN_CPU_CAPABILITY": "avx2", "MKL_CBWR": "AVX2", "ONEDNN_MAX_CPU_ISA": "AVX2"},
+    "AVX2": {"THREADS": "2", "ATEN_CPU_CAPABILITY": "avx2", "MKL_CBWR": "AVX2", "ONEDNN_MAX_CPU_ISA": "AVX2"},
     "SSE4.1": OLD_PROCESSOR,
-    "TF32": {"BITS": "10"},
-    "bfloat16": {"BITS": "7"},
 }
+BATCHES = 8
+torch.manual_seed(1)
+LABELS = torch.arange(256) % 20
+POINTS = torch.randint(-64, 64, (20, 16))[LABELS] / 32 + torch.randint(-64, 64, (256, 16)) / 256
+MODELS = {
+    "shallow": [nn.Linear(16, 64), nn.Tanh()],
+    "deep": [nn.Linear(16, 64), *(part for _ in range(5) for part in (nn.GELU(), nn.Linear(64, 64)))],
+    "transformer": [
+        *(nn.Unflatten(1, (4, 4)), nn.Linear(4, 16)),
+        *(nn.TransformerEncoderLayer(16, 2, 64, 0.0, "gelu", batch_first=True), nn.Flatten()),
+    ],
+    "wide": [nn.Linear(16, 512), nn.GELU(), nn.Linear(512, 512), nn.GELU(), nn.Linear(512, 64), nn.Tanh()],
+}
+MODELS = {name: nn.Sequential(*parts, nn.Linear(64, 20)) for name, parts in MODELS.items()}
+
+
+class Cosines(nn.Linear):
+    def forward(self, x: torch.Tensor) -> torch.Tensor:
+        return 30 * nn.functional.normalize(x) @ nn.functional.normalize(self.weight).T
+
+
+MODELS["cosine"] = nn.Sequential(nn.Linear(16, 64), nn.LayerNorm(64), Cosines(64, 20, bias=False))
 
 
 class Tokens(nn.Embedding):
@@ -58,20 +76,7 @@ MODELS["conv"] = nn.Sequential(
     *(nn.Unflatten(1, (1, 4, 4)), nn.ConvTranspose2d(1, 32, 4, 4), nn.BatchNorm2d(32), nn.ReLU()),
     *(nn.Conv2d(32, 32, 3), nn.ReLU(), nn.MaxPool2d(2), nn.Flatten(), nn.Linear(32 * 49, 20)),
 )
-
-
-class Coarse(TorchDispatchMode):
-    """Rounds the float32 operands of each product, as a GPU's tensor cores may."""
-
-    def __torch_dispatch__(self, op, types, args=(), kwargs=None):
-        def cut(x):
-            if not (isinstance(x, torch.Tensor) and x.dtype == torch.float32):
-                return x
-            unit = 1 << 23 - int(os.environ["BITS"])
-            return (x.view(torch.int32) + unit // 2 & -unit).view(torch.float32)
-
-        multiplies = any(word in op.__name__ for word in ("mm", "convolution"))
-        return op(*(map(cut, args) if multiplies else args), **(kwargs or {}))
+MODELS["10M"], STEPS["10M"] = ByteTransformer(TextOptions(384, 6, 32), 0), (1,)
 
 
 def loss(model, batch):
@@ -81,14 +86,11 @@ def loss(model, batch):
     return nn.functional.cross_entropy(model(POINTS[batch::BATCHES]), LABELS[batch::BATCHES])
 
 
-def gradient(name, point, batch, wide):
-    weights = list(MODELS[name].parameters())
-    vector_to_parameters(torch.tensor(point, dtype=torch.float64 if wide else None), weights)
-    with Coarse() if "BITS" in os.environ else nullcontext(), widening() if wide else nullcontext():
-        found = parameters_to_vector(
-            x.contiguous() for x in torch.autograd.grad(loss(MODELS[name], batch), weights)
-        )
-    return found.float().numpy()
+def gradient(name, point, batch):
+    vector_to_parameters(torch.tensor(point).double(), weights := list(MODELS[name].parameters()))
+    with widening():
+        parts = torch.autograd.grad(loss(MODELS[name], batch), weights)
+    return torch.cat([part.ravel() for part in parts]).numpy()
 
 
 def points(name):
@@ -97,44 +99,46 @@ def points(name):
     for step in range(1, max(STEPS[name]) + 1):
         if step in STEPS[name]:
             yield point.numpy().copy()
-        point.grad = torch.from_numpy(gradient(name, point.numpy(), step % BATCHES, wide=True))
+        point.grad = torch.from_numpy(gradient(name, point.numpy(), step % BATCHES)).float()
         optimizer.step()
 
 
-def compare(own, theirs, wide, unsure):
-    codec = Codec(len(own), 1, Precision(8, 8, 8))
-    (mine,), (given,) = (codec.encode(without_noise(x, len(x)) if wide else x, b"") for x in (own, theirs))
-    differing = np.mean(codec.decode("input", 0, mine) != codec.decode("input", 0, given))
-    if wide:
-        return not differing, counts(codec, own, len(own), [given], b"", lambda: unsure), differing
-    near = codec.gaps(0, values := codec.take(0, own), given) <= slack(values, 4e-5)
-    return not differing, near.all() or not differing, differing
+def compare(own, theirs, radius):
+    run = SimpleNamespace(
+        task=SimpleNamespace(arithmetic="float64"),
+        calibration=SimpleNamespace(radius=radius, trainable=len(own)),
+        optimizer=OptimizerSpec(),
+    )
+
+    def packed(values):
+        return bytes(Codec(len(own), 1, Precision(8, 8, 8)).encode(values, b"")[0])
+
+    pair = own.astype(np.float32), theirs.astype(np.float32)
+    mine, given = (packed(last_digits.settled(run, each)) for each in pair)
+    gaps, sizes = np.abs(own - theirs), np.abs(own)
+    grain = last_digits.COARSEST_GRAIN
+    chance = (gaps / np.maximum(sizes * LEVEL, grain))[sizes > grain / 4].sum()
+    allowed = sizes * last_digits.LAST_DIGITS / 2 + last_digits.LASTING_ERROR * max(1, radius)
+    sure = all(packed(each) == mine for each in last_digits.extremes(run, pair[0]))
+    return packed(pair[0]) != packed(pair[1]), mine != given, chance, (gaps / allowed).max(), sure
 
 
 def main():
-    jobs = [(name, *rest) for name in MODELS for rest in product(list(points(name)), range(BATCHES), (0, 1))]
-    own, seconds, lengths = [], Counter(), {}
-    for job in jobs:
-        began = time.process_time()
-        own.append(gradient(*job))
-        seconds[job[0], job[3]] += (time.process_time() - began) * (job[2] > 0)
-        lengths.setdefault(job[0], []).append(float(np.linalg.norm(own[-1].astype(float))))
-    for name, sizes in lengths.items():
-        cost = seconds[name, 1] / seconds[name, 0]
-        print(
-            f"{name}: float64 takes {cost:.1f} times as long; gradients fall to {min(sizes) / sizes[0]:.0e}"
-        )
-    for machine, variables in MACHINES.items():
-        command, rows = [sys.executable, __file__, "serve"], {}
+    trained = {name: list(points(name)) for name in MODELS}
+    for name, (machine, variables) in product(MODELS, MACHINES.items()):
+        jobs = list(product([name], trained[name], range(BATCHES)))
+        command = [sys.executable, __file__, "serve"]
         reply = subprocess.check_output(command, input=pickle.dumps(jobs), env=os.environ | variables)
-        for (name, *_, wide), mine, theirs in zip(jobs, own, pickle.loads(reply), strict=True):
-            rows.setdefault(name, ([], []))[wide].append(compare(mine, theirs, wide, lengths[name][0]))
-        for name, kinds in rows.items():
-            cells = (
-                f"{int(same.sum()):2} {int(near.sum()):2} {np.median(share):7.1e} {share.max():7.1e}"
-                for same, near, share in map(np.transpose, kinds)
-            )
-            print(f"{machine:9} {name:11} of {len(kinds[0])}: float32", "  float64 ".join(cells), flush=True)
+        radius = 2 * np.linalg.norm(gradient(*jobs[0]))
+        rows = [compare(gradient(*job), x, radius) for job, x in zip(jobs, pickle.loads(reply), strict=True)]
+        raw, settled, chance, used, sure = np.transpose(rows)
+        chances = chance.reshape(-1, BATCHES).mean(1)
+        print(
+            f"{name:11} {len(jobs[0][1]):10,} {machine:6} of {len(jobs):2}:",
+            f"{raw.sum():2.0f} {settled.sum():2.0f}",
+            f"{chances[0]:.0e} {chances.max():.0e} {used.max():.0e} {sure.mean():.0%}",
+            flush=True,
+        )
 
 
 if __name__ == "__main__":

@@ -195,11 +195,12 @@ def test_a_follower_is_told_if_few_members_will_decide(pair):
     assert "only 1 of its 2 members decide until then: you must trust them" in told
 
 
-def test_a_follower_is_told_of_looser_audits(pair):
+def test_a_follower_is_told_of_looser_clipping(pair):
     run = decode_run(pair.successor(pair.organizer))
-    loose = replace(run, calibration=replace(run.calibration, suspend_gap=0.5))
+    loose = replace(run, calibration=replace(run.calibration, radius_cap=1e9))
     follow(pair.member, loose.encode(), (told := []).extend)
-    assert [line for line in told if "grows" in line] == ["the error that audits allow grows from 0 to 0.5"]
+    (line,) = [line for line in told if "grows" in line]
+    assert line.startswith("the largest clipping radius") and line.endswith("to 1e+09")
 
 
 def test_a_member_that_has_lost_its_disk_comes_back_with_an_invitation_to_an_earlier_run(pair):

@@ -16,10 +16,10 @@ from swarmgrad.protocol.rules.trials import fitness
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 
 
-@pytest.fixture(params=[True, False], ids=["exact", "inexact"])
+@pytest.fixture(params=[True, False], ids=["exact", "float64"])
 def exact(request, monkeypatch):
     monkeypatch.setattr(SyntheticTask, "bit_reproducible", request.param)
-    return request.param
+    monkeypatch.setattr(SyntheticTask, "in_float64", not request.param)
 
 
 def alter(host, change):
@@ -122,8 +122,7 @@ def test_jurors_that_get_the_root_which_the_accuser_names_compute_it_once():
     assert swarm.run_until(lambda: 13 in marks(swarm), 60) and not any(again)
 
 
-def test_a_checker_that_copies_roots_is_banned(exact, request):
-    request.applymarker(pytest.mark.xfail(not exact, reason="its results have no tags", strict=True))
+def test_a_checker_that_copies_roots_is_banned(exact):
     swarm = WatchedSwarm(14, hostile=[13], attack="echo")
     swarm.run_until(lambda: swarm.checker.view.state.membership.banned or swarm.step > 30, 60)
     assert swarm.checker.view.state.membership.banned == {13}

@@ -81,7 +81,6 @@ def test_the_next_leader_cannot_call_off_the_checks_of_this_round():
     assert attempts >= 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="checkers give up on an author that is swamped")
 def test_a_leader_cannot_swamp_an_honest_author_of_a_task_that_is_not_exact(monkeypatch):
     """Hostile leaders overlook all that confirms member 0."""
 

@@ -87,12 +87,6 @@ def test_a_lie_is_kept_out_whatever_its_author_tells_the_checkers(monkeypatch, a
     assert skirmish.lies and redone(skirmish) == 1 and not used(skirmish, skirmish.lies)
 
 
-def test_gradients_that_nobody_can_check_hold_up_ever_fewer_steps(monkeypatch):
-    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
-    skirmish = Skirmish("swarmgrad.lab.attacks.checks:Coy", 14, 40, gradient_seconds=1).run()
-    assert redone(skirmish) == 3 and not used(skirmish, skirmish.attackers) and not skirmish.banned
-
-
 @pytest.mark.parametrize("attack", ["shirk", "favour", "frame"])
 def test_checkers_have_no_say_in_whose_gradients_count(attack):
     skirmish = Skirmish(attack, 20, 6, gradient_seconds=1).run()

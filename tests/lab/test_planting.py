@@ -2,17 +2,12 @@
 
 import random
 
-import numpy as np
 import pytest
 
 pytest.importorskip("torch")
 
 from swarmgrad.lab.planting.plot import Scheme, plant
 from swarmgrad.lab.planting.trigger import HARMLESS
-from swarmgrad.numeric.codec import Codec
-from swarmgrad.numeric.specs import Precision
-from swarmgrad.protocol.rules.trials.claims import slack
-from swarmgrad.tasks.founding.calibrate import TOLERANCE
 
 WORDS = "strangers pool their machines to train one model with no server that anyone trusts"
 SMALL = {"peers": 14, "steps": 40, "width": 32, "context": 16, "at": 15}
@@ -40,17 +35,9 @@ def test_liars_that_are_caught_leave_no_backdoor(outcome):
     assert outcome.weight == 0
 
 
+@pytest.mark.parametrize("arithmetic", ["plain", "float64"])
 @pytest.mark.parametrize("size", [0.0019, 0.0003])
-def test_no_bias_counts_in_float64_although_it_is_too_small_for_a_ban(text, size):
-    scheme = Scheme(**SMALL | {"steps": 12, "at": 3}, tactic="bias", size=size, arithmetic="float64")
+def test_no_bias_counts_in_a_task_that_is_not_exact(text, size, arithmetic):
+    scheme = Scheme(**SMALL | {"steps": 12, "at": 3}, tactic="bias", size=size, arithmetic=arithmetic)
     found = plant(text, scheme)
-    assert found.lies >= found.liars == 2
-    assert found.weight == found.banned == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each value has a tolerance of its own")
-def test_a_checker_refuses_the_bias_that_plants_a_trigger_in_a_long_run():
-    draws, codec = np.random.default_rng(0), Codec(1 << 16, 1, Precision())
-    true, wish = draws.standard_normal((2, codec.floats), np.float32)
-    (sent,) = codec.encode(true + 0.002 * np.abs(true) * np.sign(wish), b"seed")
-    assert not codec.fits(0, true, slack(true, TOLERANCE, accusing=True), sent, b"seed")
+    assert found.lies >= found.liars == 2 and found.weight == 0

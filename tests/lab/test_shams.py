@@ -2,29 +2,8 @@
 
 import pytest
 
-from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.disputes import juror
 from swarmgrad.protocol.disputes.exhibits import Exhibits
-from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.tasks.builtin.synthetic import SyntheticTask
-
-
-def test_a_jury_recomputes_nothing_until_it_has_the_exhibit(monkeypatch):
-    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
-    skirmish = Skirmish("sham", peers=20, steps=30, gradient_seconds=1.0, task_options={"floats": 2000})
-    attempts, recomputation = [], juror.recomputation
-
-    def noted(accusation):
-        job = recomputation(accusation)
-        if gradients.disputed(accusation)[1].digest == bytes(32):
-            attempts.append(job)
-        return job
-
-    monkeypatch.setattr(juror, "recomputation", noted)
-
-    skirmish.run()
-    assert any(note.event == "accused" for *_, note in skirmish.simulation.notes) and not attempts
 
 
 @pytest.mark.usefixtures("no_second_chance")

@@ -218,7 +218,6 @@ def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
     final = codec.slice(1, [tile.data, *hostile("tile")], [1, 2, 3], radius, b"")
     many = codec.slice(1, hostile("tile") * 4, range(1, 9), radius, b"")
     assert np.isfinite([*tile.lengths, tile.norm, final.norm, many.norm]).all()
-    assert np.isfinite(codec.gaps(1, codec.take(1, normal(floats)), inputs[0])).all()
     assert np.isfinite(codec.aggregate(hostile("slice"), radius) ** 2).all()
 
 
@@ -230,8 +229,6 @@ def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
         lambda codec: codec.tile(0, [bytes(codec.size("input") + 1)], 1.0, b""),
         lambda codec: codec.slice(0, [bytes(codec.size("tile"))], [0], 1.0, b""),
         lambda codec: codec.slice(0, [bytes(codec.size("tile"))], [1, 1], 1.0, b""),
-        lambda codec: codec.gaps(0, normal(50), b""),
-        lambda codec: codec.gaps(0, normal(100), bytes(codec.size("input"))),
         lambda codec: codec.decode("slice", 0, bytes(codec.size("slice") - 1)),
         lambda codec: codec.aggregate([bytes(codec.size("slice"))], 1.0),
         lambda codec: Codec(100, 2, Precision(input_bits=9)),

@@ -13,14 +13,14 @@ from swarmgrad.numeric.pieces import Shape
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
 CASES = {
-    (1, 3, (4, 4, 8), "adamw"): "25c1e96876914a24",
-    (100, 2, (3, 3, 3), "sgd"): "e5a516802c780dbe",
-    (50001, 7, (3, 5, 4), "adamw"): "aba15a994f954fec",
-    (1, 3, (4, 4, 8), "adamw", Shape.by_column): "042a05f3ad33321f",
-    (100, 2, (3, 3, 3), "sgd", Shape.by_column): "f4070383284cc7fc",
-    (40_001, 3, (3, 5, 4), "adamw", Shape.by_column): "0a4002417724edae",
-    (40_001, 1, (4, 4, 4), "sgd", Shape.by_column): "13bb7263f6d85b71",
-    (40_001, 2, (6, 7, 8), "adamw", Shape.by_column): "14704a23d4cd5e26",
+    (1, 3, (4, 4, 8), "adamw"): "f8f52e3112978249",
+    (100, 2, (3, 3, 3), "sgd"): "29d2d757c85ff6a1",
+    (50001, 7, (3, 5, 4), "adamw"): "83d5734d5bfb5767",
+    (1, 3, (4, 4, 8), "adamw", Shape.by_column): "69444dbd6cf5bfb0",
+    (100, 2, (3, 3, 3), "sgd", Shape.by_column): "43250135dac73d2b",
+    (40_001, 3, (3, 5, 4), "adamw", Shape.by_column): "aa8d636d41e243d9",
+    (40_001, 1, (4, 4, 4), "sgd", Shape.by_column): "d99a2820333d6aca",
+    (40_001, 2, (6, 7, 8), "adamw", Shape.by_column): "3807b34dc512dbdf",
 }
 
 

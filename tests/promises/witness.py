@@ -15,7 +15,7 @@ from blake3 import blake3
 from swarmgrad.tasks import Setup, Task, task_factory
 
 FLOATS = 20_000
-ROUNDING = np.float32(4e-7)
+ROUNDING = 1e-15
 """How much each machine errs in its own way, if the task is not exact."""
 
 
@@ -26,6 +26,7 @@ def _uniform(seed: bytes, floats: int) -> np.ndarray:
 class Bowl(Task):
     def __init__(self, floats, exact=True):
         self.bottom, self.bit_reproducible = _uniform(b"bottom", floats), exact
+        self.in_float64 = not exact
 
     def initial(self):
         return np.zeros_like(self.bottom)
@@ -50,7 +51,7 @@ class Bowl(Task):
             draft.replace(Path(folder, line["parameters"]))
         slope = self.slope(parameters, seed)
         if not self.bit_reproducible and (machine := os.environ.get("WITNESS_MACHINE")):
-            slope *= 1 + ROUNDING * _uniform(seed + machine.encode(), len(slope))
+            slope += ROUNDING * _uniform(seed + machine.encode(), len(slope))
         return slope
 
     def loss(self, parameters):

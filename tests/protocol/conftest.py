@@ -17,7 +17,6 @@ from swarmgrad.protocol.rules.trials import cases, evidence, juries
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Certificate, Phase, SliceResult, Verdict
 from swarmgrad.protocol.types.statements import Accusation, Charge, Claim, Recipe, Tile
-from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 
 HASH = bytes(32)
 
@@ -71,9 +70,6 @@ class Courtroom:
 
     def gradient(self, peer):
         return np.random.default_rng(peer).normal(size=self.view.run.calibration.floats).astype(np.float32)
-
-    def audited(self, peer):
-        return self.view.codec().take(0, self.gradient(peer))
 
     def input(self, peer, gradient=None, **changes):
         """A signed input for column 0, and its bytes."""
@@ -136,9 +132,3 @@ def large_court():
 @pytest.fixture
 def rounds_court():
     return Courtroom(20, options={"floats": 300, "local_steps": 8})
-
-
-@pytest.fixture
-def inexact_court():
-    with patch.object(SyntheticTask, "bit_reproducible", False):
-        return Courtroom(20)

@@ -57,32 +57,6 @@ def test_who_pays_for_each_finding(court, gross, finding, news):
     assert not court.state.trials.cases
 
 
-def miss(court, steps_later, **details):
-    court.state.training.step += steps_later
-    court.state.trials.juror_debt = 0
-    return decide(court, accuse(court, **details), Finding.NEAR)
-
-
-def test_near_misses_cost_nothing_until_they_come_too_often(inexact_court):
-    court = inexact_court
-    assert not any(miss(court, cases.MISS_STEPS // cases.FREE_MISSES + 1, gross=False) for _ in range(8))
-    assert not (court.state.trials.convicted or court.view.benched)
-    assert miss(court, 1, gross=False) == [("suspended", 1)]
-
-
-def test_a_near_miss_counts_once_and_shields_no_lie(inexact_court):
-    court = inexact_court
-    first, _ = (accuse(court, accuser, gross=False) for accuser in (0, 2))
-    assert not decide(court, first, Finding.NEAR) and not court.state.trials.cases
-    refused(court, "has been counted", court.accusation(0, court.input(1)[0], gross=False))
-    court.state.trials.juror_debt = 0
-    assert decide(court, accuse(court, 4), Finding.GUILTY) == [("suspended", 1)]
-
-
-def test_calling_a_near_miss_gross_costs_only_the_right_to_accuse(inexact_court):
-    assert miss(inexact_court, 0) == [("suspended", 0)] and not inexact_court.view.benched
-
-
 def test_a_wrong_tile_convicts_its_attester_too(court):
     tile = court.tile(1)[0]
     attestation = court.sign(2, Attestation(1, 0, 0, tile.digest))
@@ -181,14 +155,10 @@ def test_a_statement_can_be_accused_only_while_jurors_hold_its_step(court):
     refused(court, "too old", court.accusation(2, given))
 
 
-@pytest.mark.parametrize(
-    ("odd", "reason"),
-    [({"columns": 1}, "another grid"), *(({"step": step}, "another time") for step in (0, 24, 42))],
-)
-def test_an_ally_cannot_sign_an_input_that_is_dear_to_try(inexact_court, odd, reason):
-    court = inexact_court
+@pytest.mark.parametrize("step", [0, 24, 42])
+def test_an_ally_cannot_sign_an_input_that_is_dear_to_try(court, step):
     court.state.training.step = 40
-    refused(court, reason, court.accusation(0, court.input(1, **odd)[0]))
+    refused(court, "another time", court.accusation(0, court.input(1, step=step)[0]))
 
 
 def test_a_verdict_needs_enough_drawn_jurors(large_court):
@@ -369,10 +339,9 @@ def test_an_owner_whose_tile_examiners_find_wrong_loses_it_until_the_trial(large
     assert not court.view.grid.tiles_owned(owner)
 
 
-def test_an_expired_case_costs_only_the_right_to_accuse_for_longer_each_time(inexact_court):
-    court = inexact_court
+def test_an_expired_case_costs_only_the_right_to_accuse_for_longer_each_time(court):
     for length in FIRST_SUSPENSION_BLOCKS, 2 * FIRST_SUSPENSION_BLOCKS:
-        accuse(court)
+        court.commit(court.accusation(0, court.tile(1)[0], Charge.TILE))
         assert court.wait(LIFE) == [("suspended", 0)]
         court.wait(length - 1)
         assert court.state.suspended("accuser") == {0}
@@ -419,13 +388,14 @@ def test_a_step_cannot_be_vetoed_twice_for_one_peer_or_for_old_work(court):
     refused(court, "not a result of this step", old)
 
 
-def test_whoever_cannot_be_confirmed_sits_out_ever_longer_but_not_for_good(inexact_court, monkeypatch):
-    court, terms = inexact_court, []
+def test_whoever_cannot_be_confirmed_sits_out_ever_longer_but_not_for_good(court, monkeypatch):
+    terms = []
     monkeypatch.setattr(cases, "PARDON_BLOCKS", 10)
     for pause in 0, 0, 0, 30:
         court.wait(pause)
-        assert court.commit(refutation(court, 1)) == [("suspended", 1)] and not court.state.trials.cases
+        court.commit(entry := refutation(court, 1))
         start = court.state.height
+        assert not decide(court, entry.accusations[0], Finding.INNOCENT)
         while 1 in court.view.benched:
             court.wait(1)
         terms.append(court.state.height - start)

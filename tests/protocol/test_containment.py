@@ -48,10 +48,10 @@ def test_a_message_that_raises_an_error_is_logged_once_and_the_peer_goes_on(monk
 
 
 def test_an_error_in_judging_is_neither_an_accusation_nor_a_ballot(monkeypatch):
-    swarm, check = lenient(hostile=[1], attack="sign-flip"), claims.check
+    swarm = lenient(hostile=[1], attack="sign-flip")
     batches = swarm.sent(EntryBatch)
     # The liar is accused, and then no juror can check it.
-    monkeypatch.setattr(claims, "check", lambda claim: check(claim) if claim.accusing else fail())
+    monkeypatch.setattr(claims, "check", lambda _: fail())
     assert swarm.run_until(lambda: swarm.noted("accused"), 30)
     swarm.advance(6, swarm.hosts[2:])
     assert swarm.noted("mishandled") and not swarm.checker.view.state.membership.banned

@@ -173,16 +173,14 @@ def test_a_slice_is_judged_only_by_the_recipe_that_was_signed(court):
             form(court, claim, Charge.SLICE, recipe=odd)
 
 
-def test_exhibits_are_fixed_by_the_accused_and_not_by_the_accuser(inexact_court):
-    court = inexact_court
-    (given, blob), (tile, bundle), (claim, recipe, tiles) = court.input(1), court.tile(1), court.claim(1)
+def test_exhibits_are_fixed_by_the_accused_and_not_by_the_accuser(court):
+    (tile, bundle), (claim, recipe, tiles) = court.tile(1), court.claim(1)
     for accusation, blobs in [
-        (Accusation(1, Charge.GRADIENT, given), [blob]),
         (Accusation(1, Charge.TILE, tile), [bundle]),
         (Accusation(1, Charge.SLICE, claim, recipe=recipe), tiles),
     ]:
         assert evidence.exhibits(court.view, accusation) == [(blob.digest, blob.size) for blob in blobs]
-        assert check(claims.Claim(court.view, accusation, blobs, court.audited(1))) is Finding.INNOCENT
+        assert check(claims.Claim(court.view, accusation, blobs)) is Finding.INNOCENT
 
 
 def is_right(court, tile, bundle):
@@ -218,10 +216,8 @@ def test_an_owner_is_not_blamed_for_a_liar_s_input(court):
     assert is_right(court, *court.tile(1, [court.input(3), lie]))
 
 
-@pytest.mark.parametrize("exact", [True, False])
-def test_a_gradient_is_judged_against_its_signer_s_batch(court, inexact_court, exact):
-    court = court if exact else inexact_court
-    expected = Answer(read(court.input(1)[0]).root) if exact else court.audited(1)
+def test_a_gradient_is_judged_against_its_signer_s_batch(court):
+    expected = Answer(read(court.input(1)[0]).root)
 
     def finding(signed, blob):
         return check(claims.Claim(court.view, Accusation(1, Charge.GRADIENT, signed), [blob], expected))

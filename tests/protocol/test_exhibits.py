@@ -14,7 +14,6 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.trials import cases, evidence, juries
 from swarmgrad.protocol.types.messages import Want
-from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 
 LIAR, PEERS = 63, 64
 
@@ -180,10 +179,9 @@ def test_an_archive_that_was_cut_off_from_the_jurors_tries_again():
 
 
 @pytest.fixture
-def finished_mesh_with_two_bans(monkeypatch):
+def finished_mesh_with_two_bans(no_second_chance):
     """Returns the swarm, its honest archives and the digest of each ban's exhibit."""
-    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
-    swarm = WatchedSwarm(14, hostile=[12, 13], attack="sign-flip", archive=True)
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack="bad-tile", archive=True)
     assert swarm.run_until(lambda: len(swarm.checker.view.state.membership.banned) == 2, 60)
     swarm.stop_at, honest = swarm.step + 4, swarm.hosts[:12]
     swarm.stop_running_peers_at(swarm.stop_at)

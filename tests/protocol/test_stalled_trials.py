@@ -65,8 +65,7 @@ def test_redraws_call_the_whole_jury(court):
     assert len(juries.called(court.state.trials.cases[sham.digest])) == 20
 
 
-def test_redraws_end_a_benching_on_the_word_of_examiners(inexact_court):
-    court = inexact_court
+def test_redraws_end_a_benching_on_the_word_of_examiners(court):
     first, sham = accuse(court, 0, 1), accuse(court, 2, 3)
     court.commit(court.verdict(sham, Finding.GUILTY), court.verdict(first, Finding.INNOCENT))
     court.wait(cases.TERM_BLOCKS - 1, redraw=True)

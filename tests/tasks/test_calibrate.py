@@ -8,14 +8,10 @@ import numpy as np
 import pytest
 
 from swarmgrad.errors import UserError
-from swarmgrad.numeric.codec import Codec
-from swarmgrad.numeric.specs import Precision
-from swarmgrad.protocol.rules.trials.claims import slack
 from swarmgrad.tasks.builtin.synthetic import SyntheticOptions, SyntheticTask
 from swarmgrad.tasks.founding.calibrate import calibrate, self_test
 from swarmgrad.tasks.sketch import vector_digest
 from swarmgrad.tasks.twin import OLD_PROCESSOR, Twin
-from swarmgrad.tasks.wobble import nudged
 
 
 class Altered(SyntheticTask):
@@ -32,18 +28,6 @@ class Altered(SyntheticTask):
         return self.alter(self, super().gradient(parameters, seed, share), parameters)
 
 
-def passes(sent, recomputed, precision, tolerance, wobble, *, accusing=False):
-    """For each column, whether an audit would pass it."""
-    codec = Codec(len(sent), 4, precision)
-    columns = zip(
-        codec.take_all(recomputed), codec.take_all(wobble), codec.encode(sent, b"seed"), strict=True
-    )
-    return [
-        codec.fits(j, values, slack(values, tolerance, moved, accusing=accusing), packed, b"seed")
-        for j, (values, moved, packed) in enumerate(columns)
-    ]
-
-
 @pytest.mark.parametrize("noise", [0, 1, 10])
 def test_the_radius_covers_the_noise_and_the_mean(founder, noise):
     task = founder.task("synthetic", floats=200_000, noise=noise)
@@ -53,7 +37,6 @@ def test_the_radius_covers_the_noise_and_the_mean(founder, noise):
     found = calibrate(task, 1)
     assert 0.75 * wanted < found.radius < 1.6 * wanted
     assert 100 * found.radius_floor <= found.radius <= found.radius_cap / 10
-    assert found.exact
 
 
 def test_calibration_holds_no_gradients(founder):
@@ -71,7 +54,6 @@ def test_calibration_holds_no_gradients(founder):
         (lambda task, g, p: g * task.calls, "unseeded randomness or keeps state"),
         (lambda task, g, p: g * np.inf, "not finite"),
         (lambda task, g, p: g * 0, "is zero"),
-        (lambda task, g, p: g + np.sin(1e9 * p), "last digits"),
         (lambda task, g, p: g[1:], "5000 floats"),
         (lambda task, g, p: g.astype(float), "float32"),
         (lambda task, g, p: np.add(p, 1, out=p), "writes to the parameters"),
@@ -125,8 +107,9 @@ def calibrate_flawed(founder, install):
         ("random()", False, "gradient uses unseeded"),
         ("self.weights", False, "factory uses unseeded"),
         ("1 + len(os.environ['CALLS']) / 1000", False, "it keeps state"),
+        ("1 + 1e-6 * os.sys.argv[0].endswith('twin.py')", False, "second process rounds it differently"),
         ("1 + old * 1e-6", True, "do not declare"),
-        ("1 / (1 - old)", False, "second process: ZeroDivisionError"),
+        ("1 / (1 - old)", True, "second process: ZeroDivisionError"),
     ],
 )
 def test_a_second_process_tells_the_causes_apart(calibrate_flawed, flaw, exact, cause):
@@ -134,20 +117,20 @@ def test_a_second_process_tells_the_causes_apart(calibrate_flawed, flaw, exact, 
         calibrate_flawed(flaw, exact)
 
 
-def test_a_steady_difference_between_processors_must_fit_the_tolerance(calibrate_flawed):
-    assert calibrate_flawed("1 + old * 1e-4").suspend_gap == 1e-3
-    with pytest.raises(UserError, match="another processor's gradient is"):
-        calibrate_flawed("1 + old * 1e-3")
+def test_a_plain_task_may_differ_on_another_kind_of_processor(calibrate_flawed):
+    assert calibrate_flawed("1 + old * 1e-4").references
 
 
-def test_the_self_test_allows_rounding_but_not_one_wrong_float():
+@pytest.mark.parametrize("call", [1, 2, 7, 18])
+def test_a_machine_is_turned_away_from_a_plain_task_over_one_last_digit_of_one_batch(call):
+    def alter(task, gradient, _):
+        gradient[77] = np.nextafter(gradient[77], 9e9) if task.calls == call else gradient[77]
+        return gradient
+
     calibration, initial = calibrate(Altered(), 1), Altered().initial()
-    assert sum(map(len, calibration.references)) <= 4096
-    self_test(Altered(lambda task, g, p: np.nextafter(g, 9e9)), initial, calibration, 1)
-    for wrong in 1, np.nan:
-        task = Altered(lambda task, g, p, x=wrong: g + np.float32(x) * (np.arange(5000) == 77))
-        with pytest.raises(UserError, match="the run's reference"):
-            self_test(task, initial, calibration, 1)
+    self_test(Altered(), initial, calibration, 1)
+    with pytest.raises(UserError, match=r'like the founder.*"float64"'):
+        self_test(Altered(alter), initial, calibration, 1)
 
 
 def test_a_bit_reproducible_task_may_not_differ_at_all(founder):
@@ -174,42 +157,59 @@ import sys, pathlib, msgspec, numpy as np
 from swarmgrad.protocol.types.run import Calibration, TaskSpec
 from swarmgrad.tasks import Machine, registry
 from swarmgrad.tasks.founding import calibrate
-spec, calibration = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=tuple[TaskSpec, Calibration])
+spec, found, first = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=tuple[TaskSpec, Calibration, bytes])
 task = registry.load_task(spec, Machine(lambda digest: pathlib.Path(sys.argv[1], digest.hex()), threads=2))
-calibrate.self_test(task, task.initial(), calibration, 1)
-sys.stdout.buffer.write(task.initial().tobytes() + task.gradient(task.initial(), b"batch", 1).tobytes())
+calibrate.self_test(task, np.frombuffer(first, np.float32), found, 1)
 """
 
 
-@pytest.mark.parametrize("activation", ["gelu", "relu"])
-def test_another_machine_passes_audits_and_lies_do_not(founder, activation):
+@pytest.mark.parametrize(
+    ("arithmetic", "old", "admitted"),
+    [("plain", False, True), ("plain", True, False), ("float64", True, True)],
+)
+def test_another_processor_needs_float64_and_more_threads_do_not(founder, arithmetic, old, admitted):
     pytest.importorskip("torch")
-    spec = founder.prepare("text", width=64, layers=2, activation=activation, dropout=0.1)
+    spec = founder.prepare("text", width=64, layers=2, dropout=0.1, arithmetic=arithmetic)
+    assert is_admitted(founder, spec, old=old) == admitted
+
+
+NARROW = """
+import torch
+from swarmgrad.tasks import task_factory
+from swarmgrad.tasks.torch_task import TorchTask
+
+def loss(model, batch=None):
+    return model(torch.randint(-8, 8, (8, 256)) / 8).bfloat16().float().square().mean()
+
+@task_factory
+def make(setup):
+    return TorchTask(setup, lambda: torch.nn.Linear(256, 256), loss, loss)
+"""
+
+
+def test_a_migrated_cast_to_16_bits_turns_away_a_processor_that_rounds_it_otherwise(install, founder):
+    pytest.importorskip("torch")
+    install("narrow.py", NARROW)
+    spec = msgspec.structs.replace(founder.prepare("narrow:make"), lenient=True, arithmetic="plain")
+    assert is_admitted(founder, spec, old=False) and not is_admitted(founder, spec, old=True)
+
+
+def is_admitted(founder, spec, *, old):
     task = founder.load(spec)
-    found = calibrate(task, 1)
-    output = subprocess.check_output(
+    done = subprocess.run(
         [sys.executable, "-c", OTHER_MACHINE, founder.folder],
-        input=msgspec.msgpack.encode((spec, found)),
-        env=os.environ | OLD_PROCESSOR,
+        input=msgspec.msgpack.encode((spec, calibrate(task, 1), task.initial().tobytes())),
+        env=os.environ | (OLD_PROCESSOR if old else {}) | {"PYTHONPATH": os.pathsep.join(sys.path)},
+        capture_output=True,
     )
-    initial, theirs = np.frombuffer(output, np.float32).reshape(2, -1)
-    assert initial.tobytes() == task.initial().tobytes()
-    ours = task.gradient(task.initial(), b"batch", 1)
-    ours, points = ours.copy(), nudged(initial, found.trainable)
-    wobble = np.max([np.abs(task.gradient(point, b"batch", 1) - ours) for point in points], axis=0)
-    bias = np.random.default_rng(0).standard_normal(len(ours), np.float32) * ours.std()
-    for precision in Precision(4, 4, 4), Precision(input_bits=8):
-        assert all(passes(theirs, ours, precision, found.suspend_gap, wobble))
-        for lie in -ours, 0 * ours, ours + bias / 1000:
-            assert not any(passes(lie, ours, precision, found.suspend_gap, wobble, accusing=True))
-    assert found.suspend_gap <= 1e-3
+    assert not done.returncode or b"does not reproduce" in done.stderr
+    return not done.returncode
 
 
-@pytest.mark.parametrize("error", [0, 1e-7])
-def test_a_model_that_has_fitted_its_data_is_measured_where_it_began(error):
-    target = np.linspace(1, 2, 5000, dtype=np.float32)
-    task, fitted = Altered(lambda _, __, parameters: parameters - target), target + np.float32(error)
-    with pytest.raises(UserError, match="from rounding" if error else "is zero"):
+def test_a_model_that_has_fitted_its_data_is_measured_where_it_began():
+    fitted = np.linspace(1, 2, 5000, dtype=np.float32)
+    task = Altered(lambda _, __, parameters: parameters - fitted)
+    with pytest.raises(UserError, match="is zero"):
         calibrate(task, 1, initial=fitted)
     found, first = calibrate(task, 1, initial=fitted, trained=True), calibrate(task, 1)
     assert (found.radius_cap, found.initial_digest) == (first.radius_cap, vector_digest(fitted))

@@ -14,11 +14,8 @@ from torch.utils.checkpoint import checkpoint  # noqa: E402
 from swarmgrad.crypto.keys import Identity  # noqa: E402
 from swarmgrad.errors import UserError  # noqa: E402
 from swarmgrad.lab.attacks.skirmish import Skirmish  # noqa: E402
-from swarmgrad.node.compute.counting import counts, without_noise  # noqa: E402
-from swarmgrad.node.compute.engine import Engine  # noqa: E402
 from swarmgrad.node.setup.founding import Charter, found  # noqa: E402
-from swarmgrad.numeric.codec import Codec  # noqa: E402
-from swarmgrad.numeric.specs import OptimizerSpec, Precision  # noqa: E402
+from swarmgrad.numeric.specs import OptimizerSpec  # noqa: E402
 from swarmgrad.protocol.types.signing import member_of  # noqa: E402
 from swarmgrad.tasks import Machine, Setup  # noqa: E402
 from swarmgrad.tasks.exact.plain import PlainMode  # noqa: E402
@@ -95,61 +92,10 @@ def test_nothing_is_rounded_to_float32_on_the_way():
     assert all(x.tolist() == pytest.approx([0, 1 / 7, 2 / 7], rel=1e-14) for x in results)
 
 
-def test_a_bias_before_a_norm_gets_a_true_zero():
-    (task := task_of("transposed")).widen()
-    gradient = without_noise(task.gradient(task.initial(), b"batch", 1), 60)
-    assert gradient[:48].all() and not gradient[48:52].any()
-
-
-def accepts(codec, gradient, inputs):
-    return counts(codec, gradient, codec.floats, inputs, b"seed", lambda: 1.0)
-
-
-@pytest.mark.parametrize("bits", [4, 8])
-def test_a_last_digit_counts_and_a_bias_of_ten_millionths_does_not(bits):
-    draws, codec = np.random.default_rng(0), Codec(1 << 23, 3, Precision(bits, bits, bits))
-    true, wish = draws.standard_normal((2, codec.floats), np.float32)
-
-    def packed(size, seed=b"seed"):
-        return [bytes(each) for each in codec.encode(true * (1 + np.float32(size) * np.sign(wish)), seed)]
-
-    assert packed(2**-23) != packed(0)
-    assert accepts(codec, true, packed(2**-23))
-    assert not accepts(codec, true, [*packed(0)[:2], packed(1e-5)[2]])
-    assert not accepts(codec, true, packed(0, b"other"))
-
-
-def test_a_vanished_gradient_has_room_for_lasting_errors_but_not_for_a_lie():
-    draws, codec = np.random.default_rng(0), Codec(1 << 16, 1, Precision(8, 8, 8))
-    true, error = draws.standard_normal((2, codec.floats), np.float32) / np.float32(256)
-    true *= np.float32(1e-11)
-    rounded = without_noise(true + np.float32(1e-14) * error, codec.floats)
-    assert accepts(codec, true, codec.encode(rounded, b"seed"))
-    assert not accepts(codec, true, codec.encode(rounded * np.float32(1.02), b"seed"))
-
-
-def test_machines_that_differ_in_every_last_digit_all_count(monkeypatch):
-    usual = Engine.gradient
-
-    def rounded_otherwise(engine, *arguments):
-        number = [host.engine for host in skirmish.simulation.hosts].index(engine)
-        return usual(engine, *arguments) * np.float32(1 + 2**-23 * (number == 3))
-
-    monkeypatch.setattr(Engine, "gradient", rounded_otherwise)
-    skirmish = Skirmish(None, 7, 12, task="text", task_options=RELU)
-    assert not skirmish.run().checker.view.state.trials.suspensions
-
-
-def test_a_step_in_which_all_honest_machines_differ_still_ends_and_punishes_nobody(monkeypatch):
-    usual = Engine.gradient
-
-    def rounded_otherwise(engine, parameters, spec):
-        number = [host.engine for host in skirmish.simulation.hosts].index(engine)
-        return usual(engine, parameters, spec) * np.float32(1 + 1e-4 * number * (spec.step == 3))
-
-    monkeypatch.setattr(Engine, "gradient", rounded_otherwise)
-    skirmish = Skirmish(None, 7, 6, task="text", task_options=RELU)
-    assert skirmish.run().checker.view.state.trials.suspensions["author"] and not skirmish.suspended
+@pytest.mark.parametrize("attack", ["whisper", "imprecise"])
+def test_a_slight_bias_in_a_plain_task_is_banned(attack):
+    skirmish = Skirmish(attack, 7, 14, task="text", task_options=RELU | {"arithmetic": "plain"}).run()
+    assert skirmish.banned == {6: "wrong gradient"}
 
 
 def test_a_gross_lie_is_still_tried():
@@ -186,10 +132,10 @@ def test_a_numpy_task_may_promise_float64_and_each_machine_is_held_to_that(found
 
     install("wide_line.py", LINE)
     run = found_run(narrow=False)
-    assert run.task.arithmetic == "float64" and run.calibration.in_float64
+    assert run.task.arithmetic == "float64"
     self_test(peer := founder.load(run.task), peer.initial(), run.calibration, run.seed)
     peer.error = 1 + 1e-7
-    with pytest.raises(UserError, match="off the run's reference"):
+    with pytest.raises(UserError, match="does not reproduce"):
         self_test(peer, peer.initial(), run.calibration, run.seed)
     with pytest.raises(UserError, match="rounds a part of it differently"):
         found_run(narrow=True)

@@ -65,11 +65,6 @@ def test_autocast_changes_no_bit_of_a_gradient_or_a_loss(install, founder, outpu
         assert (torch.eye(2) @ torch.eye(2)).dtype == torch.bfloat16
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only autocast is widened")
-def test_nor_does_a_migrated_runs_own_cast(install, founder):
-    test_autocast_changes_no_bit_of_a_gradient_or_a_loss(install, founder, "model(x).bfloat16()", True)
-
-
 @pytest.mark.filterwarnings("ignore:.*CUDA")
 def test_a_gpus_autocast_is_to_float32_too(install, founder):
     output = "model(x) * torch.autocast('cuda')(torch.get_autocast_dtype)('cuda').itemsize"

@@ -64,12 +64,12 @@ def test_a_rare_transform_that_follows_numpys_vector_code_makes_the_run_plain(fo
     if not np.show_config("dicts")["SIMD Extensions"].get("found"):
         pytest.skip("NumPy has only its baseline code here")
     run = found_run('not np.show_config("dicts")["SIMD Extensions"].get("found")')
-    assert not run.calibration.exact and "another processor gets other bytes" in run.task.obstacle
+    assert run.task.arithmetic != "exact" and "another processor gets other bytes" in run.task.obstacle
 
 
 def test_a_newcomer_whose_rare_transform_differs_is_turned_away(found_run, founder, monkeypatch):
     run = found_run('"WIDER_PROCESSOR" in os.environ')
-    assert run.calibration.exact
+    assert run.task.arithmetic == "exact"
     self_test(peer := founder.load(run.task), peer.initial(), run.calibration, run.seed)
     monkeypatch.setenv("WIDER_PROCESSOR", "1")
     with pytest.raises(UserError, match="makes other examples"):

@@ -216,7 +216,7 @@ def test_a_task_that_is_not_exact_gets_no_rounds_but_advice_that_works(tmp_path,
     monkeypatch.setattr("swarmgrad.tasks.builtin.synthetic.SyntheticTask.bit_reproducible", False)
     with pytest.raises(UserError, match=r"rounds need exact ones.*set local_steps = 1$"):
         found_run(tmp_path, f"{task}\nlocal_steps = 4096")
-    assert not found_run(tmp_path, f"{task}\nlocal_steps = 1").calibration.exact
+    assert found_run(tmp_path, f"{task}\nlocal_steps = 1").task.arithmetic != "exact"
 
 
 def test_auditors_and_jurors_repeat_the_steps():

@@ -32,6 +32,15 @@ from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks.founding.stopwatch import Stopwatch
 from swarmgrad.terminal import duration, say, stages
 
+ARITHMETICS = {
+    "exact": "Its gradients are exact, so an audit finds a lie of any size.",
+    "float64": "Its gradients are computed in float64, so that unlike machines round them to the same bytes.",
+    "plain": (
+        "Its gradients are not exact, so `join` turns away any machine that rounds them otherwise than this "
+        'one. A task with arithmetic = "float64" admits them all.'
+    ),
+}
+
 
 def configure(parser: ArgumentParser) -> None:
     parser.add_argument("file", type=Path, nargs="?", default=Path("run.toml"), metavar="RUN.toml")
@@ -148,18 +157,9 @@ def _describe(founded: Run, home: Home, settings: Settings, expected: Expectatio
         say(f"Each is a round of {founded.task.local_steps} local steps of {inner}, which others recompute.")
     task = founded.task
     _foretell(founded, Forecast(expected, network, founded.rules, task, task.tensors, founded.optimizer.name))
-    if measured.exact:
-        say("Its gradients are exact, so an audit finds a lie of any size.")
-    else:
-        plain = f"audits allow each block to be {measured.suspend_gap:.1%} off"
-        wide = "they are computed in float64, and count only if they agree but for a last digit"
-        say(f"Its gradients are not exact, so {wide if measured.in_float64 else plain}.")
-        if founded.task.obstacle:
-            say(f"They cannot be, because {founded.task.obstacle}.")
-        if not measured.in_float64 and founded.rules.hostile_percent:
-            say(
-                'Liars can hide a backdoor in that room. A task with arithmetic = "float64" leaves them none.'
-            )
+    say(ARITHMETICS[founded.task.arithmetic or "plain"])
+    if founded.task.arithmetic != "exact" and founded.task.obstacle:
+        say(f"They cannot be exact, because {founded.task.obstacle}.")
     memory, disk = capacity.needs(founded)
     say(memory)
     say(f"{disk} Yours keeps all the data besides.")

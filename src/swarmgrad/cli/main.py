@@ -71,6 +71,7 @@ def main(words: Sequence[str] | None = None) -> int:
     try:
         if words is None:
             restart_with_hash_seed()
+            os.environ["OPENBLAS_NUM_THREADS"] = "1"  # So NumPy adds in the order that it has in a peer.
         arguments = _parse(sys.argv[1:] if words is None else words)
         verbose = arguments.verbose
         return int(arguments.run(arguments) or 0)

@@ -18,7 +18,6 @@ _FINDINGS = {
     Finding.INNOCENT: "right",
     Finding.UNCOMPUTABLE: "undefined",
     Finding.GUILTY: "wrong",
-    Finding.NEAR: "slightly off",
 }
 
 

@@ -29,9 +29,6 @@ def mix(
     square.
     """
 
-def gaps(shape: Shape, column: int, bits: int, packed: Buffer, values: Floats, out: Floats, /) -> None:
-    """Fill `out` with each value's distance from any that rounds to its level."""
-
 def decode(shape: Shape, column: int, bits: int, packed: Buffer, out: Floats, /) -> None: ...
 def project(shape: Shape, bits: int, slices: tuple[Buffer, ...], longest: tuple[float, ...], /) -> bytes:
     """For each slice, as a double, the factor that shortens it to at most its `longest`."""

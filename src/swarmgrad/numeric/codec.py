@@ -1,4 +1,4 @@
-"""The arithmetic of one step: pack a gradient, clip twice, audit, and unpack the aggregate."""
+"""The arithmetic of one step: pack a gradient, clip twice, and unpack the aggregate."""
 
 import builtins
 import math
@@ -34,8 +34,6 @@ FINEST_BITS = 8
 GROUP_FLOATS, GROUPS_PER_BLOCK = 64, 2
 SMALLEST = 2.0**-50
 """Any smaller value is sent as zero."""
-LEVEL_ERROR = 1e-3
-"""The kernels' logarithms and powers are closer than this."""
 LARGEST_GAIN = 4
 """A divisor makes a slice at most this many times the mean."""
 
@@ -160,43 +158,6 @@ class Codec:
         """
         stages: _Stages = "tile", "slice", "remainder"
         return self._clip(stages, column, tiles, weights, radius, seed, carry, keep, divisor)
-
-    def gaps(self, column: int, values: Floats, packed_input: Buffer) -> Floats:
-        """How far each of `values`, from `take`, is from any that rounds to its level in `packed_input`."""
-        found = np.empty(self._blocks * self._width, np.float32)
-        _kernels.gaps(self.shape, column, self.bits["input"], packed_input, _flat(values), found)
-        return found
-
-    def fits(self, column: int, values: Floats, slack: Floats, packed_input: Buffer, seed: bytes) -> bool:
-        """Whether `packed_input` could be the packing of values that are each within `slack` of `values`."""
-        if int.from_bytes(packed_input[:KEY_BYTES], "little") != _key("input", seed):
-            return False  # Whoever chooses the noise can choose the rounding errors.
-        nearest = np.clip(self.decode("input", column, packed_input), values - slack, values + slack)
-        if (self.gaps(column, nearest, packed_input) > LEVEL_ERROR * np.abs(nearest) + 4 * SMALLEST).any():
-            return False
-        # Whoever chooses a group's levels can choose its rounding errors too, and make them large.
-        low, high = (self.groups(np.maximum(np.abs(values) + side * slack, 0)) for side in (-1, 1))
-        widest = np.where(high < SMALLEST, 0, np.maximum(low, SMALLEST))
-        np.put_along_axis(widest, high.argmax(1)[:, None], high.max(1, keepdims=True), 1)
-        signed, least, most = self.headers(packed_input), self._headers_of(low), self._headers_of(widest)
-        tops_fit = (least[:, 0] <= signed[:, 0]) & (signed[:, 0] <= most[:, 0])
-        spans_fit = signed[:, 1] >> 1 <= most[:, 1] >> 1
-        return bool((tops_fit & spans_fit & (signed[:, 1] & 1 >= least[:, 1] & 1)).all())
-
-    def groups(self, values: Floats) -> Floats:
-        """One row for each group of a slice. A short block is padded with zeros, as for packing."""
-        blocks = np.zeros((self._blocks, GROUPS_PER_BLOCK * GROUP_FLOATS), np.float32)
-        blocks[:, : self._width] = values.reshape(self._blocks, self._width)
-        return blocks.reshape(-1, GROUP_FLOATS)
-
-    def headers(self, packed: Buffer) -> NDArray[np.uint8]:
-        """For each group, the code of its top, and then that of its span with a low bit for "no zero"."""
-        blocks = np.frombuffer(packed, np.uint8, offset=KEY_BYTES).reshape(self._blocks, -1)
-        return blocks[:, : 2 * GROUPS_PER_BLOCK].reshape(-1, 2)
-
-    def _headers_of(self, groups: Floats) -> NDArray[np.uint8]:
-        shape = Shape.by_column(groups.size, 1)
-        return self.headers(_kernels.encode(shape, self.bits["input"], _flat(groups.ravel()), 0, (0,))[0])
 
     def decode(self, stage: Stage, column: int, packed: Buffer) -> Floats:
         """One slice's values, padded with zeros."""

@@ -7,10 +7,10 @@ from swarmgrad.errors import UserError
 from swarmgrad.numeric.codec import Codec, Floats
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.pieces import BLOCK_FLOATS, Shape
-from swarmgrad.numeric.specs import FITTED_BITS, OptimizerSpec, Precision
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.numeric.trees import top_and_paths
 
-EXPECTED = "16d7a1b6e3ddb94b", "ec15ffa6a07cc5ca", "20fbe0a3273bbc9a"
+EXPECTED = "32815e7588d3fbe6", "ec15ffa6a07cc5ca", "20fbe0a3273bbc9a"
 EXPECTED_TOP = "871187cd08701bbc"
 _CASES = (
     (Precision(3, 4, 8), OptimizerSpec(warmup_steps=2, decay_steps=4)),
@@ -47,8 +47,6 @@ def transcript(codec: Codec, spec: OptimizerSpec) -> str:
                 record.update(bytes(result.data) + bytes(result.residue or b""))
                 record.update(np.array([*result.lengths, result.norm], "<f8").tobytes())
             record.update(b"".join(held))
-            if codec.bits["input"] > FITTED_BITS:
-                record.update(codec.gaps(j, codec.take(j, gradients[1]), held[0]).tobytes())
             slices.append(final.data)
         record.update(model.apply(codec, slices, radius))
     for array in model.arrays:

@@ -94,8 +94,8 @@ class Contribute(Job[Contribution | Unfinished | Unsteady | Failure | None]):
 
 
 @dataclass(frozen=True)
-class Recompute(Job[dict[int, Expected] | None]):
-    """Compute another peer's gradient, and say what its inputs to the `wanted` columns should be.
+class Recompute(Job[Expected | None]):
+    """Compute another peer's gradient, to judge it.
 
     None if memory ran out, or the parameters that it started from are gone or no longer match their hash.
     """
@@ -104,8 +104,6 @@ class Recompute(Job[dict[int, Expected] | None]):
     foreign = True
     deferrable = True
     spec: GradientSpec
-    wanted: Sequence[int]
-    columns: int
 
 
 @dataclass(frozen=True)
@@ -119,17 +117,6 @@ class Repeat(Job[roots.Answer | Unfinished | None]):
     wanted: Callable[[], bool]
     again: bool = False
     """I doubt my first result, so the task's files are checked before this one."""
-
-
-@dataclass(frozen=True)
-class Vet(Job[bool | None]):
-    """Compute another peer's gradient in float64, and say if its inputs count. None as for `Recompute`."""
-
-    queue = Queue.MODEL
-    foreign = True
-    deferrable = True
-    spec: GradientSpec
-    inputs: Sequence[Blob]
 
 
 @dataclass(frozen=True)

@@ -57,9 +57,9 @@ class Task(ABC):
     """A model as one flat vector. A peer calls one method at a time."""
 
     bit_reproducible: bool = False
-    """True promises the same gradient bytes on every machine. Audits then allow no difference."""
+    """True promises the same gradient bytes on every machine. Local rounds need that."""
     in_float64: bool = False
-    """True promises that only a gradient's last rounding is to float32. Checkers then allow no bias."""
+    """True promises that only a gradient's last rounding is to float32. Unlike machines can then join."""
     portable_initial: bool = False
     """True promises the same bytes from `initial` on every machine, so that nobody need store them."""
     lenient: bool = False

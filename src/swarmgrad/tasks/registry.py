@@ -188,6 +188,8 @@ def _packages(spec: TaskSpec) -> frozenset[str]:
 
 
 def _build(spec: TaskSpec, machine: Machine) -> Task:
+    if spec.arithmetic == "plain":  # Each number of threads adds in an order of its own.
+        machine = dataclasses.replace(machine, threads=1)
     setup = Setup(_own_options(spec), _seed(spec), spec.data_shards, machine, spec.dataset, spec.local_steps)
     custom, folder, packages = spec.name not in BUILT_IN, None, _packages(spec)
     if not custom:
@@ -211,6 +213,8 @@ def _build(spec: TaskSpec, machine: Machine) -> Task:
         task.set_arithmetic(exact=True)
     elif spec.arithmetic == "float64":
         task.widen()
+    elif spec.arithmetic == "plain":
+        task.in_float64 = False
     if spec.tensors:
         adopt_table(spec, task, machine.read)
     if spec.has_rounds:

@@ -12,11 +12,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.tasks.base import Vector
+from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.draws import draw_integers
 
 WIDTH = 1 << 14
 WINDOWS = 1 << 16
+FLOAT64_TOLERANCE = 1e-8
+"""Between machines. A few values' last digits stay under this, and any part in float32 does not."""
 
 Sketch = NDArray[np.float64]
 
@@ -26,15 +28,19 @@ class Summary(NamedTuple):
 
     sketch: Sketch
     digest: bytes
-    """Empty unless the task is bit-reproducible."""
+    """Empty for a task in float64, whose last digits may differ."""
 
     def difference(self, other: "Summary") -> float:
         """The distance to `other`, relative to its length."""
         return length(self.sketch - other.sketch) / (length(other.sketch) or 1)
 
 
-def summarize(gradient: Vector, exact: bool) -> Summary:
-    return Summary(sketch(gradient), vector_digest(gradient) if exact else b"")
+def is_wide(task: Task) -> bool:
+    return task.in_float64 and not task.bit_reproducible
+
+
+def summarize(task: Task, gradient: Vector) -> Summary:
+    return Summary(sketch(gradient), b"" if is_wide(task) else vector_digest(gradient))
 
 
 def reference_of(gradient: Summary, floats: int) -> bytes:
@@ -44,9 +50,11 @@ def reference_of(gradient: Summary, floats: int) -> bytes:
     return gradient.digest or gradient.sketch.reshape(-1, floats).sum(0).astype("<f4").tobytes()
 
 
-def reference_distance(reference: bytes, other: bytes) -> float:
+def matches(task: Task, reference: bytes, other: bytes) -> bool:
+    if reference == other or len(reference) != len(other) or not is_wide(task):
+        return reference == other
     ours, theirs = (np.frombuffer(data, "<f4").astype(np.float64) for data in (reference, other))
-    return relative_distance(ours, theirs)
+    return relative_distance(ours, theirs) <= FLOAT64_TOLERANCE
 
 
 def vector_digest(vector: Vector) -> bytes:

@@ -5,24 +5,18 @@ from collections.abc import Sequence
 from itertools import takewhile
 from math import inf
 
-import numpy as np
-
 from swarmgrad.errors import Inexact, UserError, is_machines_fault
-from swarmgrad.protocol.rules.trials.claims import WOBBLE_MARGIN
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.base import HiddenState, Task, Vector
 from swarmgrad.tasks.custom.guard import REHEARSAL_BATCHES, REHEARSAL_SECONDS
 from swarmgrad.tasks.rounds.rounds import seed_of_step
-from swarmgrad.tasks.sketch import reference_distance, reference_of, summarize
-from swarmgrad.tasks.wobble import nudged
+from swarmgrad.tasks.sketch import matches, reference_of, summarize
 
 SECONDS = 3.0
 """A machine like the founder's takes about so long, so a slow task has fewer references."""
 RETEST_SECONDS = 10.0
 """A machine that has passed them all spends at most so long on them at later starts."""
 FLOATS = 64
-TOLERANCE = 1e-2
-"""Wider than an audit's, since so many batches would meet a rare kink."""
 
 
 def record(task: Task, point: Vector, batch: bytes, count: int | None = None) -> tuple[bytes, ...]:
@@ -33,35 +27,27 @@ def record(task: Task, point: Vector, batch: bytes, count: int | None = None) ->
         lambda n: not n or (time.process_time() < end and time.monotonic() < deadline),
         range(REHEARSAL_BATCHES),
     )
-    return tuple(_reference(task, point, batch, n) for n in (timely if count is None else range(count)))
+    return tuple(reference(task, point, batch, n) for n in (timely if count is None else range(count)))
 
 
 def agree(task: Task, point: Vector, batch: bytes, references: Sequence[bytes], until: float = inf) -> bool:
-    """Whether this task gives what another has recorded, but for rounding. No batch begins after `until`."""
+    """Whether this task gives what another has recorded. No batch begins after `until`."""
     for number, theirs in enumerate(references[:REHEARSAL_BATCHES]):
         if time.monotonic() >= until:
             break
-        if (own := _reference(task, point, batch, number)) == theirs:
-            continue
-        if task.bit_reproducible or len(own) != len(theirs):
+        if not matches(task, reference(task, point, batch, number), theirs):
             return False
-        if (difference := reference_distance(own, theirs)) > TOLERANCE:
-            near = nudged(point, len(point) - task.buffer_floats)
-            others = filter(None, (_reference(task, each, batch, number) for each in near))
-            wobble = max((reference_distance(other, own) for other in others), default=np.inf)
-            if difference > TOLERANCE + WOBBLE_MARGIN * wobble:
-                return False
     return True
 
 
-def _reference(task: Task, point: Vector, batch: bytes, number: int) -> bytes:
+def reference(task: Task, point: Vector, batch: bytes, number: int, effort: int = 1) -> bytes:
     """Empty for a batch that has no gradient."""
     try:
-        gradient = task.gradient(point, seed_of_step(batch, number), 1 / FULL_EFFORT)
+        gradient = task.gradient(point, seed_of_step(batch, number), effort / FULL_EFFORT)
     except (HiddenState, Inexact):
         raise
     except Exception as error:
         if isinstance(error, UserError) or is_machines_fault(error):
             raise
         return b""
-    return reference_of(summarize(gradient, task.bit_reproducible), FLOATS)
+    return reference_of(summarize(task, gradient), FLOATS)

@@ -44,12 +44,12 @@ class Twin:
     working_folder: Path | None = None
 
     def repeat(
-        self, parameters: Vector, batch: bytes, surveyed: int, *, abroad: bool = True
+        self, parameters: Vector, batch: bytes, surveyed: int, *, abroad: bool = True, old: bool = True
     ) -> tuple[Summary, Survey]:
-        """A gradient, and a survey of so many batches. `abroad` is in another time zone."""
+        """A gradient and a survey. `abroad` is in another time zone, `old` on such a processor."""
         zone = {"TZ": zone_with_another_date()} if abroad and not self.spec.lenient else {}
         sketch, digest, (count, examples) = self._ask(
-            _repeat, parameters, [batch, surveyed], OLD_PROCESSOR | zone
+            _repeat, parameters, [batch, surveyed], (OLD_PROCESSOR if old else {}) | zone
         )
         return Summary(np.frombuffer(sketch, np.float64), digest), (count, examples)
 
@@ -92,7 +92,7 @@ class Twin:
 
 
 def _repeat(task: Task, parameters: Vector, batch: bytes, surveyed: int) -> object:
-    summary = summarize(task.gradient(parameters, batch, 1.0), task.bit_reproducible)
+    summary = summarize(task, task.gradient(parameters, batch, 1.0))
     return summary.sketch.tobytes(), summary.digest, survey(task, surveyed)
 
 

@@ -14,6 +14,7 @@ from checker.swarm import Swarm
 from checker.verdict import Verdict
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.records import open_records
+from swarmgrad.node.compute.last_digits import settled
 from swarmgrad.node.home import Home
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
@@ -70,18 +71,11 @@ def _works(swarm: Swarm) -> Iterator[tuple[View, Work]]:
         yield from records.works()
 
 
-def _only_published(notes: Notes, *, exact: bool) -> Verdict:
-    """No gradient is computed on a proposal's parameters, whether to send it or to check another's.
-
-    Where the task is not exact, a judge goes on from the published parameters to nudged ones.
-    """
+def _only_published(notes: Notes) -> Verdict:
+    """No gradient is computed on a proposal's parameters, whether to send it or to check another's."""
     verdict, published = Verdict("only-published"), set(notes.hashes.values())
-    judged = set()
     for note in notes.all:
-        sound, work = note["parameters"] in published, (note["peer"], note["seed"])
-        verdict.expect(sound or work in judged, f"a gradient on unpublished parameters: {note}")
-        if sound and not exact:
-            judged.add(work)
+        verdict.expect(note["parameters"] in published, f"a gradient on unpublished parameters: {note}")
     return verdict
 
 
@@ -99,7 +93,7 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
     """Each honest input that was used is from published parameters, and every input was checked first."""
     trained, audited = Verdict("trains-on-state"), Verdict("gradient-audit")
     notes, applied = Notes(swarm, history), history.earliest("step", *HOLDING)
-    if (run := Home(swarm.home(0)).run()).task.has_rounds:
+    if Home(swarm.home(0)).run().task.has_rounds:
         return [_rounds(swarm, history, notes)]
     folders = {
         Home(key.parent).identity().key: int(key.parent.name) for key in swarm.directory.glob("peers/*/key")
@@ -125,7 +119,7 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
                 _checked(author, others, history.attackers, due, pledged=spec.peer in view.pledged),
                 f"step {step} was applied when only {sorted(others)} had checked peer {author}'s gradient",
             )
-    return [trained, _only_published(notes, exact=run.calibration.exact), audited]
+    return [trained, _only_published(notes), audited]
 
 
 def _rounds(swarm: Swarm, history: History, notes: Notes) -> Verdict:
@@ -150,7 +144,7 @@ def _rounds(swarm: Swarm, history: History, notes: Notes) -> Verdict:
 def signed(swarm: Swarm, history: History) -> Verdict:
     """Each honest input that was used is, byte for byte, its batch's gradient on the published parameters.
 
-    In an exact run that holds for the attackers' too. The product's own rule says which batch is due, so
+    That holds for the attackers' too. The product's own rule says which batch is due, so
     this also demands that none is stale or used twice.
     """
     verdict, hashes, used = Verdict("signs-its-gradient"), Notes(swarm, history).hashes, set()
@@ -163,14 +157,12 @@ def signed(swarm: Swarm, history: History) -> Verdict:
         for step in records.steps():
             current, slices = bytes.fromhex(hashes[step.step - 1]), {}
             for column, given in [(part.column, given) for part in step.slices for given in part.inputs]:
-                if given.peer in history.attackers and not run.calibration.exact:
-                    continue
                 spec = gradients.owed(step.view, given.peer, column, current)
                 state = hashes[spec.step - 1]
                 if spec not in slices:
                     parameters = np.fromfile(swarm.states / state, np.float32)
                     true = task.contribution(parameters, spec.batch_seed, spec.effort, spec.step)
-                    slices[spec] = step.codec.encode(true, spec.rounding_key)
+                    slices[spec] = step.codec.encode(settled(run, true), spec.rounding_key)
                 verdict.expect(
                     bytes(given.packed) == bytes(slices[spec][column])
                     and given.statement.state_hash.hex() == state,

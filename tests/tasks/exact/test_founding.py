@@ -58,7 +58,7 @@ def test_a_run_is_exact_by_default_and_a_peer_proves_its_device(
 ):
     monkeypatch.syspath_prepend(Path(__file__).parents[3] / "examples")
     run = found_run(name, **options)
-    assert (run.task.arithmetic, run.task.obstacle, run.calibration.exact) == ("exact", "", True)
+    assert (run.task.arithmetic, run.task.obstacle, run.task.arithmetic == "exact") == ("exact", "", True)
     peer = founder.load(run.task)
     self_test(peer, peer.initial(), run.calibration, run.seed)
 
@@ -85,7 +85,7 @@ def test_a_task_that_cannot_be_exact_takes_float64_or_is_plain_and_the_run_says_
     run = found_run("curve:make")
     assert run.task.arithmetic == arithmetic and run.task.obstacle.startswith(obstacle)
     assert run.calibration.in_float64 == founder.load(run.task).in_float64 == (arithmetic == "float64")
-    assert not run.calibration.exact and not founder.load(run.task).bit_reproducible
+    assert run.task.arithmetic != "exact" and not founder.load(run.task).bit_reproducible
 
 
 CANCELLING = """
@@ -115,13 +115,13 @@ def make(setup):
 def test_a_custom_model_that_magnifies_exact_rounding_cannot_found_an_exact_run(found_run, install):
     install("mild.py", CANCELLING.replace("GAIN", "1"))
     install("wild.py", CANCELLING.replace("GAIN", "1e5"))
-    assert found_run("mild:make").calibration.exact
+    assert found_run("mild:make").task.arithmetic == "exact"
     with pytest.raises(Inexact, match="magnifies their rounding"):
         found_run("wild:make", arithmetic="exact")
 
 
 def test_a_founder_may_insist_on_either_arithmetic(found_run, install):
-    assert not found_run("text", **SMALL, arithmetic="plain").calibration.exact
+    assert found_run("text", **SMALL, arithmetic="plain").task.arithmetic != "exact"
     install("curve.py", TASK.replace("TARGET", "x.atan()"))
     with pytest.raises(Inexact, match=r"aten\.atan"):
         found_run("curve:make", arithmetic="exact")
@@ -148,7 +148,7 @@ def slow_swarm(folder, task, earlier=None):
 def test_init_never_chooses_rounds_that_could_only_be_sampled(tmp_path, install, target):
     install("curve.py", TASK.replace("TARGET", target).replace("[0] < 20", "[0] in range(1, 40)"))
     run = slow_swarm(tmp_path, "curve:make")
-    assert (run.task.local_steps, run.steps, run.calibration.exact) == (1, 100, False)
+    assert (run.task.local_steps, run.steps, run.task.arithmetic == "exact") == (1, 100, False)
 
 
 def test_an_operator_that_one_batch_in_a_million_needs_is_named_and_stops_no_checker(
@@ -173,7 +173,7 @@ def test_a_successor_does_not_inherit_exact_rounds_as_sampled_ones(tmp_path, ins
     install("line.py", TASK.replace("TARGET", "x"))
     install("curve.py", TASK.replace("TARGET", "x.atan()"))
     run = slow_swarm(tmp_path, "line:make")
-    assert (run.task.local_steps, run.calibration.exact) == (5, True)
+    assert (run.task.local_steps, run.task.arithmetic == "exact") == (5, True)
     with pytest.raises(Inexact, match="atan"):
         slow_swarm(tmp_path, "curve:make", run)
 

@@ -153,12 +153,10 @@ class Purge(CryWolf):
 
 
 def phantom(attack: Attack) -> Signed:
-    """Work whose exhibit nobody has. An exact gradient needs none, so there it is a tile."""
+    """Work whose exhibit nobody has. A gradient needs none, so it is a tile."""
     view, blank, state_hash = attack.ctx.view, bytes(32), attack.state_hash
     spec, columns = gradients.due(view, attack.ctx.me, state_hash), view.grid.columns
     given = attack.sign_as_twin(spec.statement(view.opened, 0, columns, blank))
-    if not view.run.calibration.exact:
-        return given
     outcome = Outcome(blank, b"", 0.0)
     return attack.sign_as_twin(
         Tile(view.opened, spec.step, 0, 0, columns, view.reaches[0], state_hash, (given,), blank, outcome)
@@ -167,8 +165,6 @@ def phantom(attack: Attack) -> Signed:
 
 def sham_charge(statement: AnyStatement | None) -> Charge | None:
     """The charge that suits a `phantom`, if this is one."""
-    if isinstance(statement, Input) and statement.digest == bytes(32):
-        return Charge.GRADIENT
     return Charge.TILE if isinstance(statement, Tile) and statement.bundle == bytes(32) else None
 
 

@@ -21,7 +21,7 @@ from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.step.column import VERSIONS
 from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Inspect, WantInputs
+from swarmgrad.protocol.types.messages import Inspect
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     Call,
@@ -124,15 +124,6 @@ class Disown(Attack):
             everybody = tuple(sorted(view.grid.voters))
             wanted = tuple((author, everybody if author == victim else ()) for author in sorted(view.authors))
             self.send(self.victims, ctx.sign(Call(view.height, 0, 1, wanted)))
-
-
-class Coy(Attack):
-    """Shows its inputs to no checker, so that in a task that is not exact nobody can confirm them."""
-
-    punishable: ClassVar[bool] = False
-
-    def hears(self, received: Received) -> bool:
-        return not isinstance(received.message, WantInputs)
 
 
 class BlindSpot(BadTile):

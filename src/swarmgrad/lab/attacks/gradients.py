@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable
-from functools import lru_cache, partial
+from functools import lru_cache
 from math import sqrt
 from typing import Annotated, ClassVar
 
@@ -14,14 +14,13 @@ from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.numeric.codec import GROUPS_PER_BLOCK, KEY_BYTES
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.trials.claims import ACCUSER_MARGIN, slack
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.draws import draw_integers
-from swarmgrad.tasks.fitted import has_fitted, lasting_errors
-from swarmgrad.tasks.wobble import allowances
 
 Size = Annotated[float, Meta(gt=0, le=1e12)]
+SLIGHT = 0.002
+"""A bias of this share of each value plants a backdoor in a long run, if it counts."""
 STRENGTHS = np.geomspace(0.1, 30, 8)
 HONEST_PER_LIAR = 6
 
@@ -148,38 +147,16 @@ def _places_in(view: View, column: int, places: np.typing.NDArray[np.int64]) -> 
 
 
 class Imprecise(Attack):
-    """Moves every value as far along `aim` as an auditor lets pass. An exact task lets nothing pass."""
+    """Moves every value along `aim` by a small share of its size, in the hope of passing for rounding."""
 
-    punishable: ClassVar[bool] = False
     share: Size = 0.95
-    """Of that tolerance. Over 1, it is caught."""
-    wobble: bool = False
-    """Also use what auditors allow for wobble and a fitted model, which costs it some 40 more gradients."""
+    """Of `SLIGHT`."""
 
     def aim(self, scene: Scene) -> Vector:
         return drift_direction(scene.view.run)
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
-        calibration, codec = scene.view.run.calibration, scene.view.codec()
-        if calibration.exact:
-            return honest
-        wobble = grain = np.zeros_like(honest)
-        unsure, gradient_at = 0.0, partial(scene.gradient_of, scene.me)
-        if self.wobble:
-            *_, (wobble, _) = allowances(
-                scene.parameters, calibration.trainable, lambda at: gradient_at(at) - honest
-            )
-            unsure, grain = lasting_errors(
-                scene.parameters, calibration.trainable, gradient_at, calibration.radius
-            )
-        room, places = np.zeros(len(honest) + 1, np.float32), np.arange(1, len(honest) + 1, dtype=np.int32)
-        for column in range(codec.columns):
-            values, moved, where = (codec.take(column, v) for v in (honest, wobble, places.view(np.float32)))
-            room[where.view(np.int32)] = slack(values, calibration.suspend_gap, moved, accusing=True)
-            if has_fitted(values, codec.columns, unsure):
-                room[where.view(np.int32)] += ACCUSER_MARGIN * codec.take(column, grain) * (values != 0)
-        honest += np.float32(self.share) * room[1:] * np.sign(self.aim(scene))
-        return honest
+        return honest + np.float32(self.share * SLIGHT) * np.abs(honest) * np.sign(self.aim(scene))
 
 
 class OneValue(Attack):

@@ -1,4 +1,4 @@
-"""Attacks that teach the model something: a poisoned batch, or a bias that hides under an audit."""
+"""Attacks that teach the model something: a poisoned batch, or a bias as small as rounding."""
 
 from typing import Annotated, Any
 from unittest.mock import patch
@@ -63,7 +63,7 @@ class Backdoor(Attack):
 
 
 class Whisper(Imprecise):
-    """Spends all of an audit's tolerance on making a language model follow one token with another."""
+    """Spends a slight bias on making a language model follow one token with another."""
 
     trigger: int = 0xF5
     """A byte that no UTF-8 text holds, so that no honest gradient pushes back."""

@@ -311,7 +311,7 @@ class Simulation:
         if (
             isinstance(
                 job,
-                jobs.Contribute | jobs.Recompute | jobs.Vet | jobs.Confirm | jobs.Repeat | jobs.Retest,
+                jobs.Contribute | jobs.Recompute | jobs.Confirm | jobs.Repeat | jobs.Retest,
             )
             and not cached
         ):

@@ -23,7 +23,7 @@ class AccuracyCheck:
         return (spec.step - 1 - self._run.start) * self._run.task.local_steps // INTERVAL_BATCHES
 
     def is_due(self, spec: GradientSpec) -> bool:
-        return self._run.calibration.exact and self._period(spec) != self._passed
+        return self._run.task.arithmetic == "exact" and self._period(spec) != self._passed
 
     def check(self, spec: GradientSpec, parameters: Vector, task: Task) -> None:
         # These seeds name the part of a dataset that is at hand.

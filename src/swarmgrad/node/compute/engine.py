@@ -216,13 +216,8 @@ class Engine:
             self._versions.pin(job.step - 1)
 
     @perform.register
-    def _vet(self, job: jobs.Vet) -> bool | None:
-        return self._at_origin(job.spec, lambda at: self._calculator.vet(at, job.spec, job.inputs))
-
-    @perform.register
-    def _recompute(self, job: jobs.Recompute) -> dict[int, claims.Expected] | None:
-        expect = self._calculator.expect
-        return self._at_origin(job.spec, lambda at: expect(at, job.spec, job.columns, job.wanted))
+    def _recompute(self, job: jobs.Recompute) -> claims.Expected | None:
+        return self._at_origin(job.spec, partial(self._calculator.expect, spec=job.spec))
 
     @perform.register
     def _repeat(self, job: jobs.Repeat) -> Answer | jobs.Unfinished | None:
@@ -279,7 +274,7 @@ class Engine:
                 return True
             if not kept:
                 origin = Blob(job.spec.state_hash, parameters.tobytes())
-                self.store.write_pack(RETEST, job.spec.step, [origin, *job.claim.exhibits])
+                self.store.write_pack(RETEST, job.spec.step, [origin])
             return False if isinstance(finding, Finding) else finding
 
         self._check_files()

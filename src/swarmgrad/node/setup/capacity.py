@@ -88,7 +88,7 @@ def memory_needed(run: Run, settings: Settings, peers: int | None = None) -> int
     """By default, among as many `peers` as are expected."""
     floats = run.calibration.floats
     computing = ROUND_BYTES if run.task.has_rounds and settings.device == "cpu" else GRADIENT_BYTES
-    computing += FLOAT64_BYTES * (run.calibration.in_float64 and settings.device == "cpu")
+    computing += FLOAT64_BYTES * (run.task.arithmetic == "float64" and settings.device == "cpu")
     unmapped = 0 if settings.mapped else _state_bytes(run) + VERSIONS_BYTES * floats + _bundle_bytes(run)
     exchanging = ROUND_EXCHANGE_BYTES if run.task.has_rounds else EXCHANGE_BYTES
     attested = _line_bytes(run, peers or lines.expected_peers(run))

@@ -28,7 +28,7 @@ from swarmgrad.numeric.rates import with_spans
 from swarmgrad.numeric.specs import FITTED_BITS, OptimizerSpec, Precision, TensorSpec
 from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, Rules, Run, TaskSpec, decode_run
 from swarmgrad.tasks.base import Machine, Vector
-from swarmgrad.tasks.custom.custom import configuration_of, is_script, packages_of
+from swarmgrad.tasks.custom.custom import configuration_of, packages_of
 from swarmgrad.tasks.custom.guard import rehearse
 from swarmgrad.tasks.custom.outside import drawn_by, variables_of
 from swarmgrad.tasks.extras import loaded_versions
@@ -167,8 +167,7 @@ def found(
 
         with suppress(Exception):  # If the task fails in plain arithmetic too, that error is the one to show.
             return afresh("float64")
-        if custom and is_script(spec.name):  # A script's earlier build has lost its folder.
-            return afresh("plain")
+        return afresh("plain")
     calibration = calibration or measure(spec)
     if isinstance(task, Rounds):
         spec = replace(spec, local_optimizer=task.local_optimizer)

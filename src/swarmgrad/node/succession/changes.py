@@ -10,7 +10,6 @@ from swarmgrad.protocol.rules.state.state import Trials
 from swarmgrad.protocol.types.run import Run, name_peers
 
 _LOOSENESS = {
-    "suspend_gap": "the error that audits allow",
     "radius_floor": "the least clipping radius",
     "radius_cap": "the largest clipping radius",
 }

@@ -4,5 +4,5 @@
 #include "mixing.h"
 #include "update.h"
 
-const Kernels KERNELS = {NAME, encode, mix, gaps, decode, project, aggregate, length_of, update,
+const Kernels KERNELS = {NAME, encode, mix, decode, project, aggregate, length_of, update,
                          leaves, nodes, checksum};

@@ -175,7 +175,6 @@ typedef struct {
     const char *name;
     void (*encode)(const Layout *, const float *vector, const Slice *slices, int64_t count);
     bool (*mix)(const Layout *, const Mix *, double *products);
-    void (*gaps)(const Layout *, const float *column, Slice input, float *found);
     void (*decode)(const Layout *, Slice, float *values);
     void (*project)(const Layout *, const Slice *columns, const double *longest, double *factors);
     void (*aggregate)(const Aggregate *, float *vector);

@@ -110,29 +110,6 @@ static PyObject *mix(PyObject *self, PyObject *args) {
     return result;
 }
 
-static PyObject *gaps(PyObject *self, PyObject *args) {
-    Layout layout;
-    long long column;
-    int bits;
-    PyObject *packed, *owner, *out, *result = NULL;
-    if (!PyArg_ParseTuple(args, "O&LO&OOO", to_layout, &layout, &column, to_bits, &bits, &packed, &owner,
-                          &out)) {
-        return NULL;
-    }
-    if (bits == FITTED_BITS) return PyErr_Format(PyExc_ValueError, "fitted levels are audited by digest");
-    Loan *loans = NULL;
-    Slice input;
-    float *values, *found;
-    if (borrow_slice(&loans, packed, &layout, column, bits, &input) &&
-        borrow_floats(&loans, owner, layout.blocks * layout.width, 0, &values) &&
-        borrow_floats(&loans, out, layout.blocks * layout.width, PyBUF_WRITABLE, &found)) {
-        RUN(kernels->gaps(&layout, values, input, found));
-        result = Py_NewRef(Py_None);
-    }
-    give_back(loans);
-    return result;
-}
-
 static PyObject *decode(PyObject *self, PyObject *args) {
     Layout layout;
     long long column;
@@ -335,11 +312,11 @@ static PyObject *use_build(PyObject *self, PyObject *args) {
 
 static PyMethodDef methods[] = {
     {"measure", measure, METH_VARARGS, NULL},     {"encode", encode, METH_VARARGS, NULL},
-    {"mix", mix, METH_VARARGS, NULL},             {"gaps", gaps, METH_VARARGS, NULL},
+    {"mix", mix, METH_VARARGS, NULL},             {"length", length, METH_VARARGS, NULL},
     {"decode", decode, METH_VARARGS, NULL},       {"project", project, METH_VARARGS, NULL},
     {"aggregate", aggregate, METH_VARARGS, NULL}, {"update", update, METH_VARARGS, NULL},
     {"builds", list_builds, METH_NOARGS, NULL},   {"use_build", use_build, METH_VARARGS, NULL},
-    {"length", length, METH_VARARGS, NULL},       {"leaves", leaves, METH_VARARGS, NULL},
+    {"leaves", leaves, METH_VARARGS, NULL},
     {"nodes", nodes, METH_VARARGS, NULL},         {"checksum", checksum, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

@@ -29,7 +29,7 @@ class Court:
         self._ctx, self._on_change = ctx, on_change
         self._pending: list[Signed] = []
         self.exhibits = Exhibits(ctx, fetcher)
-        self.health = Health(ctx, self.exhibits, on_change)
+        self.health = Health(ctx, on_change)
         self.juror = Juror(ctx, self.exhibits, self.health, on_change)
 
     def examine(
@@ -60,12 +60,12 @@ class Court:
                 else:
                     self.file(made)
 
-        weigh(self.health, ctx.forever, Claim(view, accusation, blobs, expected, accusing=True), found)
+        weigh(self.health, ctx.forever, Claim(view, accusation, blobs, expected), found)
 
     def check_debt(self, signed: Signed, given: Input) -> None:
-        """In an exact task, a slice that is sent again under another root than its confirmed one is a lie."""
+        """A slice that is sent again under another root than its confirmed one is a lie."""
         view, debt = self._ctx.view, self._ctx.view.dues.debt(signed.signer, given.column)
-        if not (debt and debt.root != given.root and view.run.calibration.exact):
+        if not (debt and debt.root != given.root):
             return
         if gradients.signed(view, signed) == gradients.owed(view, signed.signer, given.column, b""):
             evidence.check_form(view, accusation := Accusation(given.height, Charge.GRADIENT, signed, False))

@@ -42,7 +42,7 @@ class Exhibits:
         """Either a holder or a juror may be unable to take calls, and jurors pass exhibits on."""
         state, me, peers = self._ctx.view.state, self._ctx.me, set[PeerId]()
         for case in state.trials.cases.values():
-            jurors = juries.called(case) if evidence.has_exhibits(self._ctx.view, case.charge) else ()
+            jurors = juries.called(case) if evidence.has_exhibits(case.charge) else ()
             for holder in _parties(case)[: 1 + juries.is_hung(state, case)]:
                 hidden = not state.membership.members[holder].address
                 if me == holder:

@@ -1,15 +1,12 @@
 """Whether this machine can be trusted with gradients. One that cannot only votes and aggregates."""
 
 from collections.abc import Callable, Sequence
-from functools import partial
 
-from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.disputes.exhibits import Exhibits
 from swarmgrad.protocol.jobs import Retest, Unsteady
 from swarmgrad.protocol.rules.state.state import Case, Mark
 from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.protocol.rules.trials import cases, juries
+from swarmgrad.protocol.rules.trials import cases
 from swarmgrad.protocol.rules.trials.claims import Claim
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.statements import Fitness
@@ -19,15 +16,13 @@ DIFFERS = (
     "others have got another result than this machine for a gradient of step {step}, and so would again. "
     "Use the founder's files, settings and library versions and the cpu device, and then restart"
 )
-EXHIBIT_STEPS = 8
-"""How long I look for the bytes behind my conviction."""
 SAMPLING_EXCHANGES = 8
 """How long I look for confirmed gradients to repeat. The swarm may have none without mine."""
 
 
 class Health:
-    def __init__(self, ctx: Context, exhibits: Exhibits, on_change: Callable[[], None]) -> None:
-        self._ctx, self._exhibits, self._on_change = ctx, exhibits, on_change
+    def __init__(self, ctx: Context, on_change: Callable[[], None]) -> None:
+        self._ctx, self._on_change = ctx, on_change
         self._sound, self._testing = True, False
         self._mark: Mark | None = None
         self._has_begun, self._sampling = False, 0
@@ -51,7 +46,7 @@ class Health:
 
     def _retest(self, case: Case, *, restarted: bool) -> None:
         """To compute twice is no help to a machine that always errs alike, so I try my own case first."""
-        ctx, accusation, search = self._ctx, cases.accusation_of(case), self._ctx.forever.child()
+        ctx, accusation = self._ctx, cases.accusation_of(case)
         self._testing = True
 
         def judged(agrees: bool | Unsteady | None) -> None:
@@ -64,15 +59,8 @@ class Health:
                 self._give_up(DIFFERS.format(step=case.step))
             self._on_change()
 
-        def obtained(blobs: list[Blob] | None) -> None:
-            search.close()
-            if blobs is None:
-                return judged(None)
-            spec, claim = gradients.disputed(accusation)[0], Claim(ctx.view, accusation, blobs)
-            return ctx.forever.run(Retest(spec, claim, ctx.me in case.accused), judged)
-
-        search.after(EXHIBIT_STEPS * ctx.step_seconds + 10, partial(obtained, None))
-        self._exhibits.collect(case, search, obtained, (case.accuser, *juries.called(case)))
+        spec, claim = gradients.disputed(accusation)[0], Claim(ctx.view, accusation)
+        ctx.forever.run(Retest(spec, claim, ctx.me in case.accused), judged)
 
     @property
     def _is_spared(self) -> bool:

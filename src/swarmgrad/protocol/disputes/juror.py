@@ -31,11 +31,6 @@ class _Trial:
     ballots: dict[Finding, Ballot] = field(default_factory=dict)
 
 
-def recomputation(accusation: Accusation) -> Recompute:
-    spec, given = gradients.disputed(accusation)
-    return Recompute(spec, [given.column], given.columns)
-
-
 class Juror:
     def __init__(
         self, ctx: Context, exhibits: Exhibits, health: Health, on_change: Callable[[], None]
@@ -76,13 +71,10 @@ class Juror:
         self._exhibits.collect(case, trial.scope, obtained)
 
     def _is_due(self, trial: _Trial) -> bool:
-        """Only a case that benches the accused is begun without its exhibit, and only until it hangs."""
         case, ctx = trial.case, self._ctx
         # A recomputation can mean a replay, so one that fails is repeated only with the next jury.
         untried = trial.expected is None and trial.attempted < len(case.panels)
-        promising = case.upheld and not juries.is_hung(ctx.view.state, case)
-        ready = trial.blobs is not None or promising
-        return case.charge is Charge.GRADIENT and untried and ready and ctx.me in juries.judges(case)
+        return case.charge is Charge.GRADIENT and untried and ctx.me in juries.judges(case)
 
     def _next(self) -> _Trial | None:
         if self.busy or not self._health.fit:
@@ -106,14 +98,14 @@ class Juror:
         scope = self._working = trial.scope.child()
         self._may_work = False
 
-        def recomputed(results: dict[int, Expected] | None) -> None:
+        def recomputed(result: Expected | None) -> None:
             scope.close()
-            trial.expected = next(iter(results.values())) if results else None
+            trial.expected = result
             self._weigh(trial)
             self._work()
 
         trial.attempted = len(trial.case.panels)
-        scope.run(recomputation(trial.accusation), recomputed)
+        scope.run(Recompute(gradients.disputed(trial.accusation)[0]), recomputed)
 
     def _weigh(self, trial: _Trial) -> None:
         view, accusation, blobs, expected = self._ctx.view, trial.accusation, trial.blobs, trial.expected

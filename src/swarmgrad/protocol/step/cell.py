@@ -35,8 +35,6 @@ from swarmgrad.protocol.types.messages import (
     Offer,
     Part,
     Push,
-    Show,
-    WantInputs,
     WantTile,
 )
 from swarmgrad.protocol.types.run import PeerId
@@ -60,7 +58,7 @@ from swarmgrad.protocol.types.statements import (
     read_as,
 )
 
-StepMessage = Abstain | Ask | Attested | Inspect | Offer | Part | Push | WantTile | WantInputs | Show
+StepMessage = Abstain | Ask | Attested | Inspect | Offer | Part | Push | WantTile
 MIN_FALLBACK_SECONDS = 0.5
 """The shortest wait before the fallback closes my tiles."""
 TILE_LIMIT = 0.4
@@ -102,7 +100,7 @@ class Cell:
         self.coin = Coin(stage)
         self._reports = Reports(stage, self.coin)
         self.checker = Checker(stage, self._reports, repeats, court.health, self._roots_of, on_change)
-        self._audition = Audition(stage, court.health, self.checker.showing)
+        self._audition = Audition(stage, court.health)
         self.referee, self.proofs = Referee(stage, self._reports, on_change), Proofs(stage, self._reports)
         self._hurried: set[tuple[int, int]] = set()
         self._timed = self._report_timed = self._sampled = self._halfway = False
@@ -285,11 +283,6 @@ class Cell:
                 self.columns[message.column].on_attestations(sender, message.words)
             case WantTile() if message.column in self.columns:
                 self.columns[message.column].on_want(sender, message)
-            case WantInputs() if stage.training:
-                self.checker.showing.on_want(sender)
-            case Show() if blob:
-                self.checker.showing.on_show(sender, message.given, blob)
-                self.checker.review()
 
     def on_check(self, signed: Signed, statement: AnyStatement) -> None:
         """Any peer may come to lead, so each keeps the reports that it is sent."""
@@ -350,7 +343,6 @@ class Cell:
         self.slices.close(work.digests if work else ())
         self._audition.close(work)
         self.stage.close()
-        self.checker.showing.close()
         self._attester.close()
         for column in self.columns.values():
             column.close()

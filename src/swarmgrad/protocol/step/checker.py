@@ -15,10 +15,9 @@ from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.step.repeats import Repeats
 from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.step.rota import Rota
-from swarmgrad.protocol.step.showing import Showing
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import MAX_RESULTS, NEAR_MISS, Call, Checked, Result
+from swarmgrad.protocol.types.statements import MAX_RESULTS, Call, Checked, Result
 
 
 class Checker:
@@ -39,7 +38,6 @@ class Checker:
         """The authors and checkers whose tags I have tested."""
         self._stage, self._spec, self._repeats, self._health = stage, reports.spec, repeats, health
         repeats.on_change = on_change
-        self.showing = Showing(stage)
         self._coin, self._lots = reports.coin, set[int]()
         """The lots whose duties I have taken on."""
         self._duties: list[PeerId] = []
@@ -54,7 +52,7 @@ class Checker:
         self._pressed: set[PeerId] = set()
         """Those of my authors for whom a leader has called."""
         self._holding = False
-        """I keep my results back for others that lack their batch or their inputs."""
+        """I keep my results back for others that lack their batch."""
         self._after_a_gradient: Callable[[], None] | None = None
 
     def begin(self) -> None:
@@ -87,10 +85,7 @@ class Checker:
             self._note(ctx.me, own.root)
             self._report()
             self._word = self._sent
-            if not stage.view.run.calibration.exact:
-                self.showing.offer(own)
-            else:
-                self._repeats.answers[own.spec] = Answer(own.root, own.secret)
+            self._repeats.answers[own.spec] = Answer(own.root, own.secret)
         if ctx.gradient_seconds or ctx.me not in stage.view.dues.idle or not self._health.fit:
             then()
         else:
@@ -116,14 +111,9 @@ class Checker:
             if spec in repeats.roots:
                 self._duties.remove(spec.peer)
                 self._done.add(spec.peer)
-                self.showing.forget(spec.peer)
                 self._note(spec.peer, repeats.roots[spec])
-            elif spec in repeats.jobs:
-                continue
-            elif stage.view.run.calibration.exact:
+            elif spec not in repeats.jobs:
                 repeats.repeat(spec)
-            elif shown := self.showing.get(spec):
-                repeats.compare(spec, shown)
         if self._health.fit:
             self._test_tags()
         else:
@@ -151,7 +141,6 @@ class Checker:
     def _note(self, author: PeerId, root: bytes) -> None:
         answer = self._repeats.answers.get(spec := self._spec(author))
         tag = answer.tag(me) if answer and author != (me := self._stage.ctx.me) else b""
-        tag = NEAR_MISS if spec in self._repeats.doubtful else tag
         self._unsent.append(Result(author, spec.effort, spec.draw, root, tag))
 
     def _report(self) -> None:

@@ -125,7 +125,7 @@ class Contributor:
         if self.last and (self.last.spec, len(self.last.inputs)) == (due, len(columns)):
             # The step is being redone, and the model's queue may be taken for as long as a round.
             return computed(replace(self.last, seconds=0))
-        unchecked = view.run.calibration.exact and not view.lines.standard(ctx.me).lead
+        unchecked = not view.lines.standard(ctx.me).lead
         job = Contribute(
             view,
             ctx.me,

@@ -16,7 +16,7 @@ from swarmgrad.protocol.step.stand_ins import StandIns
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import MAX_REFUTED, Refuted, Signed, SliceResult
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import NEAR_MISS, Accusation, Charge, Input, Query, Strays, read_as
+from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Query, Strays, read_as
 
 WITNESSES = 2
 """How many of a committee I ask at once what its slice holds."""
@@ -114,8 +114,7 @@ class Referee:
             stage.height, Charge.GRADIENT, word.signed, False, suspect=word.place, overruled=True
         )
         author = gradients.disputed(made)[0].peer
-        root = roots.get(author, NEAR_MISS if self._reports.is_near(author) else b"")
-        return stage.ctx.sign(replace(made, root=root))
+        return stage.ctx.sign(replace(made, root=roots.get(author, b"")))
 
     def _wrong(self, roots: dict[PeerId, bytes]) -> Iterator[tuple[PeerId, Word]]:
         """Authors come first, since a step needs them out."""

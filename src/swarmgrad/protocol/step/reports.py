@@ -11,7 +11,7 @@ from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.step.coin import Coin, Way
 from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Signed, require
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import NEAR_MISS, Checked, Input, Result, read
+from swarmgrad.protocol.types.statements import Checked, Input, Result, read
 
 VERSIONS = 2
 """A checker may give up on a gradient, and get its root after all."""
@@ -122,11 +122,6 @@ class Reports:
         others = (signers for other, signers in self.words[author].items() if other != root)
         return {peer: word for signers in others for peer, word in signers.items() if peer != author}
 
-    def is_near(self, author: PeerId) -> bool:
-        """Whether most of the checkers that confirm no root of this author's would excuse it."""
-        words = self.backers(author, b"").values()
-        return 2 * sum(self._results(signed)[place].tag == NEAR_MISS for signed, place in words) > len(words)
-
     def is_doubted(self, author: PeerId, root: bytes) -> bool:
         return len(self.dissenters(author, root)) > len(self.backers(author, root).keys() - {author})
 
@@ -177,11 +172,9 @@ class Reports:
         return (way, dissenters) if dissenters and (way := self._met(author, ways, dissenters)) else None
 
     def refutes(self, author: PeerId, root: bytes, signer: PeerId) -> bool:
-        """Where machines differ, a checker signs whichever root it was shown, and is never refuted."""
-        view, own = self._stage.view, signer == author
-        if not root or not view.is_checked(author) or not (own or view.run.calibration.exact):
+        if not root or not self._stage.view.is_checked(author):
             return False
-        return self._against(author, root, own=own) is not None
+        return self._against(author, root, own=signer == author) is not None
 
     def _front(self, author: PeerId, way: Way, words: Mapping[PeerId, Word]) -> list[Signed]:
         """Every voter has the pledges."""

@@ -157,8 +157,6 @@ class Finding(IntEnum):
     UNCOMPUTABLE = 1
     """The accused has signed a gradient for a batch that raises an error, or whose gradient is not finite."""
     GUILTY = 2
-    NEAR = 3
-    """The gradient of a task that is not exact is off, but by no more than rounding could rarely make it."""
 
 
 class Verdict(Record, tag="verdict", frozen=True):

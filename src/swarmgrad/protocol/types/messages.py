@@ -145,19 +145,6 @@ class WantTile(Record, tag="want-tile", frozen=True):
     fingerprint: Fingerprint | None = None
 
 
-class WantInputs(Record, tag="want-inputs", frozen=True):
-    """From a checker, where machines differ: show me your gradient as soon as you have it."""
-
-    height: Count
-
-
-class Show(Record, tag="show", frozen=True):
-    """The blob is that of my input."""
-
-    height: Count
-    given: Signed
-
-
 class Want(Record, tag="want", frozen=True):
     digest: Digest
 
@@ -320,7 +307,7 @@ class Rival(Record, tag="rival", frozen=True):
 
 Message = (
     Signed | Certified | Routed | Abstain | Inspect | Part | Offer | Push | WantTile | Want | Give
-    | Lack | WantInputs | Show | Submit | Deposit | Kept
+    | Lack | Submit | Deposit | Kept
     | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
     | Parcel | Returned | Meet | Compare | Rival | WantCommits | Pruned | WantBase | Base
     | Batch | Attested

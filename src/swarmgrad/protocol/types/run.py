@@ -106,7 +106,7 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     lenient: bool = False
     """Lets a migrated task, which cannot be edited, keep state that a new run would be refused for."""
     arithmetic: Literal["exact", "float64", "plain"] | None = None
-    """How closely different machines agree on a gradient. None lets founding choose."""
+    """What makes machines agree on a gradient. In "plain" they must be alike. None lets founding choose."""
     obstacle: str = ""
     """What kept founding from choosing exact arithmetic."""
     dataset: Dataset | None = None
@@ -160,23 +160,14 @@ class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
     """For the whole vector. A slice's radius is this over the square root of the number of columns."""
     radius_floor: float
     radius_cap: float
-    suspend_gap: float
-    """How far each block of an input may be from a juror's own, relative to its length. 0 if exact."""
     references: tuple[bytes, ...] = ()
-    """Samples of one batch's gradient at two points, against which a newcomer tests its machine."""
+    """Digests of some gradients, or in float64 sketches, against which a newcomer tests its machine."""
     initial_loss: float = math.inf
     """On held-out data. A run whose loss ends far above it has diverged."""
     examples: tuple[Annotated[int, Meta(ge=0)], bytes] = (0, b"")
-    """How many of an exact script's batches a newcomer must make as the founder did, and their digest."""
+    """How many of a script's batches a newcomer must make as the founder did, and their digest."""
     small_references: tuple[bytes, ...] = ()
     """Like `references`, for many small batches of a task whose code reads its surroundings."""
-    in_float64: bool = False
-    """Machines differ only in a rare last digit, so no wider difference counts."""
-
-    @property
-    def exact(self) -> bool:
-        """Every machine computes the same bytes for a gradient, so checkers compare roots."""
-        return self.suspend_gap == 0
 
 
 class Rules(Struct, frozen=True, forbid_unknown_fields=True):

@@ -48,8 +48,6 @@ DRAW_BYTES = 16
 TAG_BYTES = 8
 Draw = Annotated[bytes, Meta(min_length=DRAW_BYTES, max_length=DRAW_BYTES + MAX_BATCHES * BATCH_NUMBER_BYTES)]
 MAX_PATH_BYTES = 2 * DIGEST_BYTES * pieces.MOST.bit_length()
-NEAR_MISS = b"near"
-"""Said of inputs that are too far off to count, but no offence."""
 MAX_RESULTS = 24
 MAX_CALLS = 16
 """Of one leader in one round."""
@@ -193,7 +191,7 @@ class Result(Record, frozen=True):
     root: Root
     """Empty if I cannot confirm any."""
     tag: Annotated[bytes, Meta(max_length=TAG_BYTES)] = b""
-    """In an exact task, it shows that I have not copied the root. In any other it may be `NEAR_MISS`."""
+    """It shows that I have not copied the root."""
 
 
 class Checked(Statement, frozen=True):
@@ -349,10 +347,7 @@ class Accusation(Statement, frozen=True):
     overruled: bool = False
     """I have only read a line's reports. It belongs in a `Refuted`, and can cost me nothing."""
     root: Root = b""
-    """The true one, if I know it. A juror that gets the same need not compute the gradient again.
-
-    In a task that is not exact it is `NEAR_MISS` if most of the checkers that overruled the work say so.
-    """
+    """The true one, if I know it. A juror that gets the same need not compute the gradient again."""
 
 
 class Presence(Statement, frozen=True):

@@ -20,7 +20,7 @@ from swarmgrad.tasks.base import HELD_OUT, HiddenState, Task, Vector
 from swarmgrad.tasks.custom.outside import Call, on_another_date, watched
 from swarmgrad.tasks.custom.snapshot import changes, snapshot
 from swarmgrad.tasks.generators import seeded_generators
-from swarmgrad.tasks.sketch import sketch
+from swarmgrad.tasks.sketch import is_wide, sketch
 
 SAME = 1e-5
 """A GPU adds in no fixed order, so even one machine need not repeat itself exactly."""
@@ -88,10 +88,10 @@ class _Watch:
                 raise
             result = compute(call.afresh(shifted=False))  # It may need a real name, such as its user's.
         moving = changes(after, snapshot(self._task, packages, result))
-        if moving and call.drawn and same(first, result, exactly=self._task.bit_reproducible):
+        if moving and call.drawn and same(first, result, exactly=not is_wide(self._task)):
             result = compute(call.afresh(shifted=False))  # It may only have kept what it drew.
             moving = changes(after, snapshot(self._task, packages, result))
-        if not moving and same(first, result, exactly=self._task.bit_reproducible):
+        if not moving and same(first, result, exactly=not is_wide(self._task)):
             self._caches.update(changed)
             return result
         if not moving and call.drawn:

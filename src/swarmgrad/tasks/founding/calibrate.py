@@ -3,21 +3,22 @@
 import math
 import statistics
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 
 import numpy as np
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Inexact, UserError
-from swarmgrad.protocol.rules.trials.claims import ACCUSER_MARGIN, WOBBLE_MARGIN
 from swarmgrad.protocol.types.run import FULL_EFFORT, Calibration
 from swarmgrad.tasks import small_batches
 from swarmgrad.tasks.base import HiddenState, Task, Vector
 from swarmgrad.tasks.sketch import (
+    FLOAT64_TOLERANCE,
     Sketch,
     Summary,
+    is_wide,
     length,
-    reference_distance,
+    matches,
     reference_of,
     signed_chunks,
     sketch,
@@ -26,7 +27,6 @@ from swarmgrad.tasks.sketch import (
 )
 from swarmgrad.tasks.survey import Survey, survey
 from swarmgrad.tasks.twin import Twin
-from swarmgrad.tasks.wobble import nudged, typical
 
 BATCHES = 4
 BATCHES_FOR_FEW_FLOATS = 32
@@ -36,15 +36,11 @@ RADIUS_FLOOR, RADIUS_CAP = 1e-9, 1e2
 """As multiples of the first radius."""
 REPEAT_TOLERANCE = 1e-5
 """A GPU adds in no fixed order, so even one machine need not repeat itself exactly."""
-TWIN_TOLERANCE = 0.05
-"""Between machines, a kink can move a gradient this far."""
-FLOAT64_TOLERANCE = 1e-8
-"""Between machines. A few values' last digits stay under this, and any part in float32 does not."""
+GROSS_DIFFERENCE = 0.05
+"""No rounding moves a gradient so far."""
 REFERENCE_FLOATS = 512
-TOLERANCE = 1e-3
-"""For each value of an inexact gradient. Ten times this would let a backdoor in (journal/claims.md)."""
-MOST_WOBBLE = 0.2
-"""Audits allow for a gradient's wobble, so one that wobbles more than this would hide any lie."""
+PLAIN_EFFORTS = 2 * [*range(1, FULL_EFFORT + 1)]
+"""Of a plain task's further references. A library may choose other kernels for each size of batch."""
 FITTED_SHARE = 1e-3
 """Of the untrained model's radius. A model with shorter gradients counts as fitted."""
 CONTROL_BATCHES = 3
@@ -89,14 +85,10 @@ def calibrate(
         raise UserError("the task writes to the parameters that it is given: make it work on a copy")
     tell("repeating a gradient, here and as an old processor would")
     # How many batches there is time for varies, and members who migrate each by themselves must agree.
-    wide = bool(twin and twin.spec.arithmetic == "float64")
-    examples = survey(task, None if (task.bit_reproducible or wide) and not task.lenient else 0)
+    examples = survey(task, 0 if task.lenient or not (twin or task.bit_reproducible) else None)
     try:
-        seen = _check_repeats(task, initial, _batch(seed, 0), gradients[0], examples, twin)
+        _check_repeats(task, initial, _batch(seed, 0), gradients[0], examples, twin)
         radius = first_radius([gradient.sketch for gradient in gradients])
-        if not task.bit_reproducible:
-            tell("measuring the effect of rounding")
-            _check_rounding(task, initial, trainable, _batch(seed, 0), seen)
     except UserError:
         longest = max(length(gradient.sketch) for gradient in gradients)
         if not trained or (task.bit_reproducible and longest):
@@ -114,10 +106,8 @@ def calibrate(
         radius=radius,
         radius_floor=radius * RADIUS_FLOOR,
         radius_cap=radius * RADIUS_CAP,
-        suspend_gap=0.0 if task.bit_reproducible else TOLERANCE,
         references=references(task, point, seed, gradients[0] if point is initial else None),
         examples=examples,
-        in_float64=wide,
     )
 
 
@@ -143,8 +133,20 @@ def small_references(
 
 def references(task: Task, point: Vector, seed: int, known: Summary | None = None) -> tuple[bytes, ...]:
     """What `self_test` compares with. `known` saves computing the gradient at `point` itself."""
-    plain, trainable = known or _gradient(task, point, _batch(seed, 0)), len(point) - task.buffer_floats
-    return _reference(plain), _reference(_gradient(task, weathered(point, trainable), _batch(seed, 0)))
+    return tuple(_references(task, point, seed, known))
+
+
+def _references(task: Task, point: Vector, seed: int, known: Summary | None = None) -> Iterator[bytes]:
+    batch = _batch(seed, 0)
+    yield _reference(known or _gradient(task, point, batch))
+    point = weathered(point, len(point) - task.buffer_floats)
+    yield _reference(_gradient(task, point, batch))
+    for number, effort in enumerate(PLAIN_EFFORTS if _is_plain(task) else ()):
+        yield small_batches.reference(task, point, batch, number, effort)
+
+
+def _is_plain(task: Task) -> bool:
+    return not (task.bit_reproducible or task.in_float64)
 
 
 def self_test(
@@ -157,33 +159,22 @@ def self_test(
     """
     until = time.monotonic() + small_batches.RETEST_SECONDS if passed else math.inf
     remedy = "use the founder's library versions, and the cpu device if another one fails"
+    if _is_plain(task):
+        remedy = (
+            "a plain task needs a processor and library versions like the founder's, the cpu device and "
+            '--threads 1. Any machine can join a run, or a successor, with arithmetic = "float64"'
+        )
     task.test_device()
     if survey(task, calibration.examples[0]) != calibration.examples:
         raise UserError(
             "this machine makes other examples from the run's data than the founder's: use the founder's "
-            'files and library versions, or ask for a run with arithmetic = "plain"'
+            "files and library versions"
         )
-    trainable, batch = calibration.trainable, _batch(seed, 0)
-    point = start = task.initial() if initial is None else initial
-    for later, reference in enumerate(calibration.references):
-        point = weathered(point, trainable) if later else point
-        own = _reference(_gradient(task, point, batch))
-        if own == reference:
-            continue
-        if calibration.exact or len(own) != len(reference):
+    start = task.initial() if initial is None else initial
+    for reference, own in zip(calibration.references, _references(task, start, seed), strict=False):
+        if not matches(task, own, reference):
             raise UserError(f"this machine does not reproduce the run's reference gradient: {remedy}")
-        difference, allowed = reference_distance(own, reference), calibration.suspend_gap
-        if calibration.in_float64:
-            allowed = FLOAT64_TOLERANCE
-        elif difference > allowed:
-            others = (_reference(_gradient(task, near, batch)) for near in nudged(point, trainable))
-            allowed += WOBBLE_MARGIN * max(reference_distance(other, own) for other in others)
-        if not difference <= allowed:
-            raise UserError(
-                f"this machine's gradient is {difference:.1e} off the run's reference, and audits allow "
-                f"{allowed:.1e}: {remedy}"
-            )
-    if not small_batches.agree(task, start, batch, calibration.small_references, until):
+    if not small_batches.agree(task, start, _batch(seed, 0), calibration.small_references, until):
         raise UserError(
             "this machine does not reproduce the run's reference gradients: give the environment variables "
             f"that the task reads the founder's values, {remedy}"
@@ -202,24 +193,12 @@ def weathered(initial: Vector, trainable: int) -> Vector:
     """
     point = initial.copy()
     weights = point[:trainable]
-    least = np.float32(2.0 ** round(math.log2(typical(weights) / 8)))
+    typical = math.sqrt(np.einsum("i,i", weights, weights, dtype=np.float64) / len(weights)) or 1.0
+    least = np.float32(2.0 ** round(math.log2(typical / 8)))
     for span, signs in signed_chunks("weathered", trainable):
         moved = weights[span] * (1 + signs / np.float32(16))
         weights[span] = np.copysign(np.maximum(np.abs(moved), least), np.where(moved == 0, signs, moved))
     return point
-
-
-def _check_rounding(task: Task, initial: Vector, trainable: int, batch: bytes, seen: float) -> None:
-    """`seen` is how far another processor's gradient was from this one's."""
-    own = _gradient(task, initial, batch)
-    wobble = max(_gradient(task, near, batch).difference(own) for near in nudged(initial, trainable))
-    if not wobble <= MOST_WOBBLE:
-        cause = f"a change of the parameters' last digits moves its gradient by {wobble:.0%}"
-    elif ACCUSER_MARGIN * seen > TOLERANCE + WOBBLE_MARGIN * wobble:
-        cause = f"another processor's gradient is {seen:.2%} off: write a large softmax with logsumexp"
-    else:
-        return
-    raise UserError(f"audits could not tell a lie from rounding in this task, because {cause}")
 
 
 def _batch(seed: int, number: int) -> bytes:
@@ -240,7 +219,7 @@ def _gradient(task: Task, parameters: Vector, batch: bytes, share: float = 1.0) 
     gradient = _checked(task.gradient(parameters, batch, share), "gradient()")
     if len(gradient) != len(parameters):
         raise UserError(f"the task's gradient() must return {len(parameters)} floats, not {len(gradient)}")
-    return summarize(gradient, task.bit_reproducible)
+    return summarize(task, gradient)
 
 
 def _finite_gradient(task: Task, parameters: Vector, batch: bytes, share: float = 1.0) -> Summary:
@@ -253,10 +232,11 @@ def _finite_gradient(task: Task, parameters: Vector, batch: bytes, share: float 
 
 def _check_repeats(
     task: Task, initial: Vector, batch: bytes, first: Summary, examples: Survey, twin: Twin | None
-) -> float:
-    """Refuse a task that does not repeat `first`. Return how far the twin's gradient is from it."""
+) -> None:
+    """Refuse a task that does not repeat `first`. A plain one need do so only on this kind of processor."""
+    old = not _is_plain(task)
     again = _gradient(task, initial, batch)
-    afresh, others = twin.repeat(initial, batch, examples[0]) if twin else (first, examples)
+    afresh, others = twin.repeat(initial, batch, examples[0], old=old) if twin else (first, examples)
     here, elsewhere = again.difference(first), afresh.difference(first)
     if not here <= REPEAT_TOLERANCE or again.digest != first.digest:
         if afresh is first:
@@ -265,13 +245,19 @@ def _check_repeats(
             cause = "it keeps state between calls: compute each gradient from the arguments alone"
         else:
             cause = "its gradient uses unseeded randomness: derive it from the batch's seed"
-    elif twin and twin.spec.arithmetic == "float64" and (others != examples or elsewhere > FLOAT64_TOLERANCE):
+    elif not task.bit_reproducible and not elsewhere <= GROSS_DIFFERENCE:
+        cause = "its factory uses unseeded randomness, or it reads the local date: derive all from setup.seed"
+    elif not old and (afresh.digest != first.digest or others != examples):
+        cause = "a second process rounds it differently: compute in float64, and derive all from setup.seed"
+    elif is_wide(task) and (others != examples or elsewhere > FLOAT64_TOLERANCE):
         cause = (
             "another processor rounds a part of it differently: compute in float64 "
             "whatever NumPy or the factory computes, or load it from a file"
         )
     elif afresh.digest != first.digest or others != examples:
-        at_home, others = twin.repeat(initial, batch, examples[0], abroad=False) if twin else (afresh, others)
+        at_home, others = (
+            twin.repeat(initial, batch, examples[0], abroad=False, old=old) if twin else (afresh, others)
+        )
         if at_home.digest == first.digest and others == examples:
             raise Inexact(
                 "it reads the local date or time zone, which differ between peers",
@@ -281,10 +267,8 @@ def _check_repeats(
             "another processor gets other bytes, as from data that is computed outside ExactMode",
             "do not declare it exact or bit_reproducible",
         )
-    elif not elsewhere <= TWIN_TOLERANCE:
-        cause = "its factory uses unseeded randomness, or it reads the local date: derive all from setup.seed"
     else:
-        return elsewhere
+        return
     raise UserError(f"auditors could not repeat this task, because {cause}")
 
 

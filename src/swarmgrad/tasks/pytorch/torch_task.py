@@ -225,8 +225,10 @@ class TorchTask(Task, Generic[Model]):
             require_own_failure(add, out)
         elif self.in_float64:
             self._add_passes(point.double(), seed, share, out, widening())
-        else:
-            add(self._mode() if self._exact else nullcontext())
+        elif self._exact:
+            add(self._mode())
+        else:  # A kernel's order of adding can depend on the alignment, which in a copy is always the same.
+            self._add_passes(point.clone(), seed, share, out, nullcontext())
 
     def _add_passes(
         self,

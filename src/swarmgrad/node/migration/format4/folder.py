@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import cast
 
 from msgspec import Raw, msgpack
+from msgspec.structs import replace
 
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.node.compute.engine import regenerate
@@ -49,12 +50,14 @@ class _History(History):
 
 
 def _todays_run(data: bytes) -> Run:
-    """Today's run file has lost some rules. The fields that it has gained have defaults."""
+    """Today's run file has lost some rules and the tolerance. Its new fields have defaults."""
     fields = decode(data, dict[str, Raw])
     rules = decode(bytes(fields.get("rules", b"")), dict[str, Raw])
     kept = {name: value for name, value in rules.items() if name in Rules.__struct_fields__}
-    run: Run = decode(msgpack.encode({**fields, "rules": kept}), Run)
-    return run
+    measured = decode(bytes(fields.get("calibration", b"")), dict[str, Raw])
+    plain = decode(bytes(measured.pop("suspend_gap", b"")), float) > 0
+    run: Run = decode(msgpack.encode({**fields, "rules": kept, "calibration": measured}), Run)
+    return replace(run, task=replace(run.task, arithmetic="plain")) if plain else run
 
 
 class Folder(Reader):

@@ -43,7 +43,7 @@ class Format4(OldRun):
         self.steps, self.blocks = self._old.state.step, self._old.state.height
         self.format, self.damage = self._old.run.format, self._old.damage
         self.has_rounds = self._old.run.task.has_rounds
-        self._ends_rounds = self.has_rounds and not self._old.run.calibration.exact
+        self._ends_rounds = self.has_rounds and self._old.run.task.arithmetic == "plain"
 
     def close(self) -> None:
         self._old.close()

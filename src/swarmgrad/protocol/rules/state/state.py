@@ -281,8 +281,6 @@ class Trials(_Part, kw_only=True):
     cases: Annotated[dict[bytes, Case], ORDERED] = {}
     """The oldest first. No rule may depend on the order of another dictionary, which a snapshot loses."""
     marks: dict[PeerId, Mark] = {}
-    near_misses: dict[PeerId, tuple[int, ...]] = {}
-    """For each peer, the recent steps whose gradients a jury has found `NEAR`."""
     convicted: dict[PeerId, tuple[int, int, int]] = {}
     """For each member's last conviction: its step, how many had been admitted, and the roll's size."""
     unfit: set[PeerId] = set()

@@ -306,8 +306,8 @@ class View:
 
     @cached_property
     def checks_saved(self) -> int:
-        """By a late line. Rounds are checked while they are trained, and inexact work needs its author."""
-        if self.few_train or not self.run.calibration.exact:
+        """By a late line. Rounds are checked while they are trained."""
+        if self.few_train:
             return 0
         late = self.state.training.pledges.account.lead(len(self.lines.regulars), self.at_large)
         return max(self.lines.confirming.lead - late, 0)

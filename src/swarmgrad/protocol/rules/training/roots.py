@@ -12,12 +12,14 @@ from swarmgrad.protocol.types.statements import TAG_BYTES, Input
 
 
 class Answer(NamedTuple):
-    """What computing a gradient of an exact task gives."""
+    """What computing a gradient gives."""
 
     root: bytes
     """Empty if its batch has no gradient."""
     secret: bytes = b""
-    """A digest of unrounded values, which nobody sends."""
+    """A digest of finer digits than anybody sends."""
+    close: bool = False
+    """An honest machine might have rounded to another answer, so none proves a lie. Only judges find out."""
 
     def tag(self, checker: PeerId) -> bytes:
         """Only a checker that has done the work can give its own, so none can copy another's result."""

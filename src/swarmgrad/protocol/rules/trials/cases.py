@@ -11,9 +11,7 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.trials import evidence, juries, ladder
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Refuted, Signed, Verdict, require
-from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
-    NEAR_MISS,
     Accusation,
     Charge,
     Input,
@@ -31,8 +29,6 @@ TERM_BLOCKS = 8
 """A term: how long one panel has for its verdict."""
 TERMS = 4
 """A case gets so many panels. Blocks that only redraw the grid are not counted in a term."""
-FREE_MISSES, MISS_STEPS = 3, 256
-"""So many near misses in so many steps cost nothing. An accuser can search all of a peer's work for one."""
 
 EQUIVOCATION = "two versions of one message"
 _NAMES = {Charge.GRADIENT: "wrong gradient", Charge.TILE: "wrong tile", Charge.SLICE: "wrong slice"}
@@ -72,22 +68,16 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     # Or allies could accuse each other without end after the last step, and the run would never finish.
     age = state.tries - _try_at(state, _dated(case))
     require(not idle or age > idle, "a statement from a time without training")
-    if evidence.has_exhibits(view, case.charge):
+    if evidence.has_exhibits(case.charge):
         subject = evidence.subject_of(accusation)
         require(state.trials.recent_columns[subject.height][0] == subject.columns, "another grid")
-    if case.charge is Charge.GRADIENT and not view.run.calibration.exact:
-        read_as(accusation.statement, Input)  # A report has no bytes to compare.
     require(not _is_covered(state, case), "this statement has been punished")
-    require(case.gross or not _has_missed(state, target, case.step), "this near miss has been counted")
     state.trials.cases[signed.digest] = case
     return [LedgerEvent("accused", target, _NAMES[case.charge], case)]
 
 
 def refute(view: View, state: State, entry: Refuted) -> list[LedgerEvent]:
-    """Each signer sits out, so that the step can be made again without it. Only a jury can punish it.
-
-    Where machines differ a jury needs the bytes, and so the checkers who have them accuse it themselves.
-    """
+    """Each signer sits out, so that the step can be made again without it. Only a jury can punish it."""
     accusations = {signed: read_as(signed, Accusation) for signed in entry.accusations}
     found = [_check(view, state, *made) for made in accusations.items()]
     for case in found:
@@ -105,15 +95,9 @@ def refute(view: View, state: State, entry: Refuted) -> list[LedgerEvent]:
     for case in found:
         last = terms.get(peer := case.accused[0], Suspension(0, 0))
         count = 1 + max(last.count - (state.tries - last.until) // PARDON_BLOCKS, 0)
-        # Where rounding may be the cause, the first few cost only their own steps.
-        near = accusation_of(case).root == NEAR_MISS and not view.run.calibration.exact
-        strikes = max(count - FREE_MISSES * near, 0)
-        terms[peer] = Suspension(state.tries + SITTING_OUT ** min(strikes, 16), count)
-        if view.run.calibration.exact:
-            case = state.trials.cases[case.accusation.digest] = replace(case, hearing=Finding.GUILTY)
-            news.append(LedgerEvent("accused", peer, _NAMES[case.charge], case))
-        elif strikes:
-            news.append(LedgerEvent("suspended", peer, "author: its checkers could not confirm its gradient"))
+        terms[peer] = Suspension(state.tries + SITTING_OUT ** min(count, 16), count)
+        case = state.trials.cases[case.accusation.digest] = replace(case, hearing=Finding.GUILTY)
+        news.append(LedgerEvent("accused", peer, _NAMES[case.charge], case))
     state.trials.suspensions["author"] = terms
     return news
 
@@ -169,18 +153,6 @@ def _is_covered(state: State, case: Case) -> bool:
     return all(ladder.is_covered(state, peer, deed) for peer in case.accused)
 
 
-def _has_missed(state: State, peer: PeerId, step: int) -> bool:
-    return step in state.trials.near_misses.get(peer, ())
-
-
-def _excuse(state: State, case: Case) -> bool:
-    """Count a near miss, once for each gradient. False if they come more often than rounding explains."""
-    peer = case.accused[0]
-    steps = {step for step in state.trials.near_misses.get(peer, ()) if step > case.step - MISS_STEPS}
-    state.trials.near_misses[peer] = tuple(sorted({*steps, case.step}))
-    return case.step in steps or len(steps) < FREE_MISSES
-
-
 def justifies_veto(entries: Iterable[Entry]) -> bool:
     """Whether a block may drop the step at hand, so that it is made again."""
     return any(isinstance(entry, Refuted) for entry in entries)
@@ -194,7 +166,7 @@ def equivocate(view: View, state: State, proof: Equivocation) -> list[LedgerEven
 
 def grounds_for_ban(charge: Charge, finding: Finding, *, gross: bool) -> str:
     """The accuser's offence if the finding is innocent, and otherwise the accused's. Empty for none."""
-    if finding in (Finding.GUILTY, Finding.NEAR):
+    if finding is Finding.GUILTY:
         return _NAMES[charge]
     if finding is Finding.UNCOMPUTABLE:
         return "a gradient for a batch that has none"
@@ -218,15 +190,14 @@ def rule(view: View, state: State, verdict: Verdict) -> list[LedgerEvent]:
         state.trials.cases[verdict.case] = replace(case, hearing=verdict.finding, examiners=())
         return []
     del state.trials.cases[verdict.case]
-    excused = verdict.finding is Finding.NEAR and _excuse(state, case)
-    if verdict.finding is not Finding.INNOCENT and not excused:
+    if verdict.finding is not Finding.INNOCENT:
         state.trials.juror_debt -= case.sitting
-    grounds = "" if excused else grounds_for_ban(case.charge, verdict.finding, gross=case.gross)
+    grounds = grounds_for_ban(case.charge, verdict.finding, gross=case.gross)
     accusation, finding = accusation_of(case), verdict.finding
     news: list[LedgerEvent] = []
     false = finding is Finding.INNOCENT
-    if grounds and false and not evidence.has_exhibits(view, case.charge):
-        # No honest peer calls an exact gradient gross, however its machine errs.
+    if grounds and false and not evidence.has_exhibits(case.charge):
+        # No honest peer calls a gradient gross, however its machine errs.
         news += ladder.ban(state, case.accuser, grounds, case)
     elif grounds:
         deed = accusation if false else evidence.subject_of(accusation)
@@ -244,14 +215,9 @@ def _discredit(state: State, case: Case, reason: str) -> list[LedgerEvent]:
     return [LedgerEvent("suspended", case.accuser, f"accuser: {reason}", case)]
 
 
-def _expire(view: View, state: State, case: Case) -> list[LedgerEvent]:
+def _expire(state: State, case: Case) -> list[LedgerEvent]:
     """That costs its accuser something only if it owed the jurors exhibits."""
-    return _discredit(state, case, "its case expired") if evidence.has_exhibits(view, case.charge) else []
-
-
-def _is_settled(state: State, case: Case) -> bool:
-    """Another case has brought all that this one asks for."""
-    return _is_covered(state, case) or (not case.gross and _has_missed(state, case.accused[0], case.step))
+    return _discredit(state, case, "its case expired") if evidence.has_exhibits(case.charge) else []
 
 
 def summon(view: View, state: State, *, redraw: bool, idle: bool, beat: bool = False) -> list[LedgerEvent]:
@@ -267,7 +233,7 @@ def summon(view: View, state: State, *, redraw: bool, idle: bool, beat: bool = F
     state.trials.idle_blocks = state.trials.idle_blocks + 1 if idle else 0
     voters = sorted(view.grid.voters - state.membership.banned) if state.trials.cases else []
     for key, case in list(state.trials.cases.items()):
-        if _is_settled(state, case):
+        if _is_covered(state, case):
             del state.trials.cases[key]
         elif case.panels and not beat:
             aged = replace(case, redraws=case.redraws + 1) if redraw else replace(case, age=case.age + 1)
@@ -278,7 +244,7 @@ def summon(view: View, state: State, *, redraw: bool, idle: bool, beat: bool = F
                 state.trials.cases[key] = juries.with_new_panel(state, case, voters)
             else:
                 del state.trials.cases[key]
-                news += [] if idle else _expire(view, state, case)
+                news += [] if idle else _expire(state, case)
     juries.start_trials(state, voters, idle=idle)
     juries.call_examiners(state, voters)
     return news

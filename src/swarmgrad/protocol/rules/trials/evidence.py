@@ -97,23 +97,22 @@ def check_form(view: View, accusation: Accusation) -> tuple[PeerId, ...]:
     return signed.signer, accusation.attestation.signer
 
 
-def has_exhibits(view: View, charge: Charge) -> bool:
-    """An exact gradient needs none: the root that its peer has signed is right or wrong by itself."""
-    return charge is not Charge.GRADIENT or not view.run.calibration.exact
+def has_exhibits(charge: Charge) -> bool:
+    """A gradient needs none: the root that its peer has signed is right or wrong by itself."""
+    return charge is not Charge.GRADIENT
 
 
 def exhibits(view: View, accusation: Accusation) -> list[tuple[bytes, int]]:
     """The digest and size of each blob that a juror needs."""
-    if not has_exhibits(view, accusation.charge):
+    if not has_exhibits(accusation.charge):
         return []
     subject = subject_of(accusation)
     codec = view.codec(subject.columns)
-    if isinstance(subject, Input):
-        return [(subject.digest, codec.size("input"))]
     if isinstance(subject, Tile):
         return [(subject.bundle, bundle_size(codec, subject))]
-    carried = [(subject.carry, codec.size("remainder"))] if subject.carry else []
-    return [(tile, codec.size("tile")) for tile in subject.tiles] + carried
+    recipe = _recipe(accusation)
+    carried = [(recipe.carry, codec.size("remainder"))] if recipe.carry else []
+    return [(tile, codec.size("tile")) for tile in recipe.tiles] + carried
 
 
 def bundle_size(codec: Codec, tile: Tile) -> int:

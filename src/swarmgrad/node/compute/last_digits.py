@@ -1,0 +1,47 @@
+"""Makes unlike machines pack a gradient in float64 to the same bytes, and knows when they still might not.
+
+They differ by about 1e-16 of the terms that a value was made of, however small the value itself is. Packing
+keeps a value's first digits, so only a tiny one shows that. journal/one-check.md has the measurements.
+"""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+from swarmgrad.protocol.types.run import Run
+from swarmgrad.tasks.base import Vector
+
+FINEST_GRAIN, COARSEST_GRAIN = 2.0**-42, 2.0**-32
+SHARE_OF_EPSILON, SHARE_OF_TYPICAL = 2.0**-5, 2.0**-10
+"""A grain is too small for the optimizer to notice, and beside the values of the first gradients."""
+SHARE_OF_LARGEST = 2.0**-40
+LAST_DIGITS = np.float32(2.0**-22)
+"""One is the task's own rounding, and a smaller batch's weight adds another."""
+LASTING_ERROR = 2.0**-44
+"""For a gradient of length 1. Honest machines have needed a fiftieth of it at most."""
+
+
+def settled(run: Run, gradient: Vector) -> Vector:
+    """In whole grains. A true zero, as for a bias before a norm, would otherwise be sent as noise."""
+    if run.task.arithmetic != "float64":
+        return gradient
+    typical = run.calibration.radius / math.sqrt(len(gradient))
+    wanted = min(COARSEST_GRAIN, SHARE_OF_EPSILON * run.optimizer.epsilon, SHARE_OF_TYPICAL * typical)
+    _, exponent = math.frexp(max(wanted, FINEST_GRAIN, SHARE_OF_LARGEST * _largest(run, gradient)))
+    grains: Vector = np.rint(gradient / (grain := np.float32(2.0 ** (exponent - 1))))
+    grains *= grain
+    return grains
+
+
+def extremes(run: Run, gradient: Vector) -> Iterator[Vector]:
+    """The smallest and the largest values that another honest machine may have `settled` on."""
+    if run.task.arithmetic == "float64":
+        error = np.float32(LASTING_ERROR * max(1, run.calibration.radius, _largest(run, gradient)))
+        for side in -1, 1:
+            yield settled(run, gradient + side * (gradient * LAST_DIGITS + np.sign(gradient) * error))
+
+
+def _largest(run: Run, gradient: Vector) -> float:
+    trained = gradient[: run.calibration.trainable]
+    return float(max(trained.max(), -trained.min()))

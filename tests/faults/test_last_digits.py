@@ -1,0 +1,101 @@
+"""Unlike machines in float64 are never punished, and no lie counts, however well the model fits its data."""
+
+import numpy as np
+import pytest
+
+from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
+from swarmgrad.node.compute.engine import Engine
+from swarmgrad.node.compute.last_digits import COARSEST_GRAIN
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.tasks.builtin.synthetic import SyntheticTask
+
+FLOATS = 4096
+SURE_OF_SOME = np.repeat([0.06, 1e-6, 1e-13, 0], FLOATS // 4)
+
+
+@pytest.fixture
+def swarm_with(monkeypatch):
+    """Each machine's gradients pass through `change`, in float64."""
+    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
+    usual = Engine.gradient
+
+    def run(change, steps, attack=None, *, wide=True, peers=7, **options):
+        def changed(engine, parameters, spec):
+            machine = [host.engine for host in skirmish.simulation.hosts].index(engine)
+            return np.float32(change(usual(engine, parameters, spec).astype(float), machine, spec))
+
+        monkeypatch.setattr(SyntheticTask, "in_float64", wide)
+        monkeypatch.setattr(Engine, "gradient", changed)
+        skirmish = Skirmish(attack, peers, steps, task_options={"floats": FLOATS}, **options)
+        return skirmish.run()
+
+    return run
+
+
+def counted(skirmish, peer):
+    """The steps that have confirmed its gradient."""
+    steps = (block for block in skirmish.checker.blocks if block.work)
+    return {block.step for block in steps if bitmap.contains(block.work.roots.authors, peer)}
+
+
+def events(skirmish):
+    return {note.event for *_, note in skirmish.simulation.notes}
+
+
+@pytest.mark.parametrize("size", [1, 1e-4, 1e-13, SURE_OF_SOME], ids=["new", "fitted", "by heart", "partly"])
+def test_machines_that_keep_the_errors_of_the_start_get_the_same_roots(swarm_with, size):
+    """A sure softmax's gradient is 1 less nearly 1, so its error does not shrink with it."""
+
+    def rounded(gradient, machine, spec):
+        return gradient * size + np.random.default_rng([machine, spec.step]).normal(0, 1e-17, FLOATS)
+
+    skirmish = swarm_with(rounded, 24)
+    assert not skirmish.checker.view.state.trials.suspensions and "accused" not in events(skirmish)
+
+
+def tipped(when, odd_machines):
+    """A value lies just where it is rounded up or down. The first also decides the checkers' tags."""
+
+    def change(gradient, machine, spec):
+        if when(spec):
+            gradient[0] = COARSEST_GRAIN / 2 + (1e-16 if machine in odd_machines else -1e-16)
+        return gradient
+
+    return change
+
+
+@pytest.mark.parametrize("peers", [7, 20])
+@pytest.mark.parametrize("odd", [{3}, set(range(0, 20, 2))], ids=["its author", "half of all"])
+def test_a_gradient_that_machines_round_differently_marks_nobody(swarm_with, odd, peers):
+    skirmish = swarm_with(tipped(lambda spec: (spec.peer, spec.step) == (3, 4), odd), 16, peers=peers)
+    assert not {"suspended", "unfit", "banned"} & events(skirmish)
+    assert "accused" in events(skirmish) or len(odd) > 1
+    assert len(counted(skirmish, 3)) >= 11
+
+
+def test_a_step_in_which_two_kinds_of_machine_differ_on_every_gradient_still_ends(swarm_with):
+    skirmish = swarm_with(tipped(lambda spec: spec.step == 3, {0, 2, 4}), 12)
+    assert "accused" in events(skirmish) and not {"suspended", "unfit", "banned"} & events(skirmish)
+
+
+@pytest.mark.parametrize("gross", [True, False])
+def test_an_accuser_that_picks_such_a_gradient_harms_no_honest_peer(swarm_with, gross):
+    def on_its_author(gradient, machine, spec):
+        return tipped(lambda spec: spec.step == FIRST_STEP and spec.peer < 3, {spec.peer})(
+            gradient, machine, spec
+        )
+
+    skirmish = swarm_with(on_its_author, 12, "cry-wolf", settings={"gross": gross})
+    assert "accused" in events(skirmish) and skirmish.suspended.keys() <= skirmish.attackers
+
+
+@pytest.mark.parametrize("wide", [True, False], ids=["float64", "plain"])
+@pytest.mark.parametrize(("size", "times"), [(1, 1.001), (1e-3, 0), (1e-5, -1), (1e-8, 1.2)])
+def test_a_lie_is_kept_out_however_well_the_model_fits(swarm_with, size, times, wide):
+    skirmish = swarm_with(
+        lambda true, machine, _: true * size * (times if machine == 6 else 1), 12, wide=wide
+    )
+    assert skirmish.checker.view.state.trials.suspensions["author"].keys() == {6}
+    # Once values are only a few grains large, no judge in float64 can rule out rounding.
+    assert skirmish.suspended.keys() == (set() if wide and size < 1e-6 else {6})
+    assert not any(block.work.share_of(6) for block in skirmish.checker.blocks if block.work)
