@@ -59,8 +59,9 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Audit policy](audit-policy.md) | Whom to audit, how often, and can lies be undone? | reversed |
 | [Audit thresholds](audit-thresholds.md) | How far apart are honest gradients? | reversed |
 | [Claims](claims.md) | What may an audit let pass, and what becomes of a bad batch or a flaky machine? | changed in part |
-| [Fitted models](fitted-models.md) | How much room for rounding does a model need once it fits its data? | current |
-| [Inexact checks](inexact-checks.md) | What keeps a bias within the tolerance from planting a backdoor? | current |
+| [Fitted models](fitted-models.md) | How much room for rounding does a model need once it fits its data? | reversed |
+| [Inexact checks](inexact-checks.md) | What keeps a bias within the tolerance from planting a backdoor? | changed in part |
+| [One check](one-check.md) | Can every task be checked by its roots, with no tolerance at all? | current |
 | [Gradient audit timing](gradient-audit-timing.md) | Audit after one's own gradient, or instead of it? | reversed |
 | [Batch size](batch-size.md) | Who chooses the size of a batch? | changed in part |
 | [Tile audit](tile-audit.md) | One auditor for a tile, or secret chunks? | reversed |

@@ -482,3 +482,15 @@ These await a second reader.
 |---|---|---|
 | `test_hostile_lines.py`: the next leader cannot call off the checks | Its seed and three more, with at least four attempts in all | Its attacker had been the next leader once, at the last height, and with other timing never was |
 | `test_lines.py`: an ignored attester, and one that dawdles | They find the passed-on attestations in `Attested` | Those no longer travel singly |
+
+## One check for every task
+
+These await a second reader. [The tolerance is gone](one-check.md), and with it what they tested.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_near_misses.py`, `test_noise.py`, `test_fitted_room.py`, `test_wobble.py`, and two swarms in `test_float64.py` | Replaced by `test_last_digits.py`, and the machine's test in `test_calibrate.py` | Machines that differ in float32 are now turned away. Those in float64 differ by 1e-16, and no longer by a whole digit in every value or by 1e-4 |
+| `test_attacks_on_checks.py`: `Coy`; `test_shams.py`: a gradient without its exhibit; `test_cases.py`: near misses, and an input of another grid | Removed | No gradient is shown, and none has an exhibit |
+| `test_exhibits.py`: two bans; `test_cases.py`: an expired case | They use tiles | Likewise |
+| `test_flaky.py`, and the `inexact` design of the promises | In float64. The checker now holds attackers' inputs to the true bytes there too | Plain would repeat the exact case |
+| `test_fixed_hashes.py` and the self-test | Pinned anew with the unchanged kernels | Their transcript had the deleted `gaps` in it |

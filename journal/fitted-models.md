@@ -1,5 +1,7 @@
 # Room for a model that fits its data
 
+**The tolerance is gone,** with its wobble and rooms: see [one check](one-check.md). The code and scripts that this names are in dda24482.
+
 In a task that is not exact, [a sure softmax keeps its rounding errors](bugs/fitted-models-suspend-honest-peers.md) while its gradient shrinks. An audit needs their size, and no nudge shows it.
 
 `python journal/fitted_gaps.py` trains five classifiers, and compares 240 honest gradients between two kinds of processor, as inputs of 8 bits. We chose the constants with another seed, before we added the cosine classifier.

@@ -1,6 +1,6 @@
 # What counts in a task that is not exact
 
-**Status: built.** It cures PyTorch tasks, and any other that computes in float64. [The bug](bugs/backdoor-within-tolerance.md) stays open for the rest.
+**Status: changed in part.** Float64 stays, but [both thresholds and the near misses are gone](one-check.md). The code and scripts that this names are in dda24482.
 
 A checker allowed each value 0.2% of its size, and three liars of twenty planted a trigger with that. We set out to make the tolerance follow honest machines' disagreement. That lost, because in float32 they disagree by as much as a liar needs. So we removed the disagreement.
 

@@ -7,19 +7,14 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 
 - [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
 - [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)
-- [A task with autocast got honest peers suspended](autocast-punishes.md)
-- [A bias within the audits' tolerance plants a backdoor in a long run](backdoor-within-tolerance.md)
 - [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
 - [A few quick peers can make a run begin with a redraw](first-step-redraws.md)
-- [A classifier that fits its data gets honest peers suspended](fitted-models-suspend-honest-peers.md)
 - [Under a flood, a long step took four times as long](flood-prolongs-a-long-step.md)
 - [Floods delayed restarts and trials, and a neighbour can still take much of a processor](floods-delay-restarts.md)
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
 - [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
-- [A checker of a task that is not exact can sign without computing](idle-checkers-of-inexact-tasks.md)
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
 - [A volunteer that first lacked a task's file could then train with any version of it](lacked-file-is-never-compared.md)
-- [The room for fitted models covers lies](lies-in-a-fitted-model.md)
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)
 - [A lost disk follows the ledger of a liar that once was the only voter](lost-disk-follows-a-past-only-voter.md)
 - [Members never found each other, and an expired one is still not called](members-never-dialled.md)
@@ -32,7 +27,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A liar that is heard first can stall a join from a snapshot](slow-liar-stalls-a-snapshot.md)
 - [Training resumes slowly after faults](slow-resumption.md)
 - [A view of a weight kept its first values](stale-view-of-a-weight.md)
-- [A hostile leader can make an honest author sit out](swamped-author-sits-out.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
 - [Three hangs or exits were never explained](unexplained-hangs.md)
 - [Weight decay erased unused weights, and is still wrong for those that few batches reach (M10)](unused-weights-decay.md)

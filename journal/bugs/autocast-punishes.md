@@ -9,7 +9,7 @@ Founding also watches four batches of a plain task, and refuses it if a tensor o
 
 **What lost.** The first fix was that refusal alone. It could not serve a migrated run, whose code cannot be edited, and a founder without a GPU never saw `autocast("cuda")` at work. Turning autocast off would stop a task that gives it data of 16 bits, since nothing would widen that.
 
-**Open.** A migration does not refuse a run that casts to 16 bits by hand. Remove the casts in a successor. `test_nor_does_a_migrated_runs_own_cast` is a strict expected failure.
+**A migrated run's own casts** stay. [The machine's test](../one-check.md) now demands the same bytes, and so turns away a processor that rounds them otherwise before it can be punished (`tests/tasks/test_calibrate.py`).
 
 **Limits of the fix.** A plain `Task` that calls PyTorch itself is neither changed nor watched.
 

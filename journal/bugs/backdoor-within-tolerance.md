@@ -5,6 +5,6 @@ Its probability was 0.028 after 2,000 steps and 0.93 after 6,000, where calm run
 
 **Cause.** The bias adds up with the steps, and the honest noise only with their root. It also gains with the root of the swarm's size. The earlier measurement had seven peers and 2,000 steps, and so found little.
 
-**Fix.** A PyTorch task that cannot be exact [computes in float64](../inexact-checks.md), and only a difference in last digits counts. `test_no_bias_counts_in_float64_although_it_is_too_small_for_a_ban` shows that.
+**Fix.** A PyTorch task that cannot be exact [computes in float64](../inexact-checks.md), and only a difference in last digits counts. `test_no_bias_counts_in_a_task_that_is_not_exact` shows that.
 
-**Open.** A plain task keeps the whole tolerance. That is one whose gradient or data NumPy or its factory computes in float32, a migrated run that was not exact, or one whose founder asks for it. `test_an_auditor_refuses_the_bias_that_plants_a_trigger_in_a_long_run` in `tests/lab/test_planting.py` is the expected failure.
+**The rest.** A plain task kept the whole tolerance. [Every task is now checked by its roots](../one-check.md), so no bias counts.

@@ -9,6 +9,6 @@ Local rounds of AdamW magnified the errors further, until honest rounds differed
 
 **Fix.** Each audit [measures the room](../fitted-models.md) at smaller weights. Four real peers on two kinds of processor ran 400 steps unpunished.
 
-**Open.** A model that is sure of most examples, while a few keep its gradient over 3% of its unsure length, gets no room. In one deep classifier of five, 6 of 48 honest gradients failed for that reason. That now needs plain arithmetic: [in float64](../inexact-checks.md) all of that model's gradients counted.
+**The second fix.** A model that was sure of only most examples got no room, and 6 of its 48 honest gradients failed. [Every task is now checked by its roots](../one-check.md): in plain arithmetic an unlike processor is turned away, and in float64 all 48 had the same bytes.
 
-**Tests.** `tests/tasks/test_noise.py`, in which the open case is an expected failure.
+**Tests.** `tests/faults/test_last_digits.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** An auditor also shrinks the weights by a 256th. A regression's gradient then changes by more than its length, and by about that share of the unsure length. If so, the unsure length counts only up to the first radius. That costs two more gradients. It applied in none of 225 batches of ten classifiers.
 
-**Open.** In a classifier that knows its data by heart, the room is wider than the gradient, so even `sign-flip` passes. A small network with layer norms had room for 60% of its gradient after 60 steps, and one without for twice its gradient after 10. Clipping still bounds such a lie, but AdamW makes a full step of any gradient. Honest processors can differ by as much, so a check of the direction suspended honest peers. A regression that starts far from its targets has a wide first radius, and keeps too much room as well. [In float64](../inexact-checks.md) such a lie may go untried, but does not count.
+**A fitted model.** In a classifier that knew its data by heart, the room was wider than the gradient, so even `sign-flip` passed. [Every task is now checked by its roots](../one-check.md), and the room is gone.
 
-**Tests.** `tests/tasks/test_fitted_room.py`.
+**Tests.** `tests/faults/test_last_digits.py`.
