@@ -1,7 +1,6 @@
 """A class that one batch in two hundred holds is learnt as well by a calm swarm as by one process."""
 
 import numpy as np
-import pytest
 
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.simulator import Profile, Simulation, simulation
@@ -53,7 +52,6 @@ def excess_loss(seed):
     return task.loss(swarm.hosts[swarm.notes[-1][1]].engine.model.parameters) / task.loss(alone) - 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rare, long gradient is clipped like a lie")
 def test_a_very_rare_class_costs_at_most_two_percent(tmp_path, monkeypatch):
     (tmp_path / "logistic.py").write_text(TASK)
     monkeypatch.syspath_prepend(tmp_path)

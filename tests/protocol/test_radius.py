@@ -105,6 +105,15 @@ def test_a_slice_that_becomes_unlike_the_others_gets_its_own_radius(columns, lou
     assert swarm.run(340, lambda: lengths)[-1] == pytest.approx(2 * lengths[:, 0], rel=0.05)
 
 
+@pytest.mark.parametrize(("loud", "widened"), [([0], False), ([0, 1, 2], True)])
+def test_one_rare_input_makes_room_for_the_next_unless_only_one_column_tells_of_it(loud, widened):
+    swarm, lengths = Swarm(20, 3), np.ones((3, 20))
+    swarm.run(20, lambda: 1)
+    lengths[loud, 5] = 100
+    swarm.step(lengths)
+    assert swarm.run(20, lambda: 1)[-1, 0] == pytest.approx(20 if widened else 2, rel=0.05)
+
+
 def test_all_radii_rise_at_once_with_their_inputs():
     swarm = Swarm()
     swarm.run(200, lambda: 1)

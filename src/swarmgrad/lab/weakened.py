@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from unittest.mock import patch
 
 from swarmgrad.lab.promises import Checker
-from swarmgrad.protocol.rules.parts import lines
+from swarmgrad.protocol.rules.parts import lines, radius
 from swarmgrad.protocol.rules.state import view
 
 
@@ -16,6 +16,7 @@ def checkers(count: int) -> Iterator[None]:
         patch.object(
             view, "standards", lambda *sizes: (lines.Standard(count, count), lines.standards(*sizes)[1])
         ),
+        patch.object(radius, "RARE_MARGIN", 0),  # That room rests on the checks.
         patch.object(Checker, "_check_gradients", lambda *_: None),
     ):
         yield

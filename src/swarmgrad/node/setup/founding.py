@@ -35,7 +35,6 @@ from swarmgrad.tasks.extras import loaded_versions
 from swarmgrad.tasks.founding.arithmetic import choose_arithmetic
 from swarmgrad.tasks.founding.calibrate import calibrate, reference_point, small_references
 from swarmgrad.tasks.founding.flags import find_flags
-from swarmgrad.tasks.founding.rare_batches import check_rare_batches
 from swarmgrad.tasks.founding.stopwatch import Stopwatch
 from swarmgrad.tasks.founding.unlike_rows import unlike_rows
 from swarmgrad.tasks.registry import BUILT_IN, founding_threads, least_floats, load_task
@@ -173,8 +172,6 @@ def found(
         spec = replace(spec, local_optimizer=task.local_optimizer)
     if not by_each_member:
         optimizer = replace(optimizer, flags=find_flags(task, charter.seed, initial))
-        if custom and not (trained or spec.has_rounds or optimizer.clip_norm):
-            check_rare_batches(task, initial, charter.seed, charter.steps)
         tell("measuring the first loss")
         calibration = replace(calibration, initial_loss=float(f"{task.loss(initial):.3g}"))
         if custom:  # Only now is it known which files an evaluation writes.

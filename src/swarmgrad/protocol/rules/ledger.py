@@ -245,8 +245,9 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
         require(int.from_bytes(result.rows, "little") >> grid.rows == 0, "a tile from no row")
     roots = confirmations.check(view, work)
 
+    capturable = 2 * view.hostile > min(map(len, grid.column_voters))
     state.training.radii = radius.follow(
-        view.gauges, calibration, view.sampled, work.slices, state.beacon, view.batches
+        view.gauges, calibration, view.sampled, work.slices, state.beacon, view.batches, capturable=capturable
     )
     state.training.step, state.membership.redraws = state.training.step + 1, 0
     state.training.carries = state.training.carries.after(grid, state.training.step, work)

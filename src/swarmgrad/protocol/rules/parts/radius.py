@@ -4,6 +4,9 @@ A radius must let rare, large honest inputs through, so it follows a mean of squ
 could set such a mean. So it is taken over time for each member by itself, and the loudest third of the
 members count as no louder than the rest. A column reports its own inputs' lengths, so its word can narrow
 its slice's radius, but can widen it only as far as other columns, or those of an earlier layout, have gone.
+
+A class can be too rare for a third of the members to have met it. Others have confirmed each input that
+counts, so one that stands out by itself is true, and room is kept for the next of its kind.
 """
 
 from collections.abc import Iterable, Sequence
@@ -31,6 +34,10 @@ NORMS_PER_RADIUS = 2.5
 """Keeps the projection, at half the radius, from shrinking gradients that have little noise."""
 LONGEST_REACH = 8
 """In radii. Where many members now and then send an input longer than the radius, it is not cut."""
+RARE_MARGIN, RARE_REACH = 2, 64
+"""Inputs are not cut up to this multiple of a rare one's distance, or else up to so many radii."""
+RARE_MEMORY = 1 << 14
+"""That room shrinks to about a third while so many inputs are measured."""
 FIRST_PERIOD, LONGEST_PERIOD = 4, 128
 """A radius follows this period's steps and the last's. Early periods are short, and double."""
 SAMPLE = 48
@@ -71,11 +78,14 @@ class Gauge(NamedTuple):
     """A typical member's last period."""
     tallies: bytes = b""
     """This period's, as three doubles for each of the first members in `Radii.tallied`."""
+    rare: float = 0.0
+    """The distance of the farthest input that has stood out, less what has been forgotten of it."""
 
     @property
     def reach(self) -> float:
         """Inputs are clipped at this distance. The slice is then shortened to half the radius regardless."""
-        return min(max(self.peak, self.radius), LONGEST_REACH * self.radius)
+        usual = min(max(self.peak, self.radius), LONGEST_REACH * self.radius)
+        return max(usual, min(RARE_MARGIN * self.rare, RARE_REACH * self.radius))
 
 
 class Radii(NamedTuple):
@@ -104,12 +114,15 @@ def for_layout(radii: Radii, columns: int, dealt: int) -> Radii:
         # Any slice may now hold what made the widest of the old ones wide.
         squares = [gauge.radius * gauge.radius for gauge in radii.gauges]
         radius = sqrt(max(squares) + median_low(squares) * (len(squares) / columns - 1))
-        return Radii((Gauge(radius, DRIFT * radius),) * columns, radii.draw, dealt)
+        rare = max(gauge.rare for gauge in radii.gauges)
+        return Radii((Gauge(radius, DRIFT * radius, rare=rare),) * columns, radii.draw, dealt)
     if dealt == radii.dealt:
         return radii
     # A new column may confirm what the old one was refused, but only by measuring afresh.
     gauges = (
-        Gauge(gauge.radius, gauge.wanted) if gauge.wanted else gauge._replace(ceiling=DRIFT * gauge.radius)
+        Gauge(gauge.radius, gauge.wanted, rare=gauge.rare)
+        if gauge.wanted
+        else gauge._replace(ceiling=DRIFT * gauge.radius)
         for gauge in radii.gauges
     )
     return radii._replace(gauges=tuple(gauges), dealt=dealt)
@@ -147,8 +160,13 @@ def follow(
     slices: Sequence[SliceResult],
     beacon: bytes,
     batches: int = 1,
+    *,
+    capturable: bool = True,
 ) -> Radii:
-    """The radii after a step. They go by one batch's noise, even if each input is the mean of `batches`."""
+    """The radii after a step. They go by one batch's noise, even if each input is the mean of `batches`.
+
+    A column is `capturable` if the hostile could be most of its committee.
+    """
     steps, share = radii.steps + 1, 1 / sqrt(len(slices))
     closes = steps % LONGEST_PERIOD == 0 or (steps >= FIRST_PERIOD and steps.bit_count() == 1)
     tallied = tuple(dict.fromkeys((*radii.tallied, *sampled)))
@@ -169,15 +187,29 @@ def follow(
         )
     ]
     usual = DRIFT * median_low(wanted for _, wanted in measured)
-    gauges = []
-    for gauge, wanted in measured:
+    gauges, rares = [], _rare(radii.gauges, sent, noise, tallies[:, list(map(tallied.index, sampled))])
+    for (gauge, wanted), result, rare in zip(measured, slices, rares, strict=True):
         granted = min(wanted, max(gauge.ceiling, usual))
+        # Among few, one rare input makes a mean that the projection would cut.
+        believed = min(rare, DRIFT * median_low(rares)) if capturable else rare
+        granted = max(granted, 2 * RARE_MARGIN * believed / max(bitmap.count(result.contributors), 1))
         radius = min(max(granted, gauge.radius / DRIFT), gauge.radius * DRIFT)
         radius = min(max(radius, calibration.radius_floor * share), calibration.radius_cap * share)
-        gauges.append(gauge._replace(radius=radius, wanted=wanted if wanted > granted else 0.0))
+        gauges.append(gauge._replace(radius=radius, wanted=wanted if wanted > granted else 0.0, rare=rare))
     return Radii(
         tuple(gauges), beacon if closes else radii.draw, radii.dealt, steps, () if closes else tallied
     )
+
+
+def _rare(gauges: Sequence[Gauge], sent: NDArray[np.bool], noise: Table, tallies: Table) -> list[float]:
+    """An input stands out if it lies beyond the radius, and neither its member's nor most others' do."""
+    counts, limits = sent.sum(1), np.square([[gauge.radius] for gauge in gauges])
+    steps, total, _ = tallies.transpose(2, 0, 1)
+    quiet, beyond = (steps > 1) & (total - noise < (steps - 1) * limits), noise > limits
+    farthest = np.sqrt((noise * (quiet & beyond)).max(1, initial=0))
+    alone = beyond.sum(1) <= np.maximum(counts // 3, 1)
+    kept = np.array([gauge.rare for gauge in gauges]) * (1 - counts / RARE_MEMORY)
+    return list(map(float, np.maximum(kept, farthest * alone)))
 
 
 def _measure(
