@@ -18,7 +18,13 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.setup.bootstrap import fetch_run
 from swarmgrad.node.setup.founding import settle
-from swarmgrad.node.setup.invitations import Invite, check_admission, read_invite, terms
+from swarmgrad.node.setup.invitations import (
+    Invite,
+    check_admission,
+    check_guides_a_lost_folder,
+    read_invite,
+    terms,
+)
 from swarmgrad.node.succession.checks import continues, predecessor
 from swarmgrad.node.succession.continuation import follow
 from swarmgrad.node.succession.swap import exclusive, vacant
@@ -79,6 +85,8 @@ def _prepare(home: Home, arguments: Namespace) -> None:
         raise UserError("this invitation is only for watching: use `swarmgrad watch`, or ask for another")
     data = _run_file(home, invite, settings.listen)
     run = decode_run(data)
+    if invite and new and home.key_file.exists():
+        check_guides_a_lost_folder(invite, run)
     following = not new and data != home.run_blob().data
     if invite and not _is_founder(home, run) and (invite.secret or not settings.invitation):
         check_admission(invite, run)

@@ -9,6 +9,7 @@ import base64
 import binascii
 import re
 import secrets
+import time
 from typing import Annotated, NamedTuple, TypeVar
 
 import msgspec
@@ -30,6 +31,8 @@ FORMAT = 1
 SIGN_UP_PREFIX = "swarmgrad-secret"
 MAX_CONTACTS = 4
 _CHECKSUM_BYTES = 5
+FRESH_SECONDS = 3600
+"""Long enough to ask for an invitation and use it."""
 T = TypeVar("T")
 
 
@@ -128,6 +131,18 @@ def new_sign_up_key(inviter: Identity, blank: Invite, per_day: int, uses: int, i
     seed = secrets.token_bytes(32)
     terms = Delegation(Identity(seed).key, per_day, uses, issued, b"")
     return SignUpKey(seed, replace(terms, grant=inviter.sign(Domain(blank.run_id).delegation(terms))), blank)
+
+
+def check_guides_a_lost_folder(invite: Invite, run: Run) -> None:
+    """Its block is all that such a peer knows. If one liar had the say there, it can sign any sequel."""
+    known = invite.trust and (invite.trust.later or invite.trust)
+    guarded = not run.rules.hostile_percent or (known and known.faulty)
+    if not guarded and time.time() > invite.made_at + FRESH_SECONDS:
+        raise UserError(
+            "this key may have voted before, and its invitation dates from when one member could sign a "
+            "ledger alone: ask a member whom you trust for the line that `swarmgrad invite --renew` prints. "
+            "If the key has never joined this run, have them renew your invitation"
+        )
 
 
 def check_admission(invite: Invite, run: Run) -> None:
