@@ -137,8 +137,7 @@ def scheduled(scheduler):
 
 
 def hand_written(share):
-    marks = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it names no length")
-    return pytest.param(f"LambdaLR(optimizer, lambda step: {share})", marks=marks)
+    return f"LambdaLR(optimizer, lambda step: {share})"
 
 
 @pytest.mark.parametrize(
@@ -169,10 +168,14 @@ def test_a_schedule_for_far_fewer_steps_than_batches_is_refused(charter_of, sche
         ("StepLR(optimizer, 3)", True),
         ("StepLR(optimizer, 1, 0.01)", True),
         ("CosineAnnealingLR(optimizer, 3)", True),
-        ("LinearLR(optimizer, 1, 0, 58)", False),
-        ("LinearLR(optimizer, 0.1, 1, 5)", False),
-        ("LambdaLR(optimizer, [lambda step: step < 5, lambda step: 1])", False),
-        ("CosineAnnealingWarmRestarts(optimizer, 10)", False),
+        ("LinearLR(optimizer, 1, 0, 58)", None),
+        ("LinearLR(optimizer, 0.1, 1, 5)", None),
+        ("LambdaLR(optimizer, [lambda step: step < 5, lambda step: 1])", None),
+        ("CosineAnnealingWarmRestarts(optimizer, 10)", None),
+        (hand_written("min(1, step / 5)"), None),
+        (hand_written("max(0.1, 1 - step / 50)"), None),
+        (hand_written("(step + 1) ** -0.5"), None),
+        (hand_written("max(0.1, 1 - step / 15)"), False),
     ],
 )
 def test_a_schedule_that_lasts_is_accepted(charter_of, scheduler, by_epoch):
@@ -307,14 +310,19 @@ def test_a_weight_that_gets_no_gradient_does_not_decay(charter_of):
     assert [settings(charter, name).weight_decay for name in ("weight", "spare.weight")] == [0.01, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a weight decays in every step or in none")
-def test_a_weight_that_few_batches_reach_decays_less_than_the_others(charter_of):
-    charter = charter_of(
-        "model.rare = nn.Linear(12, 1)",
-        "loss = lambda x: model(x).mean() + (model.rare(x).mean() if x[:, 0].any() else 0)",
-        "optimizer = SGD(model.parameters(), 0.1, weight_decay=0.01)",
-    )
-    assert 0 < settings(charter, "rare.weight").weight_decay < 0.01
+def test_decay_of_a_weight_that_few_batches_reach_is_refused_with_advice_that_works(charter_of):
+    def decay(own, added="0"):
+        charter = charter_of(
+            "model.rare = nn.Linear(12, 1, bias=False)",
+            f"loss = lambda x: model(x).mean() + (model.rare(x).mean() if x[:, 0].any() else 0) + {added}",
+            f"rare = dict(params=[model.rare.weight], weight_decay={own})",
+            "optimizer = SGD([dict(params=[model.weight]), rare], 0.1, weight_decay=0.01)",
+        )
+        return settings(charter, "rare.weight").weight_decay
+
+    with pytest.raises(UserError, match=r"give 'rare.weight' no gradient"):
+        decay(0.01)
+    assert [decay(0), decay(1e-4), decay(0.01, "0 * model.rare.weight.sum()")] == [0, 1e-4, 0.01]
 
 
 def test_the_moving_average_spans_as_many_batches_with_local_steps(charter_of):

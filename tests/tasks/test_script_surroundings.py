@@ -5,7 +5,6 @@ import torch
 from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
-from swarmgrad.tasks.base import HiddenState
 from swarmgrad.tasks.custom.folder import Folder, pack
 from swarmgrad.tasks.custom.guard import rehearse
 from swarmgrad.tasks.registry import prepare_task
@@ -74,15 +73,12 @@ def test_a_copy_the_weight_itself_and_an_unread_view_are_accepted(table_with, he
     assert table_with(held, used)[1].tobytes() == table_with("0")[1].tobytes()
 
 
-def test_the_search_for_views_leaves_no_nan_in_a_checkpoint_that_evaluations_save(table_with, tmp_path):
-    table_with("model.state_dict()", f"bool(model.training or torch.save(held, '{tmp_path}/last.pt'))")
-    assert all(tensor.isfinite().all() for tensor in torch.load(tmp_path / "last.pt").values())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the spoiled evaluation's file stays")
-def test_nor_in_checkpoints_that_each_have_a_new_name(table_with, tmp_path):
-    name = f"__import__('tempfile').mktemp('.pt', dir='{tmp_path}')"
-    table_with("model.state_dict()", f"bool(model.training or torch.save(held, {name}))")
+@pytest.mark.parametrize("name", ["'HERE/last.pt'", "__import__('tempfile').mktemp('.pt', dir='HERE')"])
+def test_saving_a_kept_state_dict_is_refused_and_leaves_no_nan_in_a_checkpoint(table_with, tmp_path, name):
+    saving = f"bool(model.training or torch.save(held, {name.replace('HERE', str(tmp_path))}))"
+    with pytest.raises(UserError, match="keeps a view of"):
+        table_with("model.state_dict()", saving)
+    table_with("model.state_dict()", saving.replace("held", "model.state_dict()"))
     assert all(x.isfinite().all() for path in tmp_path.glob("*.pt") for x in torch.load(path).values())
 
 
@@ -204,14 +200,23 @@ def test_a_quantizer_with_a_steady_zero_point_goes_on_training(founder, install,
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fused kernel moves its zero point")
 def test_so_does_a_fused_symmetric_one_once_all_its_values_have_one_sign(founder, install):
     held = quantizer("default_fused_wt_fake_quant()")
     install("holding.py", SCRIPT.replace("HELD", held).replace("USED", "0"))
     rehearse(task := founder.task("holding:main"), task.initial())
     task.tensors(weights := task.initial())["2.bias"][:] = 1000
-    try:
-        task.gradient(weights, bytes(32), 1.0)
-    except HiddenState as error:
-        assert "zero_point" not in str(error)
-        raise
+    assert (
+        task.gradient(weights, bytes(32), 1.0).tobytes() == task.gradient(weights, bytes(32), 1.0).tobytes()
+    )
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("observing", [True, False])
+def test_a_fused_quantizer_never_reads_the_zero_point_that_an_export_holds(observing):
+    def output(zero_point):
+        (fused := torch.ao.quantization.default_fused_wt_fake_quant())(x := torch.arange(1.0, 9))
+        fused.enable_observer(observing)
+        fused.zero_point.fill_(zero_point)
+        return fused(x).tolist(), fused.calculate_qparams()
+
+    assert output(0) == output(100)

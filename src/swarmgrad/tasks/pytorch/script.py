@@ -43,7 +43,7 @@ from swarmgrad.tasks.pytorch.script_optimizer import describe
 from swarmgrad.tasks.pytorch.script_probes import Probe, parts_with_epochs
 from swarmgrad.tasks.pytorch.script_schedule import check_planned_length, check_recorded_length
 from swarmgrad.tasks.pytorch.torch_random import seeded
-from swarmgrad.tasks.pytorch.torch_roles import unused_weights
+from swarmgrad.tasks.pytorch.torch_roles import missed_shares
 from swarmgrad.tasks.pytorch.torch_task import Batch, TorchTask
 from swarmgrad.tasks.sources import count
 
@@ -62,7 +62,7 @@ class ScriptTask(TorchTask[nn.Module]):
         scheduler: LRScheduler | None = None,
         *,
         epochs: int = 1,
-        schedule_by_epoch: bool = False,
+        schedule_by_epoch: bool | None = None,
         clip_norm: float = 0,
         average_decay: float = 0,
         metrics: Callable[[nn.Module], Mapping[str, SupportsFloat]] = lambda _: {},
@@ -88,8 +88,8 @@ class ScriptTask(TorchTask[nn.Module]):
         self._steps, self._period = epochs * len(loader), len(loader) if schedule_by_epoch else 1
         self._extras = {"clip_norm": clip_norm, "average_decay": average_decay}
         self._epochs = epochs
-        self._scheduler_by_batch = None if schedule_by_epoch else scheduler
-        """Only such a one can get more steps from a swarm than from the script's loop."""
+        self._doubtful_scheduler = scheduler if schedule_by_epoch is None else None
+        """Its author has not said how often the script's loop steps it."""
         self._doubles = {name: x for name, x in model.named_buffers() if x.dtype == torch.float64}
         self._was_double = any(weight.dtype == torch.float64 for weight in model.parameters())
         super().__init__(setup, lambda: model, self._loss_on_batch, self._loss_on_validation)
@@ -105,12 +105,12 @@ class ScriptTask(TorchTask[nn.Module]):
         self._check_length()
         self._check_precision()
         decays = any(group.get("weight_decay") for group in self._optimizer.param_groups)
-        unused = unused_weights(self._slots, self._trial_batch) if decays else set()
+        missed = missed_shares(self._slots, self._trial_batch) if decays else {}
         doubtful = self._scheduler or self._doubles or list(parts_with_epochs(self._loader.dataset))
         probe = Probe(self._slots, self._trial_batch) if doubtful else None
-        spec = describe(self._model, self._optimizer, self._scheduler, self._steps, self._period, unused)
-        if self._scheduler_by_batch:
-            check_recorded_length(spec)
+        spec = describe(self._model, self._optimizer, self._scheduler, self._steps, self._period, missed)
+        if self._doubtful_scheduler:
+            check_recorded_length(self._doubtful_scheduler, spec)
         if probe:
             if self._scheduler:
                 probe.check_scheduler()
@@ -133,8 +133,8 @@ class ScriptTask(TorchTask[nn.Module]):
     def _check_length(self) -> None:
         if self._scheduler:
             refuse_if_huge(self._loader, "records its scheduler for each")
-        if self._scheduler_by_batch:
-            check_planned_length(self._scheduler_by_batch, self._steps)
+        if self._doubtful_scheduler:
+            check_planned_length(self._doubtful_scheduler, self._steps)
         if not first_batch_is_fair(self._loader) and not some_passes(self._loader)[1]:
             raise UserError(
                 f"{type(sampler_of(self._loader)).__name__} yields millions of examples and has yet to name "

@@ -3,7 +3,8 @@
 import glob
 import math
 import warnings
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence
+from statistics import fmean
 from typing import Any
 
 from torch import Tensor, nn, optim
@@ -14,6 +15,8 @@ from swarmgrad.numeric.specs import Group, OptimizerSpec, Points
 
 TOLERANCE = 1e-3
 """How far a recorded schedule may be from the scheduler's, relative to its value at that step."""
+MOST_EXTRA_DECAY = 0.02
+"""Of a weight, in the whole run, from the steps in which PyTorch would have left it alone."""
 _UNSUPPORTED = "amsgrad", "maximize", "dampening"
 _SHARED = "betas", "eps", "momentum", "nesterov"
 
@@ -24,11 +27,11 @@ def describe(
     scheduler: LRScheduler | None,
     steps: int,
     period: int,
-    unused: Set[Tensor] = frozenset(),
+    missed: Mapping[Tensor, float] = {},
 ) -> OptimizerSpec:
     """The scheduler is run to its end, one of its steps for each `period` of the run's.
 
-    PyTorch skips a weight that has no gradient, so those that are `unused` do not decay.
+    PyTorch skips a weight that has no gradient, so those that all batches have `missed` do not decay.
     """
     settings = _check(optimizer, scheduler)
     *rates, momenta = zip(*_record(optimizer, scheduler, steps, period), strict=True)
@@ -41,7 +44,14 @@ def describe(
         shares = _points([rate / (peak or 1) for rate in own])
         by_decay: dict[float, list[str]] = {group["weight_decay"]: [], 0: []}
         for weight in filter(names.__contains__, group["params"]):
-            by_decay[0 if weight in unused else group["weight_decay"]].append(names[weight])
+            decay = 0 if (share := missed.get(weight, 0)) == 1 else group["weight_decay"]
+            by_decay[decay].append(names[weight])
+            if share * decay * fmean(own) * steps > MOST_EXTRA_DECAY * (1 - group.get("momentum", 0)):
+                raise UserError(
+                    f"{share:.0%} of the batches give {names[weight]!r} no gradient. PyTorch then skips its "
+                    "weight decay, and a swarm cannot: put it in a group with weight_decay=0, or add "
+                    "`0 * weight.sum()` to the loss, so that it decays at every step in both"
+                )
         groups += [Group(tuple(named), peak, decay, shares) for decay, named in by_decay.items() if named]
     first = max(groups, key=lambda group: group.learning_rate or 0)
     if not first.learning_rate:

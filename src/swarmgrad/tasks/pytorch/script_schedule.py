@@ -1,11 +1,13 @@
 """Refuses a scheduler that was made for far fewer steps than a swarm would give it."""
 
+from itertools import dropwhile
+from math import inf
 from typing import Any
 
 from torch.optim.lr_scheduler import LRScheduler, SequentialLR
 
 from swarmgrad.errors import UserError
-from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.numeric.specs import OptimizerSpec, Points
 
 LEAST_SHARE = 2 / 3
 """Accumulating two batches ends a schedule after half of them."""
@@ -18,13 +20,27 @@ def check_planned_length(scheduler: LRScheduler, steps: int) -> None:
     _check(_planned_length(scheduler) or steps, steps)
 
 
-def check_recorded_length(spec: OptimizerSpec) -> None:
+def check_recorded_length(scheduler: LRScheduler, spec: OptimizerSpec) -> None:
     ends = []
     for points in (spec.schedule, *(group.schedule for group in spec.groups if group.learning_rate)):
         assert isinstance(points, tuple)
         last = max(number for number, (_, share) in enumerate(points) if share > NO_RATE)
-        ends.append(points[last + 1][0] if last + 1 < len(points) else spec.decay_steps)
+        end = points[last + 1][0] if last + 1 < len(points) else spec.decay_steps
+        ends.append(min(end, _end_of_fall(points)) if _is_hand_written(scheduler) else end)
     _check(int(max(ends)), spec.decay_steps)
+
+
+def _end_of_fall(points: Points) -> float:
+    """Where the rate first gets as low as it ever does after its peak. It may stay there, or rise again."""
+    fall = list(dropwhile(lambda point: point[1] < 1 - NO_RATE, points))
+    lowest = min(share for _, share in fall)
+    return next(step for step, share in fall if share <= lowest + NO_RATE) if lowest < fall[0][1] else inf
+
+
+def _is_hand_written(scheduler: Any) -> bool:
+    own = hasattr(scheduler, "lr_lambdas") or type(scheduler).__module__ != LRScheduler.__module__
+    parts = getattr(scheduler, "_schedulers", ())
+    return not _planned_length(scheduler) and (own or any(map(_is_hand_written, parts)))
 
 
 def _planned_length(scheduler: Any) -> int:
@@ -45,5 +61,5 @@ def _check(length: int, steps: int) -> None:
             f"the script's schedule ends after {length:,} of its {steps:,} steps. A swarm takes a step "
             "for each batch, so if the script accumulates gradients, have the schedule count batches. "
             "If it steps its scheduler once an epoch, give schedule_by_epoch=True. "
-            "Write a cosine that is meant to rise again as a LambdaLR"
+            "If it is right as it is, give schedule_by_epoch=False"
         )

@@ -8,10 +8,15 @@ import sys
 import weakref
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from typing import Any
+from unittest.mock import patch
 
 import psutil
 import torch
 from torch import Tensor
+from torch.utils._pytree import tree_leaves
+
+from swarmgrad.tasks.base import HiddenState
 
 
 class FirstMemory:
@@ -37,10 +42,20 @@ def spoiled(memories: Iterable[FirstMemory]) -> Iterator[None]:
 
     held = (memory.tensor() for memory in memories)
     kept = [(tensor, tensor.clone()) for tensor in held if tensor is not None and is_private(tensor)]
+    places, save = {tensor.untyped_storage().data_ptr() for tensor, _ in kept}, torch.save
+
+    def save_unless_stale(obj: object, *args: Any, **kwargs: Any) -> None:
+        """Each such checkpoint of a run would hold the first weights."""
+        dense = (x for x in tree_leaves(obj) if isinstance(x, Tensor) and x.layout == torch.strided)
+        if any(tensor.untyped_storage().data_ptr() in places for tensor in dense):
+            raise HiddenState("the task saves a view of its first weights")
+        save(obj, *args, **kwargs)
+
     try:
         for tensor, _ in kept:
             tensor.fill_(torch.nan)
-        yield
+        with patch.object(torch, "save", save_unless_stale):
+            yield
     finally:
         for tensor, values in kept:
             tensor.copy_(values)

@@ -54,24 +54,34 @@ def find_roles(
     return roles
 
 
-def unused_weights(slots: dict[str, Slot], run: RunBatch) -> set[Tensor]:
-    """The trainable weights to which no trial batch gives a gradient. The tensors are left as they were."""
+def is_fused_zero_point(name: str, slot: Slot) -> bool:
+    """Its kernel works it out anew in each call. So it is a cache, though it may stand still in any trial."""
+    module, attribute = slot.places[name]
+    return attribute == "zero_point" and type(module).__name__ == "FusedMovingAvgObsFakeQuantize"
+
+
+def missed_shares(slots: dict[str, Slot], run: RunBatch) -> dict[Tensor, float]:
+    """For each weight, the share of batches that give it no gradient. The tensors are left as they were."""
     weights = [slot.tensor for slot in slots.values() if slot.trainable]
     built = {name: slot.tensor.detach() for name, slot in slots.items() if not slot.trainable}
     for name, tensor in built.items():
         slots[name].put(tensor.clone())
-    used: set[Tensor] = set()
-    for number in range(TRIAL_BATCHES):
-        with suppress(Exception):  # Founding explains a task that always fails.
-            run(derive("probe", number), 1 / FULL_EFFORT).backward()  # type: ignore[no-untyped-call]
-        used.update(weight for weight in weights if weight.grad is not None)
-        if len(used) == len(weights):
-            break
-    for weight in weights:
-        weight.grad = None
+
+    def measure(batches: int, share: float) -> dict[Tensor, float]:
+        missed: list[set[Tensor]] = []
+        for number in range(batches):
+            with suppress(Exception):  # Founding explains a task that always fails.
+                run(derive("probe", number), share).backward()  # type: ignore[no-untyped-call]
+                missed.append({weight for weight in weights if weight.grad is None})
+            for weight in weights:
+                weight.grad = None
+        return {weight: sum(weight in each for each in missed) / (len(missed) or 1) for weight in weights}
+
+    if any((shares := measure(FULL_EFFORT, 1 / FULL_EFFORT)).values()):
+        shares = measure(TRIAL_BATCHES // 2, 1.0)
     for name, tensor in built.items():
         slots[name].put(tensor)
-    return set(weights) - used if used else set()
+    return shares
 
 
 class _Trial:

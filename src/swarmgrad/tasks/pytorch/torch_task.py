@@ -29,7 +29,7 @@ from swarmgrad.tasks.pytorch.float64 import is_widening, widening
 from swarmgrad.tasks.pytorch.half_precision import autocast_to_float32, refuse_half_precision
 from swarmgrad.tasks.pytorch.stale_views import FirstMemory, spoiled
 from swarmgrad.tasks.pytorch.torch_random import seeded
-from swarmgrad.tasks.pytorch.torch_roles import find_roles
+from swarmgrad.tasks.pytorch.torch_roles import find_roles, is_fused_zero_point
 from swarmgrad.tasks.pytorch.torch_state import (
     Slot,
     find_slots,
@@ -285,10 +285,10 @@ class TorchTask(Task, Generic[Model]):
     @contextmanager
     def _holding(self, point: Tensor) -> Iterator[Model]:
         values = self._views(point)
-        for entry in self._with_role("averaged", "scratch"):
-            start = values.get(entry.name, self._built[entry.name]).clone()
+        for name, built in self._built.items():
+            start = values.get(name, built).clone()
             # Rounding noise can push a tiny variance below zero.
-            self._slots[entry.name].put(start.clamp_(min=0) if entry.name.endswith("running_var") else start)
+            self._slots[name].put(start.clamp_(min=0) if name.endswith("running_var") else start)
         weights = {entry.name: self._slots[entry.name] for entry in self._with_role("trained")}
         for name, slot in weights.items():
             slot.put(values[name])
@@ -330,11 +330,11 @@ class TorchTask(Task, Generic[Model]):
 
     def _settle(self, table: tuple[TensorSpec, ...]) -> None:
         self._table = table
-        changing = self._with_role("averaged", "scratch")
-        self._built = {entry.name: self._slots[entry.name].tensor.detach().clone() for entry in changing}
-        self._fixed = {
-            entry.name: self._slots[entry.name].fingerprint() for entry in self._with_role("fixed")
-        }
+        fixed = [entry.name for entry in self._with_role("fixed")]
+        changing = [entry.name for entry in self._with_role("averaged", "scratch")]
+        changing += (name for name in fixed if is_fused_zero_point(name, self._slots[name]))
+        self._built = {name: self._slots[name].tensor.detach().clone() for name in changing}
+        self._fixed = {name: self._slots[name].fingerprint() for name in fixed if name not in self._built}
 
     def _with_role(self, *roles: Role) -> list[TensorSpec]:
         return [entry for entry in self.table() if entry.role in roles]
