@@ -165,7 +165,6 @@ def test_two_members_that_take_turns_at_a_seat_do_not_stop_a_thin_swarm(monkeypa
     assert len(swarm.noted("readmitted", swarm.hosts[0])) > 8, "they did not take turns"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a presence lasts for blocks, however slow")
 def test_a_presence_that_was_kept_back_for_ten_minutes_seats_no_dead_member(monkeypatch):
     swarm, own = WatchedSwarm(8, options={"floats": 64}), Mempool._own
     swarm.advance(2)

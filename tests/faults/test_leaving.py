@@ -375,7 +375,6 @@ def test_all_the_others_resume_although_their_heir_died_after_its_roll_call():
     assert swarm.run_until(lambda: swarm.step >= goal, 120)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the advice names every silent voter")
 def test_a_pause_does_not_ask_back_a_member_that_has_left_for_good():
     swarm = WatchedSwarm(4)
     swarm.advance(3)

@@ -413,7 +413,6 @@ def test_a_liar_cannot_speak_for_those_who_joined_while_a_member_slept():
     assert takes_part(swarm, sleeper)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each piece of a false offer has its own wait")
 def test_a_liar_that_is_heard_first_cannot_stall_a_return_by_sending_slowly():
     swarm, sleeper = left_behind(4)
     swarm.stop_running_peers_at(swarm.step + 2)

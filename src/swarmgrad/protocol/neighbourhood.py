@@ -206,7 +206,7 @@ class Neighbourhood:
         self.blocked = bool(paused)
         blank = status_poll.blank - missing if stuck and ctx.seated and not paused else set()
         if blank and len(ctx.view.grid.voters - missing - blank) < needed:
-            paused = cause_in_lost_disks(blank, missing)
+            paused = cause_in_lost_disks(ctx.view.state, blank, missing)
         if not paused and still > PAUSE_SECONDS:
             paused = self._cause_at_relays(status_poll.unsaved)
         paused = paused or cause_of_wait(ctx.view) or cause_of_shortage(ctx.view, ctx.down)

@@ -13,6 +13,7 @@ from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.parts.certificates import Forged
 from swarmgrad.protocol.rules.parts.grid import majority, quorum, tolerated
+from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.sync.status_poll import StatusPoll
 from swarmgrad.protocol.types import bitmap
@@ -40,16 +41,18 @@ def fewest_witnesses(voters: int, faulty: int) -> int:
     return min(quorum(voters), voters + 1 - min(majority(voters - faulty), quorum(voters) - faulty))
 
 
-def _advice_about(silent: Collection[PeerId]) -> str:
+def _advice_about(state: State, silent: Collection[PeerId]) -> str:
     """The end of the reason for a pause after lost disks. A silent voter may alone hold a saved step."""
     if not silent:
         return ""
-    return f". Ask the owners of {name_peers(silent)} to come back, or else have a member found a successor"
+    if not (members := [peer for peer in silent if not roll.has_left(state, peer)]):
+        return ". The silent voters have left for good, so have a member found a successor"
+    return f". Ask the owners of {name_peers(members)} to come back, or else have a member found a successor"
 
 
-def cause_in_lost_disks(lost: Collection[PeerId], silent: Collection[PeerId]) -> str:
+def cause_in_lost_disks(state: State, lost: Collection[PeerId], silent: Collection[PeerId]) -> str:
     reason = f"the ledger was lost by {name_peers(lost)}, and too few voters that kept it are here"
-    return reason + (_advice_about(silent) or ". Each of those peers tells its owner what to check")
+    return reason + (_advice_about(state, silent) or ". Each of those peers tells its owner what to check")
 
 
 class Recovery:
@@ -183,14 +186,18 @@ class Recovery:
         silent = self._missing.difference(poll.latest) | (self._missing & ctx.down)
         stuck = self.barred and self._awaits_block_in_vain
         if self.needs_word:
-            return self._plea + _advice_about(silent if self.barred else ())
+            return self._plea + _advice_about(ctx.view.state, silent if self.barred else ())
         if ctx.membership.needs_entry:
             reason = "my ledger was lost, and too few peers that kept theirs have answered to vote safely"
-            return reason + _advice_about(silent) if stuck or (self.done and self._missing) else ""
+            return (
+                reason + _advice_about(ctx.view.state, silent)
+                if stuck or (self.done and self._missing)
+                else ""
+            )
         if not self._missing:
             return ""
         if lost := self._missing & poll.blank - silent:
-            return cause_in_lost_disks(lost, silent)
+            return cause_in_lost_disks(ctx.view.state, lost, silent)
         have, they = ("has", "it") if len(self._missing) == 1 else ("have", "they")
         return f"{name_peers(self._missing)} {have} not yet told me which step {they} {have} saved"
 

@@ -37,6 +37,8 @@ STILL_SECONDS, ARCHIVE_STILL_SECONDS = 0.5, 30.0
 """How long others have to send a block that one peer has pruned."""
 SOURCES = 3
 FIRST_PATIENCE_SECONDS, LAST_PATIENCE_SECONDS = 2.0, 64.0
+SLOWEST_STATE = 8
+"""In patiences. A false state shows only at its end, so others get a turn before a slow one is awaited."""
 PAUSE_SECONDS = 0.2
 """Before each search for a peer, which bounds what a liar can cost me."""
 RENEW = "ask a member whom you trust for a line from `swarmgrad invite --renew`, and join with that"
@@ -69,6 +71,8 @@ class _Transfer:
         self.tail = list(self.base.commits[:1])
         self.awaited = 0
         """Where the page begins that I have asked for."""
+        share = SLOWEST_STATE if patience < LAST_PATIENCE_SECONDS else inf
+        self._last_piece_by = ctx.now + share * patience
         scope.after(0, partial(self._try, self._ask_for_piece))
 
     def _try(self, work: Callable[[], None]) -> None:
@@ -89,6 +93,7 @@ class _Transfer:
             self._try(self._ask_for_piece)
 
         for name, size in self.base.pieces[len(self._pieces) :]:
+            require(self._ctx.now <= self._last_piece_by, "it came too slowly")
             self._allow_for(size)
             return self._fetcher.get(name, size, self._wait, arrived, [self.source], bulk=True)
         mine, data = self._ctx.view, b"".join(piece.data for piece in self._pieces)

@@ -88,6 +88,8 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
         "a presence from a non-member",
     )
     oldest = max(state.membership.announced.get(peer, 0) + 1, state.height - rules.absence_blocks)
+    if not presence.leaving:  # Or one that a liar has kept back would seat a member who has long been silent.
+        oldest = max(oldest, clock.ticks_ago(state, clock.ABSENCE_TICKS))
     require(oldest <= presence.height <= state.height, "a stale presence")
     member, moves = state.membership.members[peer], changes_standing(state, peer, presence)
     if moves and not presence.leaving and peer in state.membership.probation:
