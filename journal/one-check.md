@@ -41,9 +41,9 @@ A tag hashed 4,096 values whole, of which one would too often have differed. It 
 | tokens | 41,556 | 5 of 48 | 0 | 5e-10 | 2e-4 | 2e-3 | 62% |
 | text, with GELU or ReLU | 131,712 | 0 of 48 | 0 | 7e-9 | 9e-8 | 7e-5 | 21% |
 | convolutional | 41,236 | 0 of 24 | 0 | 3e-10 | 2e-5 | 8e-4 | 50% |
-TENM
+| a larger text model | 10,823,424 | 0 of 8 | 0 | 1e-6 | | 2e-5 | 0% |
 
-The first six were trained until they knew their data by heart. PROJECTION Each such gradient costs one redone exchange, and its author four tries.
+The first six were trained until they knew their data by heart. The chance grew 150-fold for 82 times the parameters, so we project about 3e-4 at 1.3 billion, and a tenth of that at 4 bits. Each such gradient costs one redone exchange, and its author four tries.
 
 ## What it costs
 

@@ -16,22 +16,12 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
 - [A volunteer that first lacked a task's file could then train with any version of it](lacked-file-is-never-compared.md)
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)
-- [A lost disk follows the ledger of a liar that once was the only voter](lost-disk-follows-a-past-only-voter.md)
 - [Members never found each other, and an expired one is still not called](members-never-dialled.md)
-- [A pause asks back a member that has left for good](pause-asks-back-a-leaver.md)
-- [Quantization-aware training crashed `init`, and a fused quantizer can still stop a run](quantizer-crashes-init.md)
-- [A calm swarm learns rare classes worse than one process](rare-classes-are-clipped.md)
-- [A record's aggregate is up to twice what braking SGD took](records-ignore-the-brakes.md)
-- [A schedule for accumulated gradients ended after a quarter of the run](schedule-ends-early.md)
 - [A SIGTERM as a break begins or ends kills the peer, or is lost](sigterm-around-a-break.md)
-- [A liar that is heard first can stall a join from a snapshot](slow-liar-stalls-a-snapshot.md)
 - [Training resumes slowly after faults](slow-resumption.md)
-- [A view of a weight kept its first values](stale-view-of-a-weight.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
 - [Three hangs or exits were never explained](unexplained-hangs.md)
-- [Weight decay erased unused weights, and is still wrong for those that few batches reach (M10)](unused-weights-decay.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
-- [A presence that is kept back can seat a dead member](withheld-presence-seats-the-dead.md)
 
 ## Limits of the design
 
@@ -60,3 +50,5 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Choices among true values still drag the model a little](steering-by-choice.md)
 - [A true accusation can expire, and its accuser pays](true-accusation-expires.md)
 - [An unused invitation reads the data and the model without joining](unused-invitation-reads-the-run.md)
+- [A lost disk follows the ledger of a liar that once was the only voter](lost-disk-follows-a-past-only-voter.md)
+- [A calm swarm learns rare classes worse than one process](rare-classes-are-clipped.md)

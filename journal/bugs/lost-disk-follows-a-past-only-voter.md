@@ -11,8 +11,11 @@ It resumed even with an invitation that named a later block, since only the requ
 `invite --renew` used to keep the first invitation's block, so only the organizer could give a later one. Now any member can.
 A peer in a swarm of seven or more also keeps a late block's digest in its `bookmark`, so one that loses only its database waits for that block.
 
-**Open.** A member that has lost its whole folder usually comes back with its first invitation, whose block and roll are both from the liar's time alone.
+**A lost folder.** Its member usually comes back with its first invitation, whose block and roll are both from the liar's time alone.
 The honest members' answers are no cure: the second ledger need not list them, or can evict them. To stop at the sight of a rival ledger would let the same liar stop every newcomer.
-A cure needs a late block from somebody whom the owner trusts.
+So `join` now refuses a key without a folder if its invitation is from a roll too small for a liar and over an hour old, and asks for a line from a member whom the owner trusts (`tests/cli/test_early_invitations.py`).
 
-Test: `test_a_liar_that_once_was_the_only_voter_does_not_make_a_lost_disk_resume`. Its case without a new invitation is a strict expected failure.
+**Limit.** A newcomer, or a member within that hour, knows only what its inviter has signed. A founder who alone had the say there also signs the invitations, so it can write a sequel with as many members as the true one, all of its own making.
+Exchange the two ledgers' roles, and the peer holds the same folder and hears the same bytes. So [no rule can choose](past-voters-sign-another-ledger.md), and to refuse both would keep every run from getting its second member.
+
+Test: `test_a_liar_that_once_was_the_only_voter_does_not_make_a_lost_disk_resume`. Its case without a new invitation is a strict expected failure, which shows the limit.

@@ -14,6 +14,6 @@ Refusing every quantizer that writes to a tensor turned away one with a single s
 
 **A zero point that moves later.** A quantizer that had seen a batch resizes nothing, and was accepted if no trial batch moved its integer zero point. The run then stopped at step 127 of 240, and `export` failed. Founding now goes by the kind of quantizer, and not by the trial: one that observes must have a single symmetric scale and a finite range. The message advises `disable_observer`, after which it trains. Resetting the zero point before each call, as for a cache, would train too, but the export would hold a zero point that does not fit its scale.
 
-**Open.** PyTorch's fused kernel moves even that zero point once all observed values have one sign, and the peers then stop. Refusing it would turn away the usual quantizer of weights, which have both signs. `test_so_does_a_fused_symmetric_one_once_all_its_values_have_one_sign` is expected to fail.
+**The fused kernel** moves even that zero point once all observed values have one sign, and the peers then stopped. But it works the zero point out anew in each call, so we were wrong to fear for the export: a test shows that it never reads the stored one. That tensor is now reset before each call, also in stored runs.
 
 **Tests.** Those with `quantiz` in their names, in `tests/tasks/test_script_surroundings.py`.

@@ -28,7 +28,7 @@ A larger batch cures it, as [radius.md](../radius.md) measures.
 
 None comes near 2%.
 
-**Why it is a limit of the design.** A step's aggregate follows from its inputs and the ledger, and audits come later. Take a run in which one member's batch holds the rare class, and one in which that member lies and sends the same bytes. The rule gives both the same step. So whatever length counts in full for a rare class also counts for a lie, in a direction of the liar's choice. The rarer the class, the longer its gradient is beside the usual ones, without any bound. A rule that bounds a lie by the usual inputs must therefore cut some rare class, and can only choose which. Telling them apart takes a recomputation of each long input before its step, which liars could demand at every step.
+**Why we took it for a limit.** A step's aggregate follows from its inputs and the ledger, and audits come later. Take a run in which one member's batch holds the rare class, and one in which that member lies and sends the same bytes. The rule gives both the same step. So whatever length counts in full for a rare class also counts for a lie, in a direction of the liar's choice. The rarer the class, the longer its gradient is beside the usual ones, without any bound. A rule that bounds a lie by the usual inputs must therefore cut some rare class, and can only choose which. Telling them apart takes a recomputation of each long input before its step, which liars could demand at every step.
 
 **Room for one rare input.** A third attempt used a task in which one batch in 200 has a gradient 35 times the usual length, and which moves one weight only then. These are the shares of the plain mean's way that this weight went, in one process over 800 steps and 6 seeds. The last column is the shift in each step by 3 unaudited liars among 20:
 
@@ -44,6 +44,22 @@ Only the last cures it, and there liars go 32 times as far. With the rule as it 
 
 **The refusal.** `tasks/founding/rare_batches.py` takes up to 2,048 gradients of a custom task at its first parameters, for at most 4 s. It refuses the task if rare, long gradients that agree make up over half of the mean, and names a batch size at which one batch in six holds them. Runs of under 128 steps, rounds, runs with `clip_norm` and tasks that need over 16 ms for a gradient are not tried. `tests/tasks/test_rare_batches.py` follows the advice on simulated peers. Four real peers went 22% of the way before, and 92% with the advised batch.
 
-**Open.** The trial does not train, because we expect any classifier that is nearly fitted to have rare, long gradients too. So it misses a class whose gradients stand out only later, as in the first regression here.
+**The fix.** The argument above held while audits came after the step. Now no input counts until others have repeated it, so a long one that counted was true, and only the first of its kind need be cut.
+The ledger remembers the farthest input that lay beyond the radius while its own member's and most others' did not, and forgets it over 16,000 inputs. Inputs are cut only at twice that distance, and the radius has room for a mean with one of them.
+Promise 3 is as it was, since the radius is still published first and each peer projects. The price is a wider radius after any outsized batch, a bad record included. Where a committee could be captured, the radius takes only what most columns report.
 
-The threat model lists this. `tests/parity/test_rare_classes.py` measures it, and is expected to fail.
+These are simulated peers over 800 steps, with the margin at 0 and at 2:
+
+| | Before | After |
+|---|---|---|
+| The regression's excess loss, 4 peers, three seeds | 50%, 38%, 44% | -0.05%, 0.04%, -0.02% |
+| The rare weight's share of its way, 4 peers | 24% | 94% |
+| 8 peers | 6% | 98% |
+| 1, 2 and 20 peers | | 83%, 92%, 99% |
+
+Our first version gave the radius room only in a swarm of one committee, and 8 peers got 20%, so a wider reach alone does little. It also let a member that is always loud widen the reach, which `test_liars_do_not_move_a_radius` caught.
+The refusal at `init` is gone, and is in dda24482.
+
+**Limit.** The radius is fixed before a step's batches are drawn, so the first outsized gradient of a kind is cut under any rule that keeps promise 3. In a swarm whose committees could be captured, so is one that lies in a few slices only and is longer than all the step's other inputs together.
+
+The threat model lists this. `tests/parity/test_rare_classes.py` measures it.

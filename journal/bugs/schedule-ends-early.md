@@ -10,6 +10,6 @@
 
 **A regression,** found by [an independent test](../review-of-data-fixes.md). The fix also refused schedules that are stepped once an epoch, such as `StepLR(7, 0.1)` or `CosineAnnealingLR(10)` over 100 epochs, and advised the `schedule_by_epoch` that they had. Neither cause applies there, and the swarm does just what the script's loop does, so they pass again. A short cosine inside a `ChainedScheduler` was missed, and is now refused.
 
-**Open.** A hand-written function names no length. One that rises again cannot be told from warm restarts, nor one that ends on a floor from a step schedule. Both are expected failures in the first test below.
+**Hand-written functions** name no length. One that rises again cannot be told from warm restarts, nor one that ends on a floor from a step schedule. So `init` asks: it refuses one that is at its lowest within two thirds of the run, until its author gives `schedule_by_epoch`. `False` says that it is right as it is.
 
 **Tests.** `test_a_schedule_for_far_fewer_steps_than_batches_is_refused` and the next in `tests/tasks/test_script_like_pytorch.py`.

@@ -12,7 +12,7 @@ The second (44d9136) watched the tensors that went into PyTorch's functions duri
 
 **A regression,** found by [an independent test](../review-of-data-fixes.md). A script kept a `state_dict()` and saved it in each evaluation, so the spoiled evaluation wrote NaN to its checkpoint. That stayed until the next evaluation, which a refused or interrupted `init` never reaches. The search now always ends with a sound evaluation.
 
-**Open.** A script that saves such a kept dictionary under a new name each time still gets one file of NaN. `test_nor_in_checkpoints_that_each_have_a_new_name` is a strict expected failure. `torch.save` writes in native code, so founding can neither stop the write nor learn the file's name. Leaving the evaluation out would accept a held-out loss that reads a stale view.
+**A kept dictionary that is saved** under a new name each time got one file of NaN. Worse, each of its checkpoints in the run would have held the first weights. During the search `torch.save` now raises on the old memory, so nothing is written and the script is refused. Other ways to save, such as safetensors, are not watched.
 
 **Cost.** Founding a script takes up to 96 more small batches, three evaluations and a copy of the weights. A factory that keeps no view takes none.
 

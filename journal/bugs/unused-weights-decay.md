@@ -1,16 +1,16 @@
-# Weight decay erased unused weights, and is still wrong for those that few batches reach (M10)
+# Weight decay erased unused weights, and was wrong for those that few batches reach (M10)
 
 Found by an independent test of the connectors to users' models. An unused head had 62% of its size after 960 steps, where PyTorch left it alone.
 
 **Cause.** Such a weight gets zeros, and the swarm's optimizer decays every trained float.
 
-**Fix.** A script's weights to which none of 64 small trial batches gives a gradient go into a group without decay. The trial ends once every weight has had one, which is usually at once.
+**Fix.** A script's weights to which no trial batch gives a gradient go into a group without decay.
 
-**Open.** A weight that only some batches reach decays in every step, or in none if the trial missed it. A `TorchTask` has no PyTorch optimizer to match, and is unchanged.
+**The rest is refused.** A weight that only some batches reach would decay in every step. `init` now measures that share on 32 whole batches, if any of eight small ones misses a weight, and refuses over 2% of extra decay in the run. Either of its remedies makes the swarm and PyTorch agree. A weight that all 32 miss does not decay, where PyTorch would decay it in a few steps of a hundred. A `TorchTask` has no PyTorch optimizer to match.
 
 **Test.** `test_a_weight_that_gets_no_gradient_does_not_decay` in `tests/tasks/test_script_like_pytorch.py`.
 
-For what is open, `test_a_weight_that_few_batches_reach_decays_less_than_the_others` in `tests/tasks/test_script_like_pytorch.py` is expected to fail.
+`test_decay_of_a_weight_that_few_batches_reach_is_refused_with_advice_that_works` covers the refusal.
 
 **A failed attempt.** We tried multiplying a weight's decay by the share of batches that reach it, in plain PyTorch with zeros in place of missing gradients. One row in 256 reached a head whose target was 1, and each peer took 32 rows. These are its mean values after 5,000 steps, with one seed:
 

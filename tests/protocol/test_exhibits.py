@@ -179,9 +179,10 @@ def test_an_archive_that_was_cut_off_from_the_jurors_tries_again():
 
 
 @pytest.fixture
-def finished_mesh_with_two_bans(no_second_chance):
+def finished_mesh_with_two_bans():
     """Returns the swarm, its honest archives and the digest of each ban's exhibit."""
-    swarm = WatchedSwarm(14, hostile=[12, 13], attack="bad-tile", archive=True)
+    # With most others behind NAT, both liars own tiles.
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack="bad-tile", archive=True, hidden=range(4, 12))
     assert swarm.run_until(lambda: len(swarm.checker.view.state.membership.banned) == 2, 60)
     swarm.stop_at, honest = swarm.step + 4, swarm.hosts[:12]
     swarm.stop_running_peers_at(swarm.stop_at)

@@ -116,9 +116,14 @@ def test_a_variable_that_a_few_batches_use_must_have_the_founders_value(
 def slow_down(monkeypatch):
     def begin():
         """Each small batch now waits a minute for a device. Returns a growing list of them."""
-        batches, reference = [], small_batches._reference
+        batches, reference = [], small_batches.reference
         clock = SimpleNamespace(monotonic=lambda: 60 * len(batches), process_time=lambda: 0)
-        monkeypatch.setattr(small_batches, "_reference", lambda *of: batches.append(of) or reference(*of))
+
+        def slow(*of, **size):
+            batches.extend([] if size else [of])
+            return reference(*of, **size)
+
+        monkeypatch.setattr(small_batches, "reference", slow)
         monkeypatch.setattr(small_batches, "time", clock)
         monkeypatch.setattr("swarmgrad.tasks.founding.calibrate.time", clock)
         return batches

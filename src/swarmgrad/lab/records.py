@@ -19,6 +19,7 @@ from swarmgrad.node.compute.history import commits
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.storage.store import Store
+from swarmgrad.numeric.braking import widening
 from swarmgrad.numeric.codec import Clipped, Codec
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.view import View
@@ -119,6 +120,12 @@ class StepRecord:
     def aggregate(self) -> Vector:
         """The whole vector that the optimizer received."""
         return self.codec.aggregate([part.packed for part in self.slices], self.radii)
+
+    @cached_property
+    def unbraked(self) -> Vector:
+        """What SGD with plain momentum took of that in any case. It takes more only to brake."""
+        slices, wider = [part.packed for part in self.slices], widening(self.view.run.optimizer)
+        return self.codec.aggregate(slices, [radius / wider for radius in self.radii])
 
 
 class Records:

@@ -156,7 +156,9 @@ class Imprecise(Attack):
         return drift_direction(scene.view.run)
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
-        return honest + np.float32(self.share * SLIGHT) * np.abs(honest) * np.sign(self.aim(scene))
+        bent = honest + np.float32(self.share * SLIGHT) * np.abs(honest) * np.sign(self.aim(scene))
+        one, other = (scene.view.codec().encode(each, scene.spec.rounding_key) for each in (honest, bent))
+        return honest if one == other else bent
 
 
 class OneValue(Attack):

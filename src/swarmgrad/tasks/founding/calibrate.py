@@ -142,7 +142,7 @@ def _references(task: Task, point: Vector, seed: int, known: Summary | None = No
     point = weathered(point, len(point) - task.buffer_floats)
     yield _reference(_gradient(task, point, batch))
     for number, effort in enumerate(PLAIN_EFFORTS if _is_plain(task) else ()):
-        yield small_batches.reference(task, point, batch, number, effort)
+        yield small_batches.reference(task, point, batch, number, effort=effort)
 
 
 def _is_plain(task: Task) -> bool:
@@ -164,6 +164,8 @@ def self_test(
             "a plain task needs a processor and library versions like the founder's, the cpu device and "
             '--threads 1. Any machine can join a run, or a successor, with arithmetic = "float64"'
         )
+    if calibration.small_references:
+        remedy = f"give the environment variables that the task reads the founder's values. Also, {remedy}"
     task.test_device()
     if survey(task, calibration.examples[0]) != calibration.examples:
         raise UserError(
@@ -175,10 +177,7 @@ def self_test(
         if not matches(task, own, reference):
             raise UserError(f"this machine does not reproduce the run's reference gradient: {remedy}")
     if not small_batches.agree(task, start, _batch(seed, 0), calibration.small_references, until):
-        raise UserError(
-            "this machine does not reproduce the run's reference gradients: give the environment variables "
-            f"that the task reads the founder's values, {remedy}"
-        )
+        raise UserError(f"this machine does not reproduce the run's reference gradients: {remedy}")
 
 
 def proven_batches(seed: int) -> list[bytes]:
