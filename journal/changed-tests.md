@@ -494,3 +494,4 @@ These await a second reader. [The tolerance is gone](one-check.md), and with it 
 | `test_exhibits.py`: two bans; `test_cases.py`: an expired case | They use tiles | Likewise |
 | `test_flaky.py`, and the `inexact` design of the promises | In float64. The checker now holds attackers' inputs to the true bytes there too | Plain would repeat the exact case |
 | `test_fixed_hashes.py` and the self-test | Pinned anew with the unchanged kernels | Their transcript had the deleted `gaps` in it |
+| `test_radius.py`: a radius under three spreads | Among four peers it may be as long as the rare input | [That room](bugs/rare-classes-are-clipped.md) is the fix. The tests with liars and captured columns are unchanged |

@@ -1,7 +1,5 @@
 """A weight that only one batch in two hundred moves, with a gradient 35 times as long, is still learnt."""
 
-
-
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.simulator import Profile, Simulation, simulation
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
