@@ -96,13 +96,15 @@ function peerRow(row, { me, missing }) {
   );
 }
 
+const plaintiff = (accuser, accused) => (accuser === accused ? "its checkers" : `peer ${accuser}`);
+
 function openCase({ charge, accused, accuser, opened, jury, votes_needed: needed }) {
   const trial = jury ? `${needed} of ${jury} jurors must agree` : "waiting for a jury";
   return element(
     "article",
     "",
     element("h3", "", badge("waiting", "open"), `Peer ${accused[0]}: ${charge}`),
-    quiet(`Brought by peer ${accuser} at block ${count(opened)}; ${trial}.`),
+    quiet(`Brought by ${plaintiff(accuser, accused[0])} at block ${count(opened)}; ${trial}.`),
   );
 }
 
@@ -122,7 +124,7 @@ function ban(record, check) {
   if (record.case) {
     const needed = record.votes_needed ? `, ${record.votes_needed} needed` : "";
     const votes = `${record.signers.length}${record.jury ? ` of ${record.jury}` : ""} signed${needed}`;
-    rows.unshift(["Charge", `${record.charge}, by peer ${record.accuser} against peer ${record.accused}`]);
+    rows.unshift(["Charge", `${record.charge}, by ${plaintiff(record.accuser, record.accused)} against peer ${record.accused}`]);
     if (record.exhibits.length) rows.push(["Exhibits", record.exhibits.map(digest)]);
     rows.push(["Case", digest(record.case)]);
     rows.push(["Jury", votes, quiet(`: peers ${record.signers.join(", ")}`)]);
