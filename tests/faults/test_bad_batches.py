@@ -2,7 +2,6 @@
 
 import weakref
 from copy import copy
-from functools import partial
 
 import numpy as np
 import pytest
@@ -217,7 +216,7 @@ def test_what_a_liars_batch_has_changed_reaches_no_other(monkeypatch, inventions
     swarm, sound = WatchedSwarm(8, hostile=[7], attack="plain"), SyntheticTask.gradient
     swarm.advance(1, swarm.hosts[:7])
     for host in swarm.hosts:  # Simulated hosts share one task.
-        host.engine._load_task = partial(copy, host.engine.task)
+        host.engine._load_task = lambda _, task=host.engine.task: copy(task)
         del host.engine.task
 
     def gradient(task, parameters, seed, share):

@@ -29,6 +29,9 @@ class Past:
     def advance(self, model, work, slices):
         return model.apply(CODEC, [blob.data for blob in slices], work.radii)
 
+    def tune(self, model):
+        model.spec = self.spec
+
     def at(self, step):
         model = Model(self.spec, FLOATS, np.ones(FLOATS, np.float32))
         for number in range(1, step + 1):

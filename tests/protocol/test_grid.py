@@ -87,6 +87,7 @@ def test_each_committee_gets_its_share_of_the_dialable_and_of_the_willing(seed):
 @pytest.mark.parametrize("peers", [100, 1000])
 def test_the_committees_of_a_long_run_stay_within_its_odds_even_with_a_layout_for_each_step(peers):
     run = SimpleNamespace(steps=100_000, start=0, rules=Rules())
+    run.founded = run
     deals = Counter(deal_odds(run, deal) for deal in range(1, 100_001))
     counts = {odds: committee_count(peers, peers, None, odds) for odds in deals}
     assert sum(deals[odds] * capture_odds(peers, count) for odds, count in counts.items()) < RUN_ODDS

@@ -3,7 +3,6 @@
 import os
 import pickle
 import time
-from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -141,7 +140,7 @@ def test_a_slow_machine_repeats_its_whole_test_only_if_a_variable_has_changed(
 ):
     def start():
         batches.clear()
-        Engine(run, store, partial(founder.load, run.task), None).perform(Restore(0, run.checkpoint))
+        Engine(run, store, founder.load, None).perform(Restore(0, run.checkpoint))
         return len(batches)
 
     run = run_of("if seldom: scale *= self.gain", "task.gain = int(os.getenv('GAIN', 1))")

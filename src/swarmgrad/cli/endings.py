@@ -53,6 +53,8 @@ def explain(stop: Stop) -> str:
                 f"{stop.reason}, so two copies of its folder have gone on: stop both, and agree with the "
                 "members which one is to found a successor with `swarmgrad init --from`"
             )
+        case Turn.OUTDATED:
+            return f"the run has gone over to new rules: {stop.reason}, and join again"
         case Turn.SECOND_LEDGER:
             return f"{stop.reason}: tell the other members, and join with a new --home"
         case Turn.HELD_LEDGER:

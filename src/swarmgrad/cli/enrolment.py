@@ -12,6 +12,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.breaks import parse_hours
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import repair
+from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.migration.procedure import follow_migration, needs_migration
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
@@ -44,7 +45,7 @@ def enrol(arguments: Namespace) -> None:
     with exclusive(home) if home.run_file.exists() else vacant(home):
         _prepare(home, arguments)
     if arguments.repair:
-        repair(home, home.run())
+        repair(home, view.run if (view := stored_view(home)) else home.run())
         say("Checked every pack and data shard, and dropped whatever was damaged.")
 
 
@@ -152,7 +153,7 @@ def _follow(home: Home, data: bytes, run: Run, settings: Settings, at_step: int 
 
 def _with_options(settings: Settings, arguments: Namespace) -> Settings:
     given: dict[str, Any] = {
-        name: getattr(arguments, name) for name in ("threads", "device", "archive", "name")
+        name: getattr(arguments, name) for name in ("threads", "device", "archive", "ask", "name")
     }
     changes = {name: value for name, value in given.items() if value is not None}
     if arguments.upload_mbit is not None:

@@ -96,7 +96,7 @@ def run(arguments: Namespace) -> None:
 
 def _continue(old: Home, home: Home, settings: Settings, arguments: Namespace) -> tuple[Run, Charter]:
     with closing(Reader(old)) as reader:
-        earlier, taken = reader.run, reader.saved_step()
+        earlier, taken = reader.despite_damage(reader.view).run, reader.saved_step()
     if home != old:
         copy_peer(old, home)
     taken = taken if arguments.at_step is None else arguments.at_step

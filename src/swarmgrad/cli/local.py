@@ -13,14 +13,10 @@ from swarmgrad.lab.local.report import Report, build_report, summary, write_repo
 from swarmgrad.lab.local.sites import Loopback, Site
 from swarmgrad.lab.local.swarm import open_swarm
 from swarmgrad.node.compute.divergence import require_success
-from swarmgrad.node.compute.engine import regenerate
 from swarmgrad.node.compute.figures import to_export
-from swarmgrad.node.compute.history import History
 from swarmgrad.node.home import Home
-from swarmgrad.node.storage.shelf import Shelf
-from swarmgrad.node.storage.store import Store
-from swarmgrad.tasks.base import Machine, Task
-from swarmgrad.tasks.registry import load_task
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.tasks.base import Task
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -29,10 +25,9 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def _inspect_model(home: Home, report: Report) -> str | None:
     """Return the model's sample, and measure the losses that are missing because their peer was down."""
-    run, losses, sample = home.run(), dict(report["losses"]), None
-    task = load_task(run.task, Machine(Shelf(home.shards).path))
-    with closing(Store(home.path, readonly=True)) as store:
-        history = History(store, run, lambda: regenerate(task, run))
+    losses, sample = dict(report["losses"]), None
+    with closing(Reader(home)) as reader:
+        task, run, history = reader.task, reader.run, reader.history
         for end, step in (("first", 0), ("last", report["steps"])):
             sampled = end == "last" and type(task).sample is not Task.sample
             if (sampled or step not in losses) and (model := history.model_at(step)):

@@ -19,6 +19,7 @@ COMMANDS = {
     "init": "found a run",
     "invite": "admit a volunteer",
     "doctor": "test this machine before it joins",
+    "amend": "change, pause or end a run that is going on",
     "join": "run one peer",
     "watch": "follow a run without a seat, to verify or export it",
     "pause": "have a peer take a break",

@@ -9,6 +9,7 @@ from typing import TextIO
 
 from swarmgrad.cli.endings import explain_wait
 from swarmgrad.cli.outlet import outlet_of
+from swarmgrad.node.amending.notices import PAUSED, news_of_rules, notices
 from swarmgrad.node.events import Event
 from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import IF_ENDED, Contribution
@@ -29,6 +30,9 @@ _SENTENCES = {
     "unpaused": "Enough peers are back.",
     "unreachable": "No peer can be reached ({reason}). Still trying.",
     "refused": "Not admitted: {reason}.",
+    "amended": "Amendment {number} is in effect.",
+    "lapsed": "The pending amendment was withdrawn, or found no quorum in time.",
+    "upgraded": "Revision {revision} of the rules holds after step {step}.",
     "snapshot": "Going on from the signed state of step {step}.",
     "forked": "Two blocks follow step {step}: {blocks[0]} and {blocks[1]}.",
     "downloading": "Downloading the model of step {step}.",
@@ -117,6 +121,15 @@ class Narrator:
             return ""
         if name in ("paused", "unreachable") and ctx.me != NOBODY and not ctx.links:
             return f"{_SENTENCES[name].format_map(event)} {IF_ENDED}"
+        if name == "proposed" and ctx.view.state.amendments.pending:
+            return (
+                f"{notices(ctx.view)[-1]}."
+                + " To agree, run `swarmgrad amend --accept`." * self._settings.ask
+            )
+        if name in ("amended", "resumed") and ctx.view.state.amendments.paused_at:
+            return f"At step {event['step']:,} {PAUSED}."
+        if name == "upgrading":
+            return f"Upgrade: {news_of_rules(ctx.view)}."
         if name == "expecting":
             who = name_peers(event["peers"])
             return f"Waiting up to {event['seconds']} s for {who} to come back for the model. Ctrl-C stops."

@@ -16,7 +16,7 @@ from swarmgrad.node.overview.report import Ban, Overview, PeerRow
 from swarmgrad.node.overview.watcher import Watcher
 from swarmgrad.terminal import duration, inert
 
-LISTED_PEERS, LEADERS = 32, 5
+LISTED_PEERS, LISTED_AMENDMENTS, LEADERS = 32, 3, 5
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -37,6 +37,7 @@ def run(arguments: argparse.Namespace) -> None:
 def render(overview: Overview, home: Path) -> str:
     sections = [
         [f"{label:<10}{text}" for label, text in _summary(overview)],
+        list(_amendments(overview)),
         list(_peer_table(overview)),
         list(_leaderboard(overview)),
         [
@@ -100,6 +101,16 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
     needs = f"{overview.hostile + 1:,} needed against attackers, {overview.dialable_wanted:,} for speed"
     advice = "" if overview.dialable >= overview.dialable_wanted else ": ask volunteers to open a port"
     yield "Dialable", f"{overview.dialable:,} of the voters; {needs}{advice}"
+
+
+def _amendments(overview: Overview) -> Iterator[str]:
+    for notice in overview.amendments[-LISTED_AMENDMENTS:]:
+        yield f"{notice.heading}:"
+        yield from (f"  {change}" for change in notice.changes)
+    if overview.objection:
+        yield f"This peer does not consent, since {overview.objection}: `swarmgrad amend --accept` does."
+    if overview.upgrade:
+        yield f"Upgrade: {overview.upgrade}."
 
 
 def _peer_table(overview: Overview) -> Iterator[str]:

@@ -8,6 +8,7 @@ import time
 from argparse import ArgumentTypeError, Namespace
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
@@ -21,10 +22,12 @@ from swarmgrad.cli.exporter import Exporter, command_words
 from swarmgrad.cli.narrator import Narrator
 from swarmgrad.cli.outlet import outlet_of
 from swarmgrad.errors import DiskError, UserError, describe
+from swarmgrad.node.amending.consent import reason_to_sit_out
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.compute.workers import RETRY_SECONDS
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.inspect.shrinking import shrink
 from swarmgrad.node.memory import keep_freed_memory
 from swarmgrad.node.net.addresses import run_network, runner, split_address
@@ -83,7 +86,9 @@ def take_part(arguments: Namespace) -> NoReturn:
         breaks = Breaks(home, home.settings(), pruned_bytes=kept, returning=arguments.returning)
         if breaks.outgrown:
             shrink(home, home.settings().disk_bytes - kept)
-        _sit_out(home, breaks)
+        if view := stored_view(home):
+            _sit_out(home, partial(reason_to_sit_out, home, home.settings(), home.identity().key, view))
+        _sit_out(home, breaks.reason)
 
     interrupted = False
 
@@ -186,9 +191,9 @@ def _open_port(home: Home) -> Iterator[Callable[[], str] | None]:
         yield (lambda: forwarding.address) if forwarding else None
 
 
-def _sit_out(home: Home, breaks: Breaks) -> None:
+def _sit_out(home: Home, why: Callable[[], str]) -> None:
     """Wait for a break's end. Meanwhile the folder is held, and `status` gives the reason."""
-    if not (reason := breaks.reason()):
+    if not (reason := why()):
         return
     signals.exit_on_sigterm()
     with home.locked():
@@ -197,7 +202,7 @@ def _sit_out(home: Home, breaks: Breaks) -> None:
             while reason:
                 home.report_trouble(reason)
                 _tell(f"Taking a break: {reason}.")
-                while (later := breaks.reason()) == reason:
+                while (later := why()) == reason:
                     time.sleep(BREAK_POLL_SECONDS)
                 reason = later
 

@@ -14,7 +14,8 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.attendance.leaving import LEAVE_SECONDS
 from swarmgrad.protocol.lifecycle import Course
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.amendments import Change, Motion
+from swarmgrad.protocol.types.blocks import Signed, encode
 from swarmgrad.protocol.types.messages import read_sent
 
 
@@ -56,6 +57,13 @@ class WatchedSwarm(Simulation):
         ):
             raise BrokenPromise(f"stuck at step {self.step}")
         return self.now - start
+
+    def propose(self, change: Change | None = None, **terms: Any) -> None:
+        """As the organizer. Returns once the ledger has the amendment."""
+        motion = Motion(self.checker.view.state.amendments.count + 1, encode(change or Change()), **terms)
+        self.wish(self.hosts[0], motion=motion)
+        if not self.run_until(lambda: self.checker.view.state.amendments.count == motion.number, 120):
+            raise BrokenPromise("no block has taken the amendment")
 
     def wait(self, seconds: float) -> None:
         self.run_until(lambda: False, seconds)

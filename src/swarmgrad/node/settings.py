@@ -79,6 +79,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     watching: bool = False
     """The peer follows the run without a seat."""
     archive: bool = False
+    ask: bool = False
+    """The peer consents to no amendment by itself."""
     evaluate: bool = True
     stop_at: Annotated[int, Meta(ge=1)] | None = None
     """By default, the run's last step."""

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, field, replace
 from functools import partial
+from importlib.metadata import version
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +20,8 @@ import psutil
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import DiskError, Invalid, describe
+from swarmgrad.node.amending import counsel
+from swarmgrad.node.amending.consent import reshared
 from swarmgrad.node.bookmark import Bookmark
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.evaluation import Evaluate, Evaluator
@@ -111,7 +114,7 @@ class Shell:
         room = data_limit(run, identity.key, settings)
         self._shelf = shelf = Shelf(home.shards, self._request_shard, room, run.task)
         self._last_steps = LastSteps(home, run)
-        load_task = partial(shelf.load_task, run.task, settings.threads, settings.device)
+        load_task = partial(shelf.load_task, threads=settings.threads, device=settings.device)
         disk_bytes = None if settings.archive else settings.disk_bytes
         self.engine = parts.engine(
             run, store, load_task, disk_bytes, self._read_file, shelf.loans_were_sound, shelf.forget_lacked
@@ -135,7 +138,10 @@ class Shell:
             leave_at=leave_at,
             stay=stay,
             watching=settings.watching,
+            version=version("swarmgrad"),
         )
+        self._counsel = counsel.Counsel(home, settings, identity.key)
+        self._consulting: asyncio.Handle | None = None
         self.first_events: list[fx.Event] = []
         """The peer gets these just before it starts."""
         self.peer = parts.peer(options, memory)
@@ -231,6 +237,8 @@ class Shell:
                 self._on_milestone(effect)
             case fx.Stop():
                 self._on_stop(effect)
+            case fx.Amend():
+                self._amend(effect)
             case fx.Inquire():
                 self._loop.call_soon(self._tell_occupation)
             case fx.Expire():
@@ -260,6 +268,21 @@ class Shell:
                     "dropped", f"peer {effect.peer} keeps sending invalid messages: {effect.reason}"
                 )
                 self.transport.drop(self._keys[effect.peer])
+
+    def _amend(self, news: fx.Amend) -> None:
+        run, settings = news.run, reshared(self.settings, news.run)
+        self.engine.amend(run, None if settings.archive else settings.disk_bytes)
+        room = data_limit(run, self.peer.ctx.options.identity.key, settings)
+        self._shelf.share([each.task for each in news.proposed.versions], room)
+        if self._consulting:
+            self._consulting.cancel()
+        self._consulting = self._loop.call_soon(self._consult)
+
+    def _consult(self) -> None:
+        if self._counsel.is_needed(view := self.peer.ctx.view) and not self._stopped.done():
+            self._consulting = self._loop.call_later(counsel.POLL_SECONDS, self._consult)
+        if wishes := self._counsel.news(view):
+            self.feed(wishes)
 
     def note(self, name: str, **fields: Any) -> None:
         event = self._log.write(name, fields)

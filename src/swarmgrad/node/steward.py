@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 
 from swarmgrad.errors import UserError
+from swarmgrad.node.amending.consent import reason_to_sit_out
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.events import Event, recent_events
 from swarmgrad.node.home import Home
@@ -97,7 +98,9 @@ class Steward:
     def _consider_a_break(self) -> None:
         if self._breaks and time.monotonic() > self._asked_at + BREAK_POLL_SECONDS:
             self._asked_at = time.monotonic()
-            self._break_reason = self._breaks.reason(self.shell.transport.sent_bytes)
+            self._break_reason = self._breaks.reason(self.shell.transport.sent_bytes) or reason_to_sit_out(
+                self._home, self.shell.settings, self._ctx.options.identity.key, self._ctx.view
+            )
             if self._break_reason:
                 self.shell.feed(fx.Leave(reason=self._break_reason))
 

@@ -7,7 +7,7 @@ import traceback
 from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 from typing import Any, TypeVar
 from weakref import WeakSet
@@ -34,6 +34,7 @@ from swarmgrad.protocol.keeper import CoinKeeper
 from swarmgrad.protocol.lifecycle import Course, Lifecycle, Turn, Wait
 from swarmgrad.protocol.own_membership import OwnMembership
 from swarmgrad.protocol.pace import Pace
+from swarmgrad.protocol.rules import revisions
 from swarmgrad.protocol.rules.membership import admission
 from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS, Stopwatch
 from swarmgrad.protocol.rules.state.view import View
@@ -89,6 +90,9 @@ class Options:
     """After the last step, I serve the model until I am told to leave."""
     watching: bool = False
     """I follow the run, and never ask for a seat."""
+    revision: int = field(default_factory=lambda: revisions.KNOWN)
+    version: str = ""
+    """Of swarmgrad, for members that lack those rules."""
 
 
 class Context:
@@ -148,6 +152,14 @@ class Context:
     @property
     def seated(self) -> bool:
         return self.me in self.view.grid.place
+
+    @property
+    def last_step(self) -> int:
+        return self.view.run.last_step(self.options.stop_at)
+
+    @property
+    def outdated(self) -> bool:
+        return self.view.state.revision.number > self.options.revision
 
     def serves(self, peer: PeerId) -> bool:
         return (peer >= 0 and peer not in self.view.state.membership.banned) or peer in self.admitted

@@ -8,8 +8,9 @@ from typing import Any, Literal
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.jobs import Job
 from swarmgrad.protocol.lifecycle import Turn, Wait
+from swarmgrad.protocol.types.amendments import Motion
 from swarmgrad.protocol.types.messages import Message
-from swarmgrad.protocol.types.run import Member, PeerId
+from swarmgrad.protocol.types.run import Member, PeerId, Run
 
 Urgency = Literal["control", "step", "background"]
 
@@ -141,6 +142,15 @@ class Obtained:
     blob: Blob
 
 
+@dataclass(slots=True)
+class Amend:
+    """The run's settings for all later jobs. It comes at a start, and with any news of amendments."""
+
+    run: Run
+    proposed: Run
+    """As the pending amendment would have it, if there is one."""
+
+
 Effect = (
     Send
     | Expire
@@ -154,6 +164,7 @@ Effect = (
     | Obtained
     | Reached
     | Inquire
+    | Amend
     | Stop
 )
 
@@ -257,6 +268,22 @@ class Issued:
     revoked: frozenset[bytes] = frozenset()
 
 
+@dataclass(frozen=True)
+class Wishes:
+    """My owner's, on amendments."""
+
+    motion: Motion | None = None
+    """For the organizer to propose."""
+    agrees: bytes = b""
+    """The name of one to consent to."""
+    lifts: int = 0
+    """The block that began a pause which should end."""
+    seconds: bool = True
+    """Whether I join others who want that, once the organizer has gone."""
+    data_bytes: int | None = None
+    """The room for training data, if that is shared out anew."""
+
+
 Event = (
     Start
     | Received
@@ -272,4 +299,5 @@ Event = (
     | Quit
     | Occupied
     | Issued
+    | Wishes
 )

@@ -66,6 +66,8 @@ class Turn(Enum):
     HELD_LEDGER = auto()
     TWO_LEDGERS = auto()
     VOTED_ELSEWHERE = auto()
+    OUTDATED = auto()
+    """The run has gone over to rules that I do not know."""
 
 
 class Wait(Enum):
@@ -103,6 +105,7 @@ REJECTIONS = (
     Turn.HELD_LEDGER,
     Turn.TWO_LEDGERS,
     Turn.VOTED_ELSEWHERE,
+    Turn.OUTDATED,
 )
 
 STANDINGS = {
@@ -123,7 +126,7 @@ COURSES: dict[Course, dict[Turn, Course]] = {
     },
     Course.LEAVING: {
         **dict.fromkeys((Turn.DONE, Turn.OVERDUE), Course.RELEASED),
-        **dict.fromkeys((Turn.QUIT, Turn.GAVE_UP, Turn.VOTED_ELSEWHERE), Course.STOPPED),
+        **dict.fromkeys((Turn.QUIT, Turn.GAVE_UP, Turn.VOTED_ELSEWHERE, Turn.OUTDATED), Course.STOPPED),
     },
     Course.RELEASED: {Turn.DONE: Course.CLOSING, Turn.OVERDUE: Course.CLOSING, Turn.QUIT: Course.STOPPED},
     Course.CLOSING: dict.fromkeys((Turn.DONE, Turn.OVERDUE, Turn.QUIT), Course.STOPPED),

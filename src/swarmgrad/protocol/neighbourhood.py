@@ -152,7 +152,8 @@ class Neighbourhood:
         if (
             ctx.seated
             or ctx.me == NOBODY
-            or not view.run.start < view.state.training.step < ctx.options.stop_at
+            or not view.run.start < view.state.training.step < ctx.last_step
+            or view.state.amendments.paused_at
         ):
             return ""
         told = [said for peer, said in status_poll.latest.items() if peer in ctx.links]

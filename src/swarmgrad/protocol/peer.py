@@ -21,6 +21,7 @@ from swarmgrad.protocol.context import NOBODY, Context, Options
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.disputes.evidence_backfill import EvidenceBackfill
 from swarmgrad.protocol.disputes.mempool import Mempool
+from swarmgrad.protocol.disputes.stance import Stance
 from swarmgrad.protocol.height import OF_A_HEIGHT, Height, ModelInDoubt
 from swarmgrad.protocol.jobs import ModelState, SaveBase, WalRecord
 from swarmgrad.protocol.leader import fitting
@@ -115,7 +116,7 @@ class Peer:
         )
         self._aggregate_store = AggregateStore(ctx, self.fetcher)
         self._court = Court(ctx, self.fetcher, self._entry_batch_changed)
-        self._mempool = Mempool(ctx, self._entry_batch_changed)
+        self._mempool = Mempool(ctx, self._entry_batch_changed, lambda: self._stance.statements())
         self._departures = Departures(ctx, self._router, self._mempool.entries, self._reconsider)
         self._contributor = Contributor(ctx)
         self._sync = Sync(ctx, self._status, lambda: self._snapshots.has_the_line)
@@ -133,6 +134,7 @@ class Peer:
         )
         self._loader = Loader(ctx, self.fetcher, lambda: self._neighbourhood.update())
         ctx.submit = self._loader.submit
+        self._stance: Stance = Stance(ctx, self._loader, self._entry_batch_changed)
         self._repeats = Repeats(ctx, self._court, self._loader.lacks)
         self._neighbourhood: Neighbourhood = Neighbourhood(ctx, self._court, self._loader, self._puncher)
         self._evidence_backfill = EvidenceBackfill(ctx, self._court.exhibits, self._neighbourhood.update)
@@ -239,8 +241,11 @@ class Peer:
             case fx.Issued():
                 ctx.membership.issued = event
                 self._entry_batch_changed()
+            case fx.Wishes():
+                self._stance.wish(event)
             case fx.Start():
                 with own_state():
+                    self._stance.review(first=True)
                     ctx.stopwatch.restart(ctx.now, exact=False)
                     self._chain.compare_with_invitation(self._reconsider)
                     self._loader.start()
@@ -540,6 +545,7 @@ class Peer:
 
     def _follow_view(self) -> None:
         ctx, view = self.ctx, self.ctx.view
+        self._stance.review()
         ctx.effects.append(fx.Expire(fx.expiry(view.opened, planned=False)))
         ctx.attempt(self._court.exhibits.keep)
         ctx.sweep()
@@ -646,6 +652,8 @@ class Peer:
             model = self.replica.model if self.replica.stocked else None
         if self._begun >= ctx.view.height or not model or not self._chain.durable or self._awaited_anchor:
             return None
+        if ctx.outdated:
+            return None
         self._check_finished()
         if not ctx.seated:
             return self._knock()
@@ -702,7 +710,7 @@ class Peer:
     def _check_finished(self) -> None:
         ctx, model = self.ctx, self.replica.current
         saved = self._chain.durable and not self._court.exhibits.recording
-        if model and model.step >= ctx.options.stop_at and ctx.view.settled and saved and not self.finished:
+        if model and model.step >= ctx.last_step and ctx.view.settled and saved and not self.finished:
             if self._mempool.holds_proof and ctx.now < ctx.committed_at + LAST_WORD_SECONDS:
                 return
             ctx.reach(fx.Milestone.FINISHED, model.step)

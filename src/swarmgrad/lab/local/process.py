@@ -72,6 +72,7 @@ def _slowed(make: Callable[..., Engine], traits: Traits) -> Callable[..., Engine
         compute = engine.gradient
 
         def gradient(parameters: Vector, spec: GradientSpec) -> Vector:
+            engine.turn_to(spec.step)
             share, task, resumed = spec.effort / FULL_EFFORT, engine.task, time.monotonic()
             least = traits.gradient_seconds * share / ceil(engine.run.task.local_steps * share)
             go_on, steps = task.between_steps, count()

@@ -15,6 +15,7 @@ from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.jobs import Queue
 from swarmgrad.protocol.peer import Peer
+from swarmgrad.protocol.rules import revisions
 from swarmgrad.protocol.types.messages import Trust
 from swarmgrad.protocol.types.run import PeerId
 
@@ -44,6 +45,10 @@ class Profile:
     """Its room for training data. Without a limit, a founder starts with all the data."""
     stays: bool = True
     """After the last step, as with `--stay`."""
+    consents: bool = True
+    """To every amendment."""
+    revision: int = revisions.KNOWN
+    """The latest rules that its release knows."""
     parts: Parts = field(default_factory=Parts)
 
 
@@ -73,6 +78,7 @@ class Host:
     peer: Peer | None = None
     engine: Engine | None = None
     shelf: Shelf | None = None
+    wishes: fx.Wishes = field(default_factory=fx.Wishes)
     life: int = 0
     stop: fx.Stop | None = None
     """Why its peer has exited, if that was by itself."""

@@ -34,8 +34,9 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.types import messages
 from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.run import FULL_EFFORT, Rules
+from swarmgrad.protocol.types.run import FULL_EFFORT, Rules, TaskSpec
 from swarmgrad.protocol.types.signing import Domain, member_of
+from swarmgrad.tasks.base import Task
 from swarmgrad.tasks.registry import default_optimizer, prepare_task
 
 STATEMENTS_PER_HOST = 4
@@ -100,7 +101,8 @@ class Simulation:
         run, _ = found(charter, shards, [member_of(host.identity, host.address) for host in self.hosts])
         self.run = structs.replace(run, libraries={})  # These depend on what the process has imported.
         self.run_id = digest(self.run.encode()) if true_id else seeded_id(seed)
-        self.task = Shelf(shards).load_task(self.run.task)
+        self.shards, self.task = shards, Shelf(shards).load_task(self.run.task)
+        self._later_tasks: dict[object, Task] = {}
         if not self.run.task.shard_names:
             # Otherwise it goes at exit, which a pool's worker or a killed process never reaches.
             self._shards.cleanup()
@@ -110,6 +112,27 @@ class Simulation:
         first = ledger.genesis(self.run, self.run_id, FakeVerifier())
         for host in self.hosts:
             self.start(host, RecoveredState(first, [], None, blank=False))
+
+    def _task_for(self, spec: TaskSpec) -> Task:
+        if spec.has_data_of(self.run.task):
+            return self.task
+        if (data := (spec.dataset, spec.shards)) not in self._later_tasks:
+            self._later_tasks[data] = Shelf(self.shards).load_task(spec)
+        return self._later_tasks[data]
+
+    def wish(self, host: Host, **wishes: Any) -> None:
+        """As its owner. Unless its profile says otherwise, it agrees to whatever is pending."""
+        host.wishes = replace(host.wishes, **wishes)
+        pending = host.peer.ctx.view.state.amendments.pending if host.peer else None
+        agrees = pending.name if pending and host.profile.consents else b""
+        self._clock.later(host, 0, self.feed, host, replace(host.wishes, agrees=agrees))
+
+    def _amend(self, host: Host, news: fx.Amend) -> None:
+        assert host.engine and host.shelf
+        host.engine.run = news.run
+        host.shelf.share([run.task for run in news.proposed.versions], host.profile.data_bytes)
+        if news.proposed is not news.run or host.wishes != fx.Wishes():
+            self.wish(host)
 
     def _add(self, profile: Profile) -> Host:
         host = Host(
@@ -182,13 +205,13 @@ class Simulation:
             data_bytes=room,
             stay=host.profile.stays,
         )
-        options = replace(options, anchor=host.anchor, trust=host.trust)
+        options = replace(options, anchor=host.anchor, trust=host.trust, revision=host.profile.revision)
         # All hosts share one task, which reads the whole data. The protocol goes by the host's own shelf.
         folder = Path(self._shards.name, "all" if room is None else str(host.number))
         host.shelf = shelf = Shelf(folder, None, room, self.run.task)
         parts = host.profile.parts
         host.engine = parts.engine(
-            self.run, host.store, lambda: self.task, None if self.archive else 0, shelf.serve
+            self.run, host.store, self._task_for, None if self.archive else 0, shelf.serve
         )
         host.peer = parts.peer(options, memory or remember(host.store, self.run, self.run_id, FakeVerifier()))
         host.store.created = False
@@ -275,6 +298,8 @@ class Simulation:
                 self.notes.append((self.now, host.number, effect))
             case fx.Stop():
                 self._clock.later(host, 0, self._exit, host, effect)
+            case fx.Amend():
+                self._amend(host, effect)
             case fx.Inquire():
                 peers = frozenset(host.names[u.to] for u in host.uploads if u.to in host.names)
                 self._clock.later(host, 0, self.feed, host, fx.Occupied(peers))

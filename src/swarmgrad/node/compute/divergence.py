@@ -64,7 +64,7 @@ class Watch:
     """Follows one peer's measurements of the held-out loss."""
 
     def __init__(self, run: Run) -> None:
-        self._run = run
+        self.run = run
         self._since: int | None = None
 
     def bad_steps(self, step: int) -> int:
@@ -73,10 +73,10 @@ class Watch:
 
     def check(self, step: int, loss: float) -> None:
         """Raise `Diverged` if the loss has stayed blown up, or the run ends that way."""
-        if not has_blown_up(self._run, loss):
+        if not has_blown_up(self.run, loss):
             self._since = None
             return
         if self._since is None:
             self._since = step
-        if step >= min(self._since + PATIENCE_STEPS, self._run.steps):
-            raise blown_up(self._run, step, loss)
+        if step >= min(self._since + PATIENCE_STEPS, self.run.steps):
+            raise blown_up(self.run, step, loss)

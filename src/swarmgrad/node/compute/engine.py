@@ -40,11 +40,12 @@ from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, Finding, Outcome, Work, encode
 from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.messages import MAX_COMMITS, Base
-from swarmgrad.protocol.types.run import FULL_EFFORT, Run
+from swarmgrad.protocol.types.run import FULL_EFFORT, Run, TaskSpec
 from swarmgrad.protocol.types.statements import Charge
 from swarmgrad.tasks.base import DamagedData, HiddenState, Task, Vector
 from swarmgrad.tasks.custom.outside import settings_digest
 from swarmgrad.tasks.founding.calibrate import self_test
+from swarmgrad.tasks.rounds.rounds import retune
 
 SNAPSHOT_BLOCKS = 32
 RETEST = "retest"
@@ -64,7 +65,7 @@ class Engine:
         self,
         run: Run,
         store: Store,
-        load_task: Callable[[], Task],
+        load_task: Callable[[TaskSpec], Task],
         disk_bytes: int | None,
         files: Callable[[bytes], Blob | None] = lambda _: None,
         data_was_sound: Callable[[bool], bool] = lambda _: True,
@@ -77,7 +78,9 @@ class Engine:
         """
         self.run, self.store, self._on_failed_test = run, store, on_failed_test
         self._load_task, self._files, self._data_was_sound = load_task, files, data_was_sound
-        self.history = History(store, run, lambda: self._on_sound_data(partial(regenerate, run=run)))
+        self.history = History(store, run, self._regenerate, lambda step: self.run.at(step))
+        self._spec = run.task
+        """That of `task`."""
         self._keeper = Keeper(store, run, self.history, disk_bytes)
         self._calculator = Calculator(run, self._control, lambda *given: self.gradient(*given))
         self._versions: Versions | None = None
@@ -91,7 +94,22 @@ class Engine:
 
     @cached_property
     def task(self) -> Task:
-        return self._load_task()
+        return self._load_task(self._spec)
+
+    def amend(self, run: Run, disk_bytes: int | None) -> None:
+        """It may be called while a job runs, since no amendment changes a step that has begun."""
+        self.run, self._keeper.disk_bytes = run, disk_bytes
+
+    def turn_to(self, step: int) -> None:
+        """Let `task` be that of this step. Other data takes another build, and only one is held."""
+        spec = self.run.at(step).task
+        if not spec.has_data_of(self._spec):
+            self.__dict__.pop("task", None)
+        self._spec = spec
+
+    def _regenerate(self) -> Vector | None:
+        self.turn_to(self.run.start)
+        return self._on_sound_data(partial(regenerate, run=self.run))
 
     @contextmanager
     def _in_task(self) -> Iterator[None]:
@@ -110,7 +128,7 @@ class Engine:
         for _ in range(REBUILDS):
             try:
                 with self._in_task():
-                    result = work(self.task)
+                    result = work(retune(self.task, self._spec))
             except DamagedData as error:
                 damage = error.with_traceback(None)
             except Exception as error:
@@ -126,6 +144,7 @@ class Engine:
 
     def gradient(self, parameters: Vector, spec: GradientSpec) -> Vector:
         """In the task's own buffer, which its next call overwrites."""
+        self.turn_to(spec.step)
         arguments = parameters, spec.batch_seeds, spec.effort, spec.step
         return self._on_sound_data(lambda task: task.mean(*arguments))
 
@@ -136,12 +155,14 @@ class Engine:
         """The model's step, and the task's figures for the parameters that an export would hold."""
         if (model := self.model) is None:
             return None
-        exported, found = self._on_sound_data(partial(to_export, self.run, model))
+        self.turn_to(model.step + 1)
+        run = self.run.at(model.step + 1)
+        exported, found = self._on_sound_data(partial(to_export, run, model))
         # A moving average can still look good long after the run's own parameters have blown up.
         averaged = exported is not model.parameters
         own = self._on_sound_data(lambda task: figures(task, model.parameters)) if averaged else found
         if "loss" in own and is_finite(model.parameters):
-            self._keeper.note_loss(model.step, own["loss"])
+            self._keeper.note_loss(model.step, own["loss"], run.data_since)
         return model.step, found
 
     def make_room(self) -> None:
@@ -169,6 +190,7 @@ class Engine:
         if (ready := self.prepared(job)) and (cut := _recut(ready, job.view)).root == ready.root:
             self._last = cut
             return cut
+        self.turn_to(version.step + 1)
         if self._accuracy.is_due(spec := _spec_of(job, version)):
             try:
                 self._on_sound_data(partial(self._accuracy.check, spec, version.parameters))
@@ -232,6 +254,7 @@ class Engine:
         """Work on several batches ends early if it is no longer wanted before one of them."""
         if spec.batches == self.run.task.local_steps == 1:
             return work()
+        self.turn_to(spec.step)
         task, steps = self.task, count()
 
         def go_on() -> None:
@@ -389,7 +412,8 @@ class Engine:
 
     def _test(self, parameters: Vector | None) -> None:
         if not self._tested:
-            run = self.run
+            run = self.run.founded
+            self.turn_to(run.start)
             setting = digest(canonical(run.calibration) + settings_digest(run.task.variables))
             passed = False
             with suppress(Invalid):

@@ -83,6 +83,7 @@ class Evaluator:
 
     def _judge(self, step: int, loss: float, *, lost: bool) -> None:
         """Parameters that are `lost` never recover. Else only measured steps count, as a spike may be new."""
+        self._watch.run = self._engine.run
         self._watch.check(step, loss)
         if self._deserted and (lost or self._watch.bad_steps(step) > PATIENCE_STEPS // 2):
             raise blown_up(self._engine.run, step, loss)

@@ -53,9 +53,19 @@ class Pruned(Invalid):
 
 
 class History:
-    def __init__(self, store: Store, run: Run, regenerate: Callable[[], Vector | None]) -> None:
-        """`regenerate` gives the initial parameters, if this machine can compute them."""
+    def __init__(
+        self,
+        store: Store,
+        run: Run,
+        regenerate: Callable[[], Vector | None],
+        amended: Callable[[int], Run] | None = None,
+    ) -> None:
+        """`regenerate` gives the initial parameters, if this machine can compute them.
+
+        `amended` gives the run with the settings of a step. Without it, `run` must have every amendment.
+        """
         self._store, self._run, self._regenerate = store, run, regenerate
+        self._amended = amended or run.at
         self.mapper = store.mapper
 
     def block(self, height: int) -> Block:
@@ -150,7 +160,12 @@ class History:
         slices = [blob.data for blob in found if blob]
         if len(slices) < len(work.slices):
             return None
+        self.tune(model)
         return model.apply(self._codec(len(model.parameters), len(slices)), slices, work.radii)
+
+    def tune(self, model: Model) -> None:
+        """Give it the rates of its next step."""
+        model.spec = self._amended(model.step + 1).optimizer
 
     def _codec(self, floats: int, columns: int) -> Codec:
         return Codec(floats, columns, self._run.precision)

@@ -30,7 +30,7 @@ def first_needed(run: Run, checkpoint: int) -> dict[str, int]:
 class Keeper:
     def __init__(self, store: Store, run: Run, history: History, disk_bytes: int | None) -> None:
         """`disk_bytes` is None for an archive."""
-        self._store, self._run, self._history, self._disk_bytes = store, run, history, disk_bytes
+        self._store, self._run, self._history, self.disk_bytes = store, run, history, disk_bytes
         self._cutter = Cutter(run)
         self.leftovers = Leftovers(store)
         self._horizon = Horizon(store, run, history)
@@ -43,8 +43,9 @@ class Keeper:
         self._pruning = threading.Lock()
         self._keep_from: int | None = None
 
-    def note_loss(self, step: int, loss: float) -> None:
-        if isfinite(loss) and loss <= self._lowest.loss:
+    def note_loss(self, step: int, loss: float, since: int = 0) -> None:
+        """Losses from before `since` were measured on other data."""
+        if isfinite(loss) and (loss <= self._lowest.loss or self._lowest.step < since):
             self._lowest = Lowest(step, loss)
             self._record_lowest()
 
@@ -79,8 +80,8 @@ class Keeper:
     def give_way(self) -> None:
         """The disk is full within my limit, so I take half as much until I restart. Call from any thread."""
         with self._pruning, suppress(OSError):
-            if self._disk_bytes is not None and self._keep_from is not None:
-                self._disk_bytes = min(self._disk_bytes, self._store.size() // 2)
+            if self.disk_bytes is not None and self._keep_from is not None:
+                self.disk_bytes = min(self.disk_bytes, self._store.size() // 2)
                 self._prune(self._keep_from)
 
     def _prune(self, keep_from: int) -> None:
@@ -90,21 +91,21 @@ class Keeper:
         before `keep_from`, and only the last two checkpoints are sure to stay. The step with the lowest
         loss always stays.
         """
-        if self._disk_bytes is None:
+        if self.disk_bytes is None:
             return
         store, run, coming = self._store, self._run, self._coming()
         if run.task.has_rounds:
             keep_from = max(
                 [keep_from, *(step for step, _ in store.packs("checkpoint") if step < self._latest)]
             )
-        if self._latest > run.start and store.size() + coming > self._disk_bytes:
+        if self._latest > run.start and store.size() + coming > self.disk_bytes:
             store.delete_earlier_history()
         kept, steps = self._lowest.packs(run), [step for step, _ in store.packs("checkpoint")]
         # By count, so that a peer that returns keeps its old checkpoints until it has newer ones.
         old = steps[: -max(2, ceil(HISTORY_STEPS / run.rules.checkpoint_steps))]
         aged = max((step for step in old if step <= keep_from), default=-1)
         for step in (step for step in steps if aged <= step <= keep_from):
-            if step > aged and store.size() + coming <= self._disk_bytes:
+            if step > aged and store.size() + coming <= self.disk_bytes:
                 return
             delete = store.delete_packs if step == aged else self.leftovers.prune
             for kind, below in first_needed(run, step).items():

@@ -77,6 +77,7 @@ class Versions:
         self._spare = self._preview = None
         out = spare.parameters if spare and spare is not self._pinned else np.empty_like(model.parameters)
         codec = Codec(len(out), len(slices), self._precision)
+        self._history.tune(model)
         preview = model.preview(codec, [blob.data for blob in slices], work.radii, out)
         self._spare = Version(model.step + 1, preview.state_hash, out, preview.checksum)
         self._preview = work.digests, work.radii, preview

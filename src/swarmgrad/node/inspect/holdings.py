@@ -111,7 +111,7 @@ def duty_of(log: list[Milestone], step_at: Callable[[int], int]) -> Duty:
 
 def _held_shards(home: Home, run: Run) -> dict[Path, bool]:
     """Each data shard that is here, and whether it is right."""
-    paths = {home.shards / name.hex(): name for name in run.task.shard_names}
+    paths = {home.shards / name.hex(): name for version in run.versions for name in version.task.shard_names}
     return {path: is_right(name, path.read_bytes()) for path, name in paths.items() if path.exists()}
 
 

@@ -1,8 +1,7 @@
 """Reading a peer's folder without changing it, whether or not the peer is running."""
 
 from collections.abc import Callable
-from contextlib import suppress
-from functools import cached_property
+from contextlib import closing, suppress
 from itertools import count
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -19,7 +18,9 @@ from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import require
+from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Task
+from swarmgrad.tasks.rounds.rounds import retune
 
 TRIES = 5
 """How often a running peer may prune what is being read."""
@@ -46,6 +47,10 @@ class Reader:
         self._shards = shards or home.shards
         refuse_unfinished_swap(home)
         self.home, self.run, self.run_id = home, home.run(), home.run_blob().digest
+        """`run` has the amendments of the latest view that has been read."""
+        self._known = (-1, -1)
+        """That view's height and step."""
+        self._tasks: dict[object, Task] = {}
         self._open()
 
     def _open(self) -> None:
@@ -57,11 +62,34 @@ class Reader:
         except UserError:
             self.store.close()
             raise
-        self.history = History(self.store, self.run, lambda: regenerate(self.task, self.run))
+        self.history = History(
+            self.store, self.run, lambda: regenerate(self.task_at(self.run.start), self.run), self.run_at
+        )
 
-    @cached_property
+    def follow(self, view: View) -> View:
+        """Learn of its amendments."""
+        if (known := (view.state.height, view.state.training.step)) > self._known:
+            self.run, self._known = view.run, known
+        return view
+
+    def run_at(self, step: int) -> Run:
+        if step > max(self._known[1], self.run.start):
+            self.view()
+        return self.run.at(step)
+
+    def task_at(self, step: int) -> Task:
+        spec = self.run_at(step).task
+        if (data := (spec.dataset, spec.shards)) not in self._tasks:
+            self._tasks[data] = Shelf(self._shards).load_task(spec)
+        return retune(self._tasks[data], spec)
+
+    @property
     def task(self) -> Task:
-        return Shelf(self._shards).load_task(self.run.task)
+        """That of the last step that can be read."""
+        if self._known[0] < 0:
+            with suppress(Invalid):
+                self.despite_damage(self.view)
+        return self.task_at(self._known[1])
 
     def genesis(self) -> View:
         parent = self.run_id
@@ -71,7 +99,7 @@ class Reader:
         return ledger.genesis(self.run, self.run_id, Verifier())
 
     def view(self) -> View:
-        return latest_view(self.store, self.genesis())
+        return self.follow(latest_view(self.store, self.genesis()))
 
     def saved_step(self) -> int:
         """That of the last block that can be read."""
@@ -166,3 +194,10 @@ class Reader:
 
     def close(self) -> None:
         self.store.close()
+
+
+def stored_view(home: Home) -> View | None:
+    """None if the folder has no ledger that can be read, which its peer will then fetch."""
+    with suppress(Invalid, UserError, OSError), closing(Reader(home)) as reader:
+        return reader.despite_damage(reader.view)
+    return None

@@ -77,11 +77,12 @@ def retry(ban: Ban, reader: Reader, view: View, model: Model | None) -> None:
 
 def _judge_gradient(claim: Claim, reader: Reader, model: Model) -> Finding:
     """As a juror does. Raises `UserError` if this machine cannot be trusted to."""
-    run, task = reader.run, reader.task
+    run, task = reader.run.founded, reader.task_at(reader.run.start)
     if run.start_is_prunable:
         self_test(task, None, run.calibration, run.seed)
     elif first := reader.history.checkpoint(run.start):
         self_test(task, first.parameters, run.calibration, run.seed)
+    task = reader.task_at(model.step + 1)
     calculator = Calculator(
         run,
         lambda at, seed: task.gradient(at, seed, 1.0),

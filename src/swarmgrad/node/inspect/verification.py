@@ -124,9 +124,9 @@ class _Verification:
         self._cutter = Cutter(reader.run)
 
     def run(self) -> Report:
-        view = self.check_ledger()
+        view = self._reader.follow(self.check_ledger())
         self._check_log(view.state)
-        self._report.files = holdings.check_files(self._reader.home, self._run)
+        self._report.files = holdings.check_files(self._reader.home, view.run)
         self._replay(view)
         return self._report
 

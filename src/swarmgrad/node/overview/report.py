@@ -4,6 +4,8 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
+from swarmgrad.node.amending.notices import Notice
+
 FORMAT = 1
 
 Condition = Literal["starting", "waiting", "training", "paused", "finished", "banned", "failed", "stopped"]
@@ -197,3 +199,10 @@ class Overview(Struct, frozen=True, kw_only=True):
     """All that concerns this machine has been left out, and every address."""
     check: str = "swarmgrad verify HOME"
     """The command that tries the bans again. A dashboard names the folder only to its own machine."""
+    amendments: list[Notice] = []
+    objection: str = ""
+    """Why this peer does not consent to the last of them."""
+    revision: int = 1
+    """Of the rules."""
+    upgrade: str = ""
+    """What is known of later rules, in a sentence."""

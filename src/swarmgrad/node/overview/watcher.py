@@ -9,6 +9,9 @@ import psutil
 from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.amending.answers import read_answers
+from swarmgrad.node.amending.consent import objection
+from swarmgrad.node.amending.notices import PAUSED, news_of_rules, notices
 from swarmgrad.node.home import Home
 from swarmgrad.node.overview.chain import Chain
 from swarmgrad.node.overview.log import Log
@@ -28,7 +31,7 @@ class _Process(NamedTuple):
     frozen: bool
 
 
-def _find_process(home: Home) -> _Process | None:
+def find_process(home: Home) -> _Process | None:
     """None unless the peer runs. Ids are reused and folders are copied, so one of its files must be open."""
     try:
         process = psutil.Process(int(home.pid_file.read_text()))
@@ -112,13 +115,13 @@ class Watcher:
             # The peer may have started or stopped in the middle of the read.
             self.close()
             self._refresh()
-        return self._describe(_find_process(self._home))
+        return self._describe(find_process(self._home))
 
     @property
     def _last_step(self) -> int:
         """`swarmgrad local` may go on past the steps that the run was founded with."""
         view = self._chain.view
-        return max(self._settings.stop_at or view.run.steps, view.state.training.step)
+        return max(view.run.last_step(self._settings.stop_at), view.state.training.step)
 
     def _condition(self, process: _Process | None, me: int | None) -> tuple[Condition, str]:
         view = self._chain.view
@@ -138,6 +141,9 @@ class Watcher:
         if trouble := self._home.trouble():
             return "paused", trouble
         if condition in ("starting", "training") and not self._log.fetching:
+        if condition in ("starting", "training"):
+            if view.state.amendments.paused_at:
+                return "paused", PAUSED
             joined, needed = roll.size(view.state) + len(view.state.membership.waiting), view.voters_to_begin
             if self._settings.watching:
                 return "training" if self._log.last_commit_time else condition, "it only watches"
@@ -171,6 +177,7 @@ class Watcher:
         usual = median(step.seconds for step in steps) if steps else None
         seconds, gradients = fmean(step.seconds for step in steps) if steps else None, chain.gradients()
         voters = len(view.grid.voters)
+        voters, answers = len(view.grid.voters), read_answers(self._home, view.domain.run_id)
         return Overview(
             name=view.run.name,
             run_id=view.domain.run_id.hex(),
@@ -217,4 +224,10 @@ class Watcher:
             bans=[self._with_trial(ban) for ban in chain.bans.found.values()],
             happenings=list(log.happenings),
             missing=log.missing if condition == "paused" else [],
+            amendments=notices(view),
+            objection=""
+            if self._key == view.run.inviter
+            else objection(self._home, self._settings, answers, view),
+            revision=view.state.revision.number,
+            upgrade=news_of_rules(view),
         )

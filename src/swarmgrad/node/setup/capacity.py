@@ -23,7 +23,7 @@ from swarmgrad.numeric.specs import FITTED_BITS
 from swarmgrad.protocol.rules.state.batches import hand_bytes
 from swarmgrad.protocol.rules.trials.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.sync import stripes
-from swarmgrad.protocol.types.run import Run
+from swarmgrad.protocol.types.run import MAX_SHARD_BYTES, Run
 
 FOUNDING_BYTES = 20
 """For each float, as are the next six. journal/memory.md has the measurements."""
@@ -140,6 +140,17 @@ def needs(run: Run) -> tuple[str, str]:
 
 
 def data_needed(run: Run) -> int:
+    return _own_data(run) + _earlier_data(run)
+
+
+def _earlier_data(run: Run) -> int:
+    """The files of the first data, which tests a machine at each start, and of the last, for trials."""
+    earlier = {old.task.shards: old for old in (run.founded, run.at(run.data_since))}.values()
+    gone = ((old, set(old.task.shards).difference(run.task.shards)) for old in earlier)
+    return sum(min(_own_data(old), len(names) * MAX_SHARD_BYTES) for old, names in gone)
+
+
+def _own_data(run: Run) -> int:
     """Two shards of training data, and those of the model."""
     total, plain, dataset = run.task.disk_bytes, run.task.plain_bytes, run.task.dataset
     if run.task.folder_bytes:
@@ -191,7 +202,7 @@ def with_disk_limit(settings: Settings, run: Run, limit: int | None = None, room
     ledger = min(max((limit - history - data) // 2, least), most)
     limit -= ledger
     share = max(data_wanted(run), min(limit // 2, limit - whole))
-    data = min(run.task.disk_bytes + run.task.folder_bytes, limit - history, share)
+    data = min(run.task.disk_bytes + run.task.folder_bytes + _earlier_data(run), limit - history, share)
     return replace(settings, disk_bytes=limit - data, data_bytes=data, ledger_bytes=ledger)
 
 
@@ -246,10 +257,14 @@ def fit_memory(run: Run, settings: Settings) -> Settings:
     return settings
 
 
+def free_disk(home: Path) -> int:
+    existing = next(folder for folder in (home.resolve(), *home.resolve().parents) if folder.exists())
+    return shutil.disk_usage(existing).free
+
+
 def disk_room(home: Path) -> int:
     """What is free, and what the peer's history and data take already."""
-    existing = next(folder for folder in (home.resolve(), *home.resolve().parents) if folder.exists())
-    return shutil.disk_usage(existing).free + file_bytes(home, "packs/*.pack") + file_bytes(home, "shards/*")
+    return free_disk(home) + file_bytes(home, "packs/*.pack") + file_bytes(home, "shards/*")
 
 
 def check_disk(run: Run, settings: Settings, home: Path) -> None:

@@ -26,6 +26,7 @@ from swarmgrad.numeric.braking import with_brakes
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.numeric.specs import FITTED_BITS, OptimizerSpec, Precision, TensorSpec
+from swarmgrad.protocol.rules import revisions
 from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, Rules, Run, TaskSpec, decode_run
 from swarmgrad.tasks.base import Machine, Vector
 from swarmgrad.tasks.custom.custom import configuration_of, packages_of
@@ -198,7 +199,7 @@ def found(
         tuple(founders), origin,
         {} if by_each_member else loaded_versions(),
         forecast.step_seconds(spec.local_steps, charter.steps, precision), nonce=charter.nonce,
-        expected_peers=charter.expected.peers or 0,
+        expected_peers=charter.expected.peers or 0, revision=1 if by_each_member else revisions.KNOWN,
     )  # fmt: skip
     return run, [] if task.portable_initial and not run.start else blobs
 

@@ -54,10 +54,8 @@ class Shelf:
 
         Other peers are served the data of `shared`, and nothing else that is in the folder.
         """
-        self._shared = (
-            {*shared.shards, *([shared.dataset.root] if shared.dataset else ())} if shared else set()
-        )
-        self._shard_level = shared.dataset.shard_level if shared and shared.dataset else 0
+        self._shared: set[bytes] = set()
+        self._shard_levels = {0}
         self._folder, self._request, self._limit = folder, request, limit
         self._lock = threading.RLock()
         self._recent: OrderedDict[bytes, Buffer] = OrderedDict()
@@ -73,10 +71,21 @@ class Shelf:
         self._fresh_loans: set[bytes] = set()
         self._spoilt = False
         self.fetched_bytes = 0
+        self.share([shared] if shared else [], limit)
+
+    def share(self, specs: Collection[TaskSpec], limit: int | None) -> None:
+        """Serve the data of these versions of the task from now on."""
+        datasets = [spec.dataset for spec in specs if spec.dataset]
+        with self._lock:
+            self._shared = {each.root for each in datasets}.union(*(spec.shards for spec in specs))
+            self._shard_levels.update(each.shard_level for each in datasets)
+            self._limit = limit
+            self.__dict__.pop("_levels", None)
 
     def load_task(self, spec: TaskSpec, threads: int = 1, device: str = "cpu") -> Task:
         """The task, reading from this shelf."""
         self._building = True
+        self._basic.clear()
         try:
             files = self._folder.with_name("files") if self._request else None
             return load_task(spec, Machine(self.path, threads, device, self.content, files, self._lacked))
@@ -107,7 +116,7 @@ class Shelf:
     @cached_property
     def _levels(self) -> set[int]:
         """Those of the tree at which I may hold parts."""
-        return {self._shard_level, *(part.level for part in map(merkle.part_named, self._files) if part)}
+        return {*self._shard_levels, *(part.level for part in map(merkle.part_named, self._files) if part)}
 
     @disk_errors()
     def perform(self, job: jobs.Job[object]) -> set[bytes] | list[bytes]:

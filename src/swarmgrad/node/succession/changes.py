@@ -17,7 +17,7 @@ REMEASURED = 4
 """A founder measures those again, and may find them so many times larger without anybody being told."""
 
 
-def _settings(run: Run) -> dict[str, Any]:
+def settings_of(run: Run) -> dict[str, Any]:
     tables = {
         "task": run.task.options,
         "optimizer": run.task.local_optimizer or run.optimizer,
@@ -26,6 +26,7 @@ def _settings(run: Run) -> dict[str, Any]:
         "rules": run.rules,
     }
     flat = {"name": run.name, "steps": run.steps, "seed": run.seed, "task.name": run.task.name}
+    flat["validation_steps"] = run.task.validation_steps
     for title, table in tables.items():
         flat |= {f"{title}.{key}": value for key, value in msgspec.to_builtins(table).items()}
     flat = {key: value for key, value in flat.items() if not key.endswith((".spans", ".flags"))}
@@ -37,7 +38,7 @@ def starting_point(run: Run, *, checked: bool) -> str:
 
 
 def changed_settings(old: Run, new: Run) -> Iterator[str]:
-    before, after = _settings(old), _settings(new)
+    before, after = settings_of(old), settings_of(new)
     for key in {**before, **after}:
         if before.get(key) != after.get(key):
             yield f"{key}: {before.get(key)!r:.80} becomes {after.get(key)!r:.80}"

@@ -156,6 +156,7 @@ async def _replay(caller: _Caller, reader: Reader, view: View, model: Model, las
             block = reader.history.block(height)
         else:
             block, view = ledger.accept(view, decode_commit(bytes((await caller.get(_name(height, 0))).data)))
+            reader.follow(view)
         if block.work:
             slices = await _slices(caller, reader.store, block, height)
             require(reader.history.advance(model, block.work, slices) is not None, "a slice is missing")

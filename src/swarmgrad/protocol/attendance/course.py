@@ -9,6 +9,7 @@ from swarmgrad.protocol.attendance.resignation import Resignation
 from swarmgrad.protocol.context import NOBODY
 from swarmgrad.protocol.effects import Inquire, Leave
 from swarmgrad.protocol.lifecycle import Course, Turn, Wait
+from swarmgrad.protocol.rules.revisions import what_to_install
 
 REVIEW_SECONDS = 0.1
 NOTICEABLE_SECONDS = 8.0
@@ -54,6 +55,8 @@ class Attendance:
         ctx, leave_at, model = self._ctx, self._ctx.options.leave_at, self.bearings.replica.model
         if ctx.me in ctx.view.state.membership.banned and self.bearings.chain.durable:
             self.turn(Turn.BANNED)
+        if ctx.outdated and self.bearings.chain.durable:
+            ctx.turn(Turn.OUTDATED, reason=what_to_install(ctx.view.state.revision))
         if leave_at and model and leave_at <= model.step < ctx.view.run.steps:
             self.leave(Leave())
 

@@ -77,14 +77,15 @@ class Stage:
         An interlude keeps only those that I have timed out myself, since any hostile leader can fail.
         """
         few = len(self.grid.voters) < view.voters_to_begin or self._has_yet_to_declare_invitations()
-        finished = view.state.training.step >= ctx.options.stop_at
+        few |= bool(view.state.amendments.paused_at)
+        finished = view.state.training.step >= ctx.last_step
         self.behind = model.step < view.state.training.step
         """A computation keeps me from applying the last step, so I am here only for beats."""
         self.ruled_out = shortage.rules_out_a_step(view)
         self.training = not (few or self.ruled_out or finished or self.behind)
         gathering = few and not membership.awaits_layout(view)
         self.settled = (finished or gathering) and view.settled
-        """Only an entry calls for a block: the run is over, or it may wait days for its first voters."""
+        """Only an entry calls for a block: the run is over, paused, or waiting for its first voters."""
         self.outbox = Outbox(ctx, router, view, lambda: self.leader, training=self.training)
         self._submit, self.signatures = submit, Signatures(view, submit)
         self.owed = gradients.OwedInputs(view, model.state_hash)
@@ -148,6 +149,7 @@ class Stage:
         self.voting.close()
         self.view, self.round, self.voting = self.ctx.view, 0, self.scope.child()
         self.setbacks, self.signatures = self.waits.failures, Signatures(self.view, self._submit)
+        self.settled &= self.view.settled
         self.outbox.end_height()
         own = (name for name in ("proposal", "prevote", "prepared", "precommit") if name in self.marks)
         return {name: self.marks.pop(name) for name in own} | {"commit": self.elapsed}

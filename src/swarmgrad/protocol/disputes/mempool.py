@@ -1,6 +1,6 @@
 """Entries that I want in the ledger: my own presence or application, and what others hand me."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from swarmgrad.errors import Invalid
@@ -21,7 +21,7 @@ from swarmgrad.protocol.types.blocks import (
     encode,
 )
 from swarmgrad.protocol.types.messages import Submit
-from swarmgrad.protocol.types.statements import Accusation, Invitations, read
+from swarmgrad.protocol.types.statements import Accusation, Invitations, Statement, read
 
 MAX_WAITING = 6
 """The entries that I hold for the next leader."""
@@ -32,8 +32,10 @@ KNOCK_BLOCKS, KNOCK_SECONDS = 4, 0.4
 
 
 class Mempool:
-    def __init__(self, ctx: Context, on_change: Callable[[], None]) -> None:
-        self._ctx, self._on_change = ctx, on_change
+    def __init__(
+        self, ctx: Context, on_change: Callable[[], None], stance: Callable[[], Iterable[Statement]] = tuple
+    ) -> None:
+        self._ctx, self._on_change, self._stance = ctx, on_change, stance
         self._waiting: list[Entry] = []
         self._refusal = ""
         self._knocked = (0, 0.0)
@@ -87,7 +89,7 @@ class Mempool:
             return []
         statements = [ctx.membership.presence if self._owes_presence() else None, self._news_of_invitations()]
         keeping = [ctx.keeper.dealing(ctx.view, ctx.me), *ctx.keeper.complaints(ctx.view, ctx.me)]
-        return [ctx.sign(statement) for statement in (*statements, *keeping) if statement]
+        return [ctx.sign(statement) for statement in (*statements, *self._stance(), *keeping) if statement]
 
     def sign_of_life(self, last: Commit | None) -> bytes | None:
         """My share of `Block.present`, once for each tick after which no certificate shows me."""

@@ -15,7 +15,7 @@ from swarmgrad.protocol.rules.state import batches
 from swarmgrad.protocol.rules.training import gradients, holders
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.trials import cases
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import Dataset, PeerId, TaskSpec
 from swarmgrad.protocol.types.statements import Charge
 
 DIAL_SECONDS = 1.0
@@ -47,10 +47,6 @@ class Loader:
     def __init__(self, ctx: Context, fetcher: Fetcher, relink: Callable[[], None]) -> None:
         """`relink` is called when `links` may have changed."""
         self._ctx, self._fetcher, self._relink = ctx, fetcher, relink
-        self._task = task = ctx.view.run.task
-        self._places = {digest: place for place, digest in enumerate(task.shards)}
-        self._shards = len(task.shards) + (task.dataset.shards if task.dataset else 0)
-        self._room = ctx.data_share
         self._held: set[bytes] | None = None
         self._unlisted: list[Perform] = []
         """Jobs that came before I knew what I hold."""
@@ -58,6 +54,15 @@ class Loader:
         self._helpers: list[PeerId] = []
         """The last few peers that gave me what I had not expected them to have."""
         self._quiet_until = 0.0
+        self._stocking: set[bytes] = set()
+        """The shards that have left the queue and not yet come."""
+        self._plan_afresh()
+
+    def _plan_afresh(self) -> None:
+        self._task = task = self._ctx.view.run.task
+        self._places = {digest: place for place, digest in enumerate(task.shards)}
+        self._shards = len(task.shards) + (task.dataset.shards if task.dataset else 0)
+        self._room = self._ctx.data_share
         self._own: dict[int, bytes] = {}
         """The shards of my hand, by number, as far as I keep them."""
         self._seen: set[int] = set()
@@ -67,8 +72,6 @@ class Loader:
         """The shards that I keep for others."""
         self._queue: deque[bytes] = deque()
         """The shards to fetch ahead: my own, and behind those the spare copies."""
-        self._stocking: set[bytes] = set()
-        """Those that have left the queue and not yet come."""
 
     def start(self) -> None:
         def listed(names: set[bytes]) -> None:
@@ -85,12 +88,13 @@ class Loader:
         """A peer that streams keeps its links to the sources, since a dial would delay each check."""
         late = {peer for order in self._orders.values() if order.late for peer in order.holders}
         standing = *self._ctx.view.run.rules.sources, *self._helpers
-        return late.union(standing if self._orders or self._room < 1 else ())
+        fetching = self._orders or self._room < 1 or self._ctx.view.state.amendments.pending
+        return late.union(standing if fetching else ())
 
     def submit(self, request: Perform) -> None:
         """Pass a job on to the host, but a gradient only once its batch is here, lest it block the model."""
-        spec, dataset = getattr(request.job, "spec", None), self._task.dataset
-        if dataset is None or not isinstance(spec, GradientSpec):
+        spec = getattr(request.job, "spec", None)
+        if not isinstance(spec, GradientSpec) or (dataset := self._dataset_for(spec)) is None:
             self._ctx.effects.append(request)
         elif self._held is None:
             self._unlisted.append(request)
@@ -104,9 +108,32 @@ class Loader:
         return bool(self._missing(spec))
 
     def _missing(self, spec: GradientSpec) -> list[bytes]:
-        dataset = self._task.dataset
+        dataset = self._dataset_for(spec)
         names = dict.fromkeys(dataset.batch(seed).name for seed in spec.batch_seeds) if dataset else ()
         return [name for name in names if self._file_of(name) not in (self._held or ())]
+
+    def _dataset_for(self, spec: GradientSpec) -> Dataset | None:
+        return self._ctx.view.run.at(spec.step).task.dataset
+
+    def _dataset_with(self, part: merkle.Part | None) -> Dataset | None:
+        """Of any version of the run, since a trial may need earlier data."""
+        known = (run.task.dataset for run in self._ctx.view.run.versions)
+        return next((each for each in known if each and part and each.root == part.root), None)
+
+    def sample(self, task: TaskSpec, scope: Scope, then: Callable[[], None]) -> None:
+        """Fetch a random piece of proposed data, only to see that it can be had."""
+        ctx, dataset, part = self._ctx, task.dataset, None
+        names = sorted(set(task.shards).difference(ctx.view.run.task.shards))
+        if dataset and dataset != ctx.view.run.task.dataset:
+            names = [(part := dataset.batch(ctx.random.randbytes(8))).name]
+        if not names or ctx.options.identity.key == ctx.view.run.inviter:
+            return then()
+        sizes = range(1 + (merkle.MAX_OVERHEAD + task.batch_bytes if part else CHUNK_BYTES))
+        sources = [peer for peer in ctx.view.run.rules.sources if peer != ctx.me]
+        self._fetcher.get(
+            ctx.random.choice(names), sizes, scope, lambda _: then(), sources, ranked=True, part=part
+        )
+        return scope.after(0, self._relink)
 
     def need(self, name: bytes) -> None:
         """The host has found this missing or damaged."""
@@ -117,17 +144,19 @@ class Loader:
 
     def keep_evidence(self) -> None:
         """Call after each block. `swarmgrad verify` needs the batch behind a ban, long after it was used."""
-        view, dataset = self._ctx.view, self._task.dataset
-        for case in cases.behind_bans(view.news):
-            if dataset and self._room < 1 and case.charge is Charge.GRADIENT:
+        for case in cases.behind_bans(self._ctx.view.news):
+            if self._room < 1 and case.charge is Charge.GRADIENT:
                 spec, _ = gradients.disputed(cases.accusation_of(case))
-                for seed in spec.batch_seeds:
-                    self._order(dataset.batch(seed).name).needed = True
+                if dataset := self._dataset_for(spec):
+                    for seed in spec.batch_seeds:
+                        self._order(dataset.batch(seed).name).needed = True
 
     def review(self) -> None:
         """Call after each commit."""
         if self._held is None:
             return
+        if not self._task.has_data_of(self._ctx.view.run.task) or self._room != self._ctx.data_share:
+            self._plan_afresh()
         self._plan_own()
         self._plan_spares()
         for name, order in list(self._orders.items()):
@@ -187,7 +216,7 @@ class Loader:
     def _order(self, name: bytes, *, owner: PeerId | None = None, bulk: bool = False) -> _Order:
         if name in self._orders:
             return self._orders[name]
-        ctx, dataset, part = self._ctx, self._task.dataset, merkle.part_named(name)
+        ctx, dataset = self._ctx, self._dataset_with(part := merkle.part_named(name))
         order = self._orders[name] = _Order(ctx.forever.child(), self._holders(name, owner))
         most = merkle.MAX_OVERHEAD + (dataset.batch_bytes << part.level) if dataset and part else CHUNK_BYTES
 
@@ -278,13 +307,14 @@ class Loader:
         self._orders.pop(name).scope.close()
 
     def _file_of(self, name: bytes) -> bytes:
-        part, dataset = merkle.part_named(name), self._task.dataset
+        dataset = self._dataset_with(part := merkle.part_named(name))
         return part.within(dataset.shard_level).name if part and dataset else name
 
     def _number_of(self, name: bytes) -> int | None:
         """A place among all shards: the task's files, and then those of its dataset."""
         part = merkle.part_named(self._file_of(name))
-        return len(self._task.shards) + part.number if part else self._places.get(name)
+        current = part and self._dataset_with(part) == self._task.dataset
+        return len(self._task.shards) + part.number if part and current else self._places.get(name)
 
     def _name_of(self, number: int) -> bytes:
         files, dataset = self._task.shards, self._task.dataset

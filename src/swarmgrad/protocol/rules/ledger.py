@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
+from swarmgrad.protocol.rules import amending, revisions
 from swarmgrad.protocol.rules.membership import admission, membership, resting, shortage
 from swarmgrad.protocol.rules.parts import credit, forfeits, radius
 from swarmgrad.protocol.rules.parts.carries import Carries
@@ -17,11 +18,20 @@ from swarmgrad.protocol.rules.parts.grid import Layout
 from swarmgrad.protocol.rules.state import batches, clock, roll
 from swarmgrad.protocol.rules.state.leaders import FAVOURED_ROUNDS
 from swarmgrad.protocol.rules.state.seals import seal_of
-from swarmgrad.protocol.rules.state.state import LedgerEvent, Mark, Membership, State, Training, Trials
+from swarmgrad.protocol.rules.state.state import (
+    LedgerEvent,
+    Mark,
+    Membership,
+    Revision,
+    State,
+    Training,
+    Trials,
+)
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import confirmations, dealings, efforts, pledging, silence
 from swarmgrad.protocol.rules.trials import cases, fitness
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.amendments import amended
 from swarmgrad.protocol.types.blocks import (
     MAX_BLOCK_BYTES,
     MAX_ENTRIES,
@@ -45,12 +55,16 @@ from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.protocol.types.statements import (
     DRAW_BYTES,
     Accusation,
+    Amendment,
+    Consent,
     Dealing,
     Deferral,
     Effort,
     Fitness,
     Invitations,
     Presence,
+    Release,
+    Resumption,
     WrongShare,
     read,
 )
@@ -66,6 +80,7 @@ class WrongSeal(Invalid):
 
 
 def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
+    run = run.founded
     origin = run.origin or Origin(b"", 0, (), ())
     beacon = derive("genesis", run_id)
     founders, rules = len(run.founders), run.rules
@@ -98,6 +113,7 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
             marks={peer: Mark(0, run.start) for peer in origin.marked if 0 <= peer < founders},
             convicted={p: when for p, when in origin.convicted if 0 <= p < founders and when[0] <= run.start},
         ),
+        revision=Revision(number=run.revision, applied=run.revision),
     )
     state.membership.layout = membership.first_layout(run, state)
     batches.deal(run, state)
@@ -162,6 +178,14 @@ def _enter(view: View, state: State, entry: Entry) -> list[LedgerEvent]:
         dealings.deal(view, state, entry, statement)
     elif isinstance(statement, WrongShare):
         dealings.strike(view, state, entry, statement)
+    elif isinstance(statement, Amendment):
+        amending.propose(view, state, entry, statement)
+    elif isinstance(statement, Consent):
+        amending.agree(view, state, entry, statement)
+    elif isinstance(statement, Resumption):
+        amending.ask_to_resume(view, state, entry, statement)
+    elif isinstance(statement, Release):
+        revisions.declare(view, state, entry, statement)
     else:
         raise Invalid("a statement that is not an entry")
     return []
@@ -184,7 +208,10 @@ def priority(view: View, entry: Entry) -> tuple[int, int]:
         return 0, 0
     if isinstance(entry, Application):
         return 2, 0
-    if isinstance(read(entry), Presence | Effort | Deferral | Fitness):
+    if isinstance(statement := read(entry), Release):
+        said = view.state.revision.known.get(entry.signer)
+        return 2, said.height if said else 0
+    if isinstance(statement, Presence | Effort | Deferral | Fitness | Consent):
         return 2, view.state.membership.announced.get(entry.signer, 0)
     return 1, len(entry.body)
 
@@ -237,6 +264,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
         raise Invalid("a step from unknown parameters")
     require(work.radii == view.radii and len(work.slices) == grid.columns, "a step for another grid")
     require(len(grid.voters) >= view.voters_to_begin, "too few peers to begin")
+    require(not view.state.amendments.paused_at, "a step during a pause")
     require(not shortage.is_short(view), "a step while too few members can work")
     for result in work.slices:
         require(
@@ -339,6 +367,7 @@ def sealed(view: View, draft: Block, *, vouched: bool = False) -> bytes:
 
 def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
     state = _draft(view)
+    revisions.begin(state)
     require(block.height == view.height and block.hashed_step == state.training.step, "a block out of order")
     require(block.state_hash or not block.redraw, "a misplaced state hash")
     due = checkpoint_is_due(view.run, state.training.step) and block.state_hash is not None
@@ -365,6 +394,8 @@ def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
     forfeits.count(state.lost_turns, map(view.leader, range(min(block.round, FAVOURED_ROUNDS))))
     if block.checkpoint:
         state.training.checkpoint = state.training.step, block.checkpoint
+    if state.training.checkpoint != view.state.training.checkpoint:
+        revisions.review(view, state)
     if block.parent_certificate:
         membership.note_signers(state, block.parent_certificate.signers)
     if block.present:
@@ -383,6 +414,7 @@ def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
         state.first_step = state.first_step or tip
     if block.redraw:
         _make_way(view, state)
+    amending.review(view, state, stepped=bool(block.work), interlude=block.interlude)
     state.beats += beat
     if state.training.draw != view.state.training.draw:
         _count_choices(view, state)
@@ -392,16 +424,14 @@ def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
     state.training.terms = view.terms if block.interlude else None
     news += cases.summon(view, state, redraw=block.redraw, idle=idle, beat=beat)
     news += membership.reseat(view, state, block)
-    batches.deal(view.run, state)
+    batches.deal(run := amended(view.run, state.amendments.editions), state)
     if state.membership.layout_since == state.height:
         state.training.carries = Carries() if block.redraw else state.training.carries.for_new_layout()
     if block.pledges:
         pledging.enter(view, state, block, vouched=vouched)
     elif not (block.work or block.interlude):
         pledging.carry_over(view, state, block)
-    return View(
-        view.run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.certificates.proven
-    )
+    return View(run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.certificates.proven)
 
 
 def accept(view: View, commit: Commit, *, vouched: bool = False) -> tuple[Block, View]:

@@ -102,7 +102,7 @@ class Chain:
         for commit in commits[: max(0, self._saved_height + MAX_UNSAVED_BLOCKS - ctx.view.state.height)]:
             known = len(ctx.view.state.membership.members)
             foreign = self.mending and commits is not self._stored
-            if foreign and not self._gaps.is_filled_by(ctx.view.height, commit):
+            if ctx.outdated or (foreign and not self._gaps.is_filled_by(ctx.view.height, commit)):
                 break
             try:
                 block, view = ledger.accept(ctx.view, commit, vouched=True)

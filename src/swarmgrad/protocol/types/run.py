@@ -1,4 +1,4 @@
-"""The run file: everything that is fixed when a run is founded. Its digest is the run's id."""
+"""The run file: everything that is chosen when a run is founded. Its digest is the run's id."""
 
 import math
 from collections.abc import Collection
@@ -148,6 +148,9 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     def data_shards(self) -> tuple[bytes, ...]:
         return self.shards[: len(self.shards) - self.fixed_shards]
 
+    def has_data_of(self, other: "TaskSpec") -> bool:
+        return (self.dataset, self.shards) == (other.dataset, other.shards)
+
 
 class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
     """What the founder measured on the task."""
@@ -261,6 +264,27 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
     """Random, so that a second founding from the same key and file has another id. A migration has none."""
     expected_peers: Annotated[int, Meta(ge=0, le=100_000)] = 0
     """How many the organizer expects to take part. Only forecasts use it."""
+    revision: Positive = 1
+    """Of the ledger's rules, at its first block."""
+
+    @property
+    def versions(self) -> list["Run"]:
+        """This, and the run before each of its amendments. The last is the run file."""
+        return [self]
+
+    @property
+    def founded(self) -> "Run":
+        return self.versions[-1]
+
+    def last_step(self, chosen: int | None) -> int:
+        """A lab may stop sooner or later than the run file says, but not later than an amendment."""
+        if not chosen or chosen == (founded := self.founded.steps):
+            return self.steps
+        return chosen if self.steps == founded else min(chosen, self.steps)
+
+    def at(self, step: int) -> "Run":
+        """With the settings of this step."""
+        return self
 
     @property
     def start(self) -> int:

@@ -9,6 +9,7 @@ from msgspec import Meta
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric import pieces
+from swarmgrad.protocol.types.amendments import Motion
 from swarmgrad.protocol.types.blocks import (
     DIGEST_BYTES,
     MAX_AUTHORS,
@@ -390,6 +391,31 @@ class Fitness(Statement, frozen=True):
     fit: bool
 
 
+class Amendment(Statement, frozen=True):
+    """From the organizer."""
+
+    motion: Motion
+
+
+class Consent(Statement, frozen=True):
+    """I agree to the pending amendment, which has this digest."""
+
+    motion: Digest
+
+
+class Resumption(Statement, frozen=True):
+    """I want the present pause to end. The organizer answers that it does not, to show that it is there."""
+
+    wanted: bool = True
+
+
+class Release(Statement, frozen=True):
+    """The latest rules that I can follow, and the version of swarmgrad that has them."""
+
+    revision: Count
+    version: Annotated[str, Meta(max_length=32, pattern=r"\A[0-9A-Za-z.+]*\Z")]
+
+
 class Ballot(Record, frozen=True):
     case: Digest
     finding: Finding
@@ -431,6 +457,10 @@ AnyStatement = (
     | Effort
     | Deferral
     | Fitness
+    | Amendment
+    | Consent
+    | Resumption
+    | Release
     | EntryBatch
 )
 _STATEMENT: msgspec.msgpack.Decoder[AnyStatement] = msgspec.msgpack.Decoder(AnyStatement)

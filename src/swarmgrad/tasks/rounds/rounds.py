@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.numeric.rates import learning_rate, momentum
 from swarmgrad.numeric.specs import OptimizerSpec, TensorSpec
-from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, LOCAL_STEP_BYTES
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, LOCAL_STEP_BYTES, TaskSpec
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.rounds.local_optimizer import LocalOptimizer, Place, places_of
 
@@ -56,6 +56,13 @@ def seed_of_step(seed: bytes, number: int) -> bytes:
     """It names the same batch of the dataset, and before that the local step's own part of it."""
     ending = number.to_bytes(LOCAL_STEP_BYTES) + seed[-BATCH_NUMBER_BYTES:]
     return derive("local step", seed, number)[: -len(ending)] + ending
+
+
+def retune(task: Task, spec: TaskSpec) -> Task:
+    """The same task, with the rates of `spec` for any rounds."""
+    if isinstance(task, Rounds) and spec.local_optimizer:
+        task.local_optimizer = spec.local_optimizer
+    return task
 
 
 class Rounds(Task):

@@ -506,7 +506,7 @@ def _seated(state: State) -> Roster:
 
 def deal_odds(run: Run, deal: int) -> Fraction:
     """The chance of a captured committee that a run's nth layout may take, however many there will be."""
-    return step_odds(FIRST_DEALS + 2 * (run.steps - run.start) // run.rules.layout_blocks, deal)
+    return step_odds(FIRST_DEALS + 2 * (run.founded.steps - run.start) // run.rules.layout_blocks, deal)
 
 
 def _draw(run: Run, state: State, roster: Roster, squeeze: int) -> Layout:

@@ -46,7 +46,7 @@ def _in_rounds(run: Run, batches: int) -> int:
 
 def buffer_size(run: Run, dataset: Dataset, step: int) -> int:
     """It drains towards the last step, so that little is dealt and never used."""
-    growth = (step - run.start) // 2
+    growth = max(step - max(run.start, run.data_since), 0) // 2
     if step <= run.steps:
         growth = min(growth, run.steps - step)
     return min(

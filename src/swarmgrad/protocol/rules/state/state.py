@@ -3,8 +3,9 @@
 import copy
 from typing import Annotated, Literal, NamedTuple, Self
 
-from msgspec import Struct
+from msgspec import Struct, field
 
+from swarmgrad.crypto.hashing import digest
 from swarmgrad.protocol.rules.parts.carries import Carries
 from swarmgrad.protocol.rules.parts.debts import NOTHING_OWED, Lane
 from swarmgrad.protocol.rules.parts.exchange import Cast, Terms
@@ -13,7 +14,8 @@ from swarmgrad.protocol.rules.parts.keepers import Key
 from swarmgrad.protocol.rules.parts.pledges import Pledges
 from swarmgrad.protocol.rules.parts.radius import Radii
 from swarmgrad.protocol.rules.parts.speeds import Speeds
-from swarmgrad.protocol.types.blocks import Finding, Signed
+from swarmgrad.protocol.types.amendments import Edition, Motion
+from swarmgrad.protocol.types.blocks import Finding, Signed, encode
 from swarmgrad.protocol.types.canonical import ORDERED
 from swarmgrad.protocol.types.run import FULL_EFFORT, Member, PeerId
 from swarmgrad.protocol.types.statements import Charge
@@ -293,8 +295,58 @@ class Trials(_Part, kw_only=True):
     """How many blocks in a row have been made while the swarm did not train."""
 
 
+class Pending(Struct, frozen=True):
+    motion: Motion
+    at: int | None
+    """The step after which it takes effect, once that is known."""
+    passed: bool = False
+    """A quorum has agreed."""
+
+    @property
+    def name(self) -> bytes:
+        return digest(encode(self.motion))
+
+
+class Amendments(_Part, kw_only=True):
+    """What has been changed since the run file, and what is proposed."""
+
+    editions: tuple[Edition, ...] = ()
+    count: int = 0
+    """How many have been proposed."""
+    enacted: int = 0
+    """The number of the last that took effect."""
+    pending: Pending | None = None
+    agreed: set[PeerId] = set()
+    paused_at: int = 0
+    """The block that began the present pause, if any."""
+    lifting: set[PeerId] = set()
+    """Those who want it to end."""
+    upheld_at: int = 0
+    """The block with the organizer's last answer to such members."""
+
+
+class Knowledge(NamedTuple):
+    """A member's last `Release`."""
+
+    revision: int
+    version: str
+    height: int
+
+
+class Revision(_Part, kw_only=True):
+    """Which release's rules hold."""
+
+    number: int = 1
+    """For the next block."""
+    applied: int = 1
+    """That of the last block."""
+    coming: int = 0
+    """Unless it is 0, it begins at the next base, if enough voters still know it."""
+    known: dict[PeerId, Knowledge] = {}
+
+
 class State(_Part, kw_only=True):
-    """The chain's own fields, and three parts. Readers of old folders find the first ones by name."""
+    """The chain's own fields, and its parts. Readers of old folders find the first ones by name."""
 
     height: int = 0
     tip: bytes
@@ -314,6 +366,8 @@ class State(_Part, kw_only=True):
     membership: Membership
     training: Training
     trials: Trials
+    amendments: Amendments = field(default_factory=Amendments)
+    revision: Revision = field(default_factory=Revision)
 
     @property
     def tries(self) -> int:

@@ -33,6 +33,7 @@ from swarmgrad.protocol.rules.state import clock, roll
 from swarmgrad.protocol.rules.state.batches import Picks, draw, made_up
 from swarmgrad.protocol.rules.state.leaders import LIVELY_BLOCKS, LeaderOrder, leader_order
 from swarmgrad.protocol.rules.state.state import LedgerEvent, State
+from swarmgrad.protocol.types.amendments import amended
 from swarmgrad.protocol.types.blocks import Certificate, Phase, Signed, require
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId, Run
 from swarmgrad.protocol.types.signing import Domain
@@ -49,6 +50,7 @@ class View:
     """Its state never changes and the rest is cached, so worker threads and simulated peers may share one."""
 
     run: Run
+    """With the settings of the step being decided, whichever of its versions was given."""
     domain: Domain
     verifier: Verifier
     state: State
@@ -62,6 +64,9 @@ class View:
     """Results of `late_lines`."""
     parent_proofs: set[tuple[Phase, bytes, Certificate]] = field(default_factory=set)
     """What the previous view has proved, which spares a second check of the parent's certificate."""
+
+    def __post_init__(self) -> None:
+        self.run = amended(self.run, self.state.amendments.editions)
 
     @cached_property
     def height(self) -> int:
@@ -155,6 +160,9 @@ class View:
     def quorum(self) -> int:
         return quorum(len(self.grid.voters))
 
+    def is_quorum(self, peers: Iterable[PeerId]) -> bool:
+        return len(self.grid.voters.intersection(peers)) >= self.quorum
+
     @property
     def hostile(self) -> int:
         """The most hostile voters: the hostile share of the whole roll, however few of it are seated."""
@@ -212,7 +220,11 @@ class View:
     @property
     def settled(self) -> bool:
         """Nothing is left for an empty block to do."""
-        return self.state.training.hashed_step == self.state.training.step and not self.state.trials.cases
+        state, record = self.state, self.state.amendments
+        decided = (record.pending and record.pending.passed) or self.is_quorum(record.lifting)
+        if record.paused_at and (decided or self.is_quorum(record.agreed)):
+            return False
+        return state.training.hashed_step == state.training.step and not state.trials.cases
 
     @cached_property
     def benched(self) -> frozenset[PeerId]:
@@ -239,8 +251,11 @@ class View:
 
     @cached_property
     def odds(self) -> Fraction:
-        """The chance that this step may take of a wrong gradient, and again of a wrong tile."""
-        run, training = self.run, self.state.training
+        """The chance that this step may take of a wrong gradient, and again of a wrong tile.
+
+        It goes by the length that the run was founded with, so the sum stays bounded however that changes.
+        """
+        run, training = self.run.founded, self.state.training
         return step_odds(run.steps - run.start, training.step + 1 - run.start) / training.choices
 
     @cached_property

@@ -1,0 +1,186 @@
+"""`swarmgrad amend`: propose a change to a run that is going on, or answer one."""
+
+import time
+from argparse import ArgumentParser, Namespace
+from contextlib import closing
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from swarmgrad.arguments import between
+from swarmgrad.cli.options import add_home
+from swarmgrad.cli.signals import exit_on_sigterm
+from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.amending.answers import offering, read_answers, save_answers
+from swarmgrad.node.amending.drafting import drafts, read_change
+from swarmgrad.node.amending.notices import changes_by, notices
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.overview.watcher import find_process
+from swarmgrad.node.setup import capacity
+from swarmgrad.node.storage.files import lock_directory
+from swarmgrad.node.succession.swap import share_shards
+from swarmgrad.protocol.rules import amending
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.types.amendments import MAX_CHANGE_BYTES, NO_CHANGE, Motion
+from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.terminal import confirm, say
+
+POLL_SECONDS, PATIENCE_SECONDS = 0.1, 120.0
+
+
+def configure(parser: ArgumentParser) -> None:
+    parser.add_argument(
+        "file", type=Path, nargs="?", metavar="RUN.toml", help="with a new rate, length or data"
+    )
+    add_home(parser)
+    parser.add_argument(
+        "--at-step", type=between(0, 1 << 40), metavar="K",
+        help="the last step before the change (default: soon after a quorum has agreed)",
+    )  # fmt: skip
+    add = parser.add_mutually_exclusive_group().add_argument
+    add("--pause", action="store_true", help="stop training until --resume, while the peers keep running")
+    add("--resume", action="store_true", help="end a pause, or as a member ask for that")
+    add("--end", action="store_true", help="end the run, and leave the schedule as it is")
+    add("--withdraw", action="store_true", help="take back the pending amendment")
+    add("--accept", action="store_true", help="as a member, agree to the amendments that `status` shows")
+    add("--refuse", action="store_true", help="as a member, take no part under the pending amendment")
+
+
+def run(arguments: Namespace) -> None:
+    home: Home = arguments.home
+    organizes = home.identity().key == home.run().inviter
+    answering = arguments.accept or arguments.refuse or (arguments.resume and not organizes)
+    if not (organizes or (answering and not arguments.file)):
+        raise UserError("only the organizer can propose an amendment: members --accept, --refuse or --resume")
+    if (answering or arguments.withdraw) and (arguments.file or arguments.at_step is not None):
+        raise UserError("that option takes neither a file nor --at-step")
+    if not (
+        answering
+        or arguments.file
+        or arguments.pause
+        or arguments.resume
+        or arguments.end
+        or arguments.withdraw
+    ):
+        raise UserError("name the edited run file, or give --pause, --resume or --end")
+    exit_on_sigterm()
+    with closing(Reader(home)) as reader:
+        if answering:
+            return _answer(home, reader.view(), arguments)
+        with lock_directory(home.path, f"another command is changing {home.path}: wait for it"):
+            return _propose(reader, arguments)
+
+
+def _answer(home: Home, view: View, arguments: Namespace) -> None:
+    record, answers = view.state.amendments, read_answers(home, view.domain.run_id)
+    shown = [notice for notice in notices(view) if notice.number > answers.accepted or not notice.in_effect]
+    if arguments.resume:
+        if not record.paused_at:
+            raise UserError("the run is not paused, as far as this peer knows")
+        save_answers(home, replace(answers, lifts=record.paused_at))
+        say(f"The run resumes once {view.quorum} voters ask for that.")
+        say("Their peers do so by themselves if the organizer's gives no answer for an hour.")
+    elif not (record.pending or (shown and arguments.accept)):
+        raise UserError("no amendment awaits your answer, as far as this peer knows")
+    elif arguments.refuse:
+        save_answers(
+            home, replace(answers, accepted=min(answers.accepted, record.count - 1), refused=record.count)
+        )
+        say(f"{shown[-1]}.")
+        say("Refused. If a quorum agrees all the same, this peer then takes a break.")
+    else:
+        run, settings = (
+            amending.proposed(view, record.pending.motion) if record.pending else view.run,
+            home.settings(),
+        )
+        if not settings.archive and settings.ledger_bytes:
+            capacity.with_disk_limit(settings, run, settings.disk_limit)  # It refuses too small a disk.
+        for notice in shown:
+            say(f"{notice}.")
+        if not confirm("Accept?"):
+            raise UserError("nothing was changed")
+        save_answers(home, replace(answers, accepted=record.count, refused=0))
+        say("Accepted.")
+    if not find_process(home):
+        say("The others hear of it once you start this peer with `swarmgrad join`.")
+
+
+def _propose(reader: Reader, arguments: Namespace) -> None:
+    home, view = reader.home, reader.view()
+    record, at = view.state.amendments, arguments.at_step
+    _require_peer(home)
+    if arguments.resume and not record.paused_at:
+        raise UserError(
+            "the run is not paused" + ": --withdraw takes back what is pending" * bool(record.pending)
+        )
+    if arguments.withdraw and not record.pending:
+        raise UserError("no amendment is pending")
+    pausing = arguments.pause or (record.paused_at and not arguments.resume)
+    motion = Motion(
+        record.count + 1, NO_CHANGE, at, "end" if arguments.end else "pause" if pausing else "train"
+    )
+    _check(view, motion)
+    if not arguments.file:
+        _confirm(view, motion, withdrawing=arguments.withdraw)
+        return _hand_over(reader, motion)
+    with drafts(home) as draft:
+        taken = view.state.training.step if at is None else at
+        change = read_change(arguments.file, reader, draft, taken, say)
+        motion = replace(motion, change=encode(change))
+        _check(view := reader.view(), motion)
+        _confirm(view, motion, withdrawing=False)
+        if change.data:
+            share_shards(draft, home)
+    return _hand_over(reader, motion)
+
+
+def _require_peer(home: Home) -> None:
+    if not find_process(home):
+        raise UserError("your peer must be running to propose an amendment: start it with `swarmgrad join`")
+
+
+def _check(view: View, motion: Motion) -> None:
+    if len(motion.change) > MAX_CHANGE_BYTES:
+        raise UserError(
+            "the change is too large for a block: use fewer data files, or fewer points of schedule"
+        )
+    try:
+        amending.check(view, motion)
+    except Invalid as error:
+        raise UserError(f"{error}, so nothing was changed") from error
+
+
+def _confirm(view: View, motion: Motion, *, withdrawing: bool) -> None:
+    if withdrawing:
+        return
+    if amending.is_void(view, motion):
+        raise UserError("that is how the run stands already, so there is nothing to amend")
+    say("The amendment:")
+    for change in changes_by(view, motion):
+        say(f"  {change}")
+    if view.state.amendments.pending:
+        say(f"It replaces what is pending. {notices(view)[-1]}.")
+    if not confirm("Propose it?"):
+        raise UserError("nothing was changed")
+
+
+def _hand_over(reader: Reader, motion: Motion) -> None:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    with offering(reader.home, motion):
+        while (view := reader.view()).state.amendments.count < motion.number:
+            _check(view, motion)
+            if time.monotonic() > deadline or not find_process(reader.home):
+                raise UserError(
+                    "no block has taken the amendment, and only the next one still can: "
+                    "see `swarmgrad status` once the run goes on, and then try again"
+                )
+            time.sleep(POLL_SECONDS)
+    if view.state.amendments.pending:
+        say(f"The ledger has it. {notices(view)[-1].heading}, as `swarmgrad status` shows.")
+    elif view.state.amendments.enacted == motion.number:
+        say(f"Amendment {motion.number} has taken effect.")
+    elif amending.is_void(view, motion):
+        say("No amendment is pending any more.")
+    else:
+        raise UserError(f"no quorum agreed by step {motion.at}, so nothing was changed: give a later step")

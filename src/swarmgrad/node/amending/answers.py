@@ -1,0 +1,61 @@
+"""What `swarmgrad amend` leaves in a folder for its peer."""
+
+import fcntl
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+import msgspec
+from msgspec import Struct
+
+from swarmgrad.node.home import Home
+from swarmgrad.node.storage.files import disk_errors, write_durably
+from swarmgrad.protocol.types.amendments import Motion
+from swarmgrad.protocol.types.blocks import encode
+
+ANSWERS, MOTION = "answers.json", "motion"
+
+
+class Answers(Struct, frozen=True):
+    """The owner's word on one run's amendments, which it names by their numbers."""
+
+    run_id: str = ""
+    accepted: int = 0
+    """This one, and the run as all earlier ones have left it."""
+    refused: int = 0
+    lifts: int = 0
+    """The block that began a pause which should end."""
+
+
+def read_answers(home: Home, run_id: bytes) -> Answers:
+    """A damaged file only has the owner asked again."""
+    with suppress(OSError, msgspec.DecodeError):
+        answers = msgspec.json.decode((home.path / ANSWERS).read_bytes(), type=Answers)
+        if answers.run_id == run_id.hex():
+            return answers
+    return Answers(run_id.hex())
+
+
+def save_answers(home: Home, answers: Answers) -> None:
+    write_durably(home.path / ANSWERS, msgspec.json.encode(answers))
+
+
+@contextmanager
+def offering(home: Home, motion: Motion) -> Iterator[None]:
+    """The peer proposes it only while this process holds the file, so a killed command leaves no order."""
+    with disk_errors(), (home.path / MOTION).open("wb") as file:
+        file.write(encode(motion))
+        file.flush()
+        fcntl.flock(file, fcntl.LOCK_EX)
+        try:
+            yield
+        finally:
+            (home.path / MOTION).unlink(missing_ok=True)
+
+
+def offered(home: Home) -> Motion | None:
+    with suppress(OSError, msgspec.DecodeError), (home.path / MOTION).open("rb") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return msgspec.msgpack.decode(file.read(), type=Motion)
+    return None

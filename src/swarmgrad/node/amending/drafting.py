@@ -1,0 +1,123 @@
+"""From an edited run file to the change that it asks of a run which is going on."""
+
+import math
+import shutil
+from collections.abc import Callable, Iterator
+from contextlib import chdir, contextmanager
+from itertools import takewhile
+from pathlib import Path
+
+from msgspec.structs import astuple, replace
+
+from swarmgrad.errors import UserError
+from swarmgrad.node.compute.divergence import is_finite
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.setup.founding import Charter
+from swarmgrad.node.setup.runfile import RunFile
+from swarmgrad.node.storage.files import sync_directory
+from swarmgrad.node.storage.shelf import Shelf, room_for
+from swarmgrad.node.succession.changes import settings_of
+from swarmgrad.node.succession.swap import share_shards
+from swarmgrad.numeric.braking import with_brakes
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.protocol.types.amendments import Change, Data, Rates
+from swarmgrad.protocol.types.run import Run, TaskSpec
+from swarmgrad.tasks.founding.calibrate import proven_batches
+from swarmgrad.tasks.registry import BUILT_IN
+from swarmgrad.tasks.sketch import summarize
+from swarmgrad.tasks.twin import Twin
+
+DRAFT = "amending"
+_AMENDABLE = {
+    "steps",
+    *(f"{table}.{key}" for table in ("optimizer", "outer") for key in Rates.__struct_fields__),
+}
+_SUCCESSOR = "or found a successor with `swarmgrad init --from`"
+
+
+@contextmanager
+def drafts(home: Home) -> Iterator[Home]:
+    """A folder for new data, so that a refused file adds nothing to the peer's."""
+    draft = Home(home.path / DRAFT)
+    shutil.rmtree(draft.path, ignore_errors=True)
+    try:
+        draft.shards.mkdir(parents=True)
+        share_shards(home, draft)
+        yield draft
+    finally:
+        shutil.rmtree(draft.path, ignore_errors=True)
+
+
+def read_change(file: Path, reader: Reader, draft: Home, taken: int, report: Callable[[str], None]) -> Change:
+    """`taken` is the step after which epochs of new data count."""
+    run, network = reader.run, reader.home.settings().network or "internet"
+    charter = RunFile(file).charter(draft.shards, report, run, network, taken)
+    wanted = _as_founded(charter, run)
+    before, after = settings_of(run), settings_of(wanted)
+    for key in {**before, **after}:
+        if key not in _AMENDABLE and before.get(key) != after.get(key):
+            raise UserError(
+                f"{file}: an amendment cannot change {key} from {before.get(key)!r:.80} to "
+                f"{after.get(key)!r:.80}: put it back, {_SUCCESSOR}"
+            )
+    if charter.task.code_digest != run.task.code_digest:
+        raise UserError(f"an amendment cannot change the task's code: put it back, {_SUCCESSOR}")
+    same_data = (charter.task.dataset, charter.task.shards) == (run.task.dataset, run.task.data_shards)
+    return Change(
+        None if wanted.steps == run.steps else wanted.steps,
+        _rates(run.optimizer, wanted.optimizer),
+        _rates(run.task.local_optimizer, wanted.task.local_optimizer),
+        None if same_data else _data(charter.task, reader, draft.shards),
+    )
+
+
+def _as_founded(charter: Charter, run: Run) -> Run:
+    """The charter, with what founding has filled in for this run."""
+    given, local = charter.task, run.task.local_optimizer
+    local = replace(charter.optimizer, unlike_rows=local.unlike_rows) if local and given.has_rounds else None
+    task = replace(given, arithmetic=given.arithmetic or run.task.arithmetic, local_optimizer=local)
+    optimizer = with_brakes(charter.swarms_optimizer)
+    if given.has_rounds:
+        optimizer = replace(optimizer, short_momentum=run.optimizer.short_momentum)
+    bits = (own or old for own, old in zip(astuple(charter.precision), astuple(run.precision), strict=True))
+    rules = replace(charter.rules, sources=run.rules.sources, aggregation_digest=run.rules.aggregation_digest)
+    settings = {"name": charter.name, "seed": charter.seed, "steps": charter.steps, "rules": rules}
+    return replace(run, **settings, task=task, optimizer=optimizer, precision=Precision(*bits))
+
+
+def _rates(old: OptimizerSpec | None, new: OptimizerSpec | None) -> Rates | None:
+    return Rates.of(new) if old and new and Rates.of(old) != Rates.of(new) else None
+
+
+def _data(given: TaskSpec, reader: Reader, shards: Path) -> Data:
+    """Tried as a peer will meet it: in a process that has built the task on the old data."""
+    run, old = reader.run, reader.run.task
+    pairs = zip(old.data_shards, given.shards, strict=False)
+    kept = sum(1 for _ in takewhile(lambda pair: pair[0] == pair[1], pairs))
+    data = Data(kept, given.shards[kept:], given.dataset, 0, 0, given.folder_bytes, math.inf)
+    spec, parameters, (batch, *_) = (
+        data.given_to(old),
+        reader.latest().model.parameters,
+        proven_batches(run.seed),
+    )
+    here = Path.cwd()
+    with chdir(here):
+        if custom := spec.name not in BUILT_IN:
+            reader.task.gradient(parameters, batch, 1.0)
+        task = Shelf(shards).load_task(spec)
+        gradient = task.gradient(parameters, batch, 1.0)
+        if len(gradient) != len(parameters) or not is_finite(gradient):
+            raise UserError("the run's model has no finite gradient on the new data: check the data")
+        own = summarize(gradient, task.bit_reproducible).digest
+        if custom and Twin(spec, shards, working_folder=here).repeat(parameters, batch, 0)[0].digest != own:
+            raise UserError(
+                "a running peer and a new one would get different gradients from the new data: let the "
+                f"task keep nothing of its data outside its factory, {_SUCCESSOR}"
+            )
+        loss = float(f"{task.loss(parameters):.3g}")
+    files = {shards / name.hex() for name in spec.shard_names}
+    sync_directory(shards, files)
+    plain = room_for({shards / name.hex() for name in spec.shards}) if spec.dataset else old.plain_bytes
+    first_loss = max(run.calibration.initial_loss, loss)
+    return replace(data, data_bytes=room_for(files), plain_bytes=plain, first_loss=first_loss)

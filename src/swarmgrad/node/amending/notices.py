@@ -1,0 +1,77 @@
+"""A run's amendments and upgrades in words, for `status`, `join` and `amend`."""
+
+from msgspec import Struct
+
+from swarmgrad.node.succession.changes import changed_settings
+from swarmgrad.protocol.rules import amending, revisions
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.types.amendments import Amended, Motion
+
+PAUSED = "the organizer has paused the run, and `swarmgrad amend --resume` asks to go on"
+
+
+class Notice(Struct, frozen=True, kw_only=True):
+    number: int
+    changes: list[str]
+    after_step: int | None
+    """Unknown until a quorum has agreed, unless the organizer has chosen it."""
+    in_effect: bool = True
+    lacking: int = 0
+    """How many more voters must agree."""
+
+    @property
+    def heading(self) -> str:
+        when = "soon" if self.after_step is None else f"after step {self.after_step:,}"
+        if self.in_effect:
+            return f"Amendment {self.number} took effect {when}"
+        more = f" if {self.lacking:,} more of the voters agree" * bool(self.lacking)
+        return f"Amendment {self.number} takes effect {when}{more}"
+
+    def __str__(self) -> str:
+        return f"{self.heading}: {'; '.join(self.changes)}"
+
+
+def changes_by(view: View, motion: Motion) -> list[str]:
+    paused = bool(view.state.amendments.paused_at)
+    course = {
+        "train": "the run resumes" * paused,
+        "pause": "the run pauses" * (not paused),
+        "end": "the run ends",
+    }
+    changes = [*changed_settings(view.run, amending.proposed(view, motion)), course[motion.then]]
+    return list(filter(None, changes)) or ["nothing changes"]
+
+
+def notices(view: View) -> list[Notice]:
+    """Those that have changed a setting, the oldest first, and then any that is pending."""
+    record = view.state.amendments
+    found = [
+        Notice(
+            number=run.edition.number,
+            changes=[*changed_settings(run.before, run)],
+            after_step=run.edition.after,
+        )
+        for run in reversed(view.run.versions)
+        if isinstance(run, Amended)
+    ]
+    if pending := record.pending:
+        lacking = 0 if pending.passed else max(0, view.quorum - len(record.agreed & view.grid.voters))
+        changes, number = changes_by(view, pending.motion), pending.motion.number
+        found.append(
+            Notice(number=number, changes=changes, after_step=pending.at, in_effect=False, lacking=lacking)
+        )
+    return found
+
+
+def news_of_rules(view: View) -> str:
+    """Empty unless more voters know later rules than can be hostile."""
+    revision = view.state.revision
+    if (latest := max(revision.number, revision.coming)) > revisions.KNOWN:
+        when = "stops at the next checkpoint" if revision.number <= revisions.KNOWN else "cannot go on"
+        return f"this peer {when}, since the run has new rules: {revisions.what_to_install(revision)}"
+    if revision.coming:
+        return f"revision {latest} of the rules begins at the next checkpoint"
+    ahead = [peer for peer, said in revision.known.items() if said.revision > latest]
+    if (count := len(view.grid.voters.intersection(ahead))) <= view.hostile:
+        return ""
+    return f"later rules begin once {revisions.voters_needed(view):,} voters know them, and {count:,} do"

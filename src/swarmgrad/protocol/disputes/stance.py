@@ -1,0 +1,98 @@
+"""What I tell the ledger of amendments, pauses and the rules that I know, and my host of what it decides."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.net.loader import Loader
+from swarmgrad.protocol.rules import amending
+from swarmgrad.protocol.rules.state.state import Amendments
+from swarmgrad.protocol.types.statements import Amendment, Consent, Release, Resumption, Statement
+
+DESERTED_SECONDS = 3600.0
+"""I second a member's request to resume once the organizer has left it unanswered for so long."""
+UPHOLD_SECONDS = DESERTED_SECONDS / 6
+
+
+class Stance:
+    def __init__(self, ctx: Context, loader: Loader, on_change: Callable[[], None]) -> None:
+        self._ctx, self._loader, self._on_change = ctx, loader, on_change
+        self._wishes = fx.Wishes()
+        self._record, self._revision = ctx.view.state.amendments, ctx.view.state.revision
+        self._sampling = ctx.forever.child()
+        self._sampled = b""
+        """The pending amendment, once I have seen that any data of it can be had."""
+        self._waiting = ctx.forever.child()
+        self._waited = False
+        """The organizer's answer to those who want to resume is due, or overdue if I am not it."""
+
+    def wish(self, wishes: fx.Wishes) -> None:
+        self._wishes = wishes
+        if wishes.data_bytes is not None:
+            self._ctx.options = replace(self._ctx.options, data_bytes=wishes.data_bytes)
+        self._on_change()
+
+    def review(self, *, first: bool = False) -> None:
+        """Call whenever my view has moved, before any job that may need the new settings."""
+        ctx, before, state = self._ctx, self._record, self._ctx.view.state
+        self._record = record = state.amendments
+        if first or _stage_of(record) != _stage_of(before):
+            self._tell(before, first=first)
+        if first or (bool(record.lifting), record.upheld_at) != (bool(before.lifting), before.upheld_at):
+            self._waiting.close()
+            self._waiting, self._waited = ctx.forever.child(), False
+            if record.lifting:
+                mine = amending.is_organizer(ctx.view, ctx.me)
+                self._waiting.after(UPHOLD_SECONDS if mine else DESERTED_SECONDS, self._end_wait)
+        old, self._revision = self._revision, state.revision
+        if state.revision.coming and (first or state.revision.coming != old.coming):
+            ctx.note("upgrading", revision=state.revision.coming)
+        if state.revision.number != old.number:
+            ctx.note("upgraded", revision=state.revision.number, step=state.training.step)
+
+    def _tell(self, before: Amendments, *, first: bool) -> None:
+        ctx, record, pending = self._ctx, self._record, self._record.pending
+        proposed = amending.proposed(ctx.view, pending.motion) if pending else ctx.view.run
+        ctx.effects.append(fx.Amend(ctx.view.run, proposed))
+        step = ctx.view.state.training.step
+        if record.enacted != before.enacted:
+            ctx.note("amended", number=record.enacted, step=step)
+        elif before.pending and not pending:
+            ctx.note("lapsed", number=record.count, step=step)
+        if pending and (first or record.count != before.count):
+            ctx.note("proposed", number=record.count, step=step)
+            self._sampling.close()
+            self._sampling = ctx.forever.child()
+            self._loader.sample(proposed.task, self._sampling, lambda: self._has_sampled(pending.name))
+        elif not pending:
+            self._sampling.close()
+
+    def _has_sampled(self, name: bytes) -> None:
+        self._sampled = name
+        self._on_change()
+
+    def _end_wait(self) -> None:
+        self._waited = True
+        self._on_change()
+
+    def statements(self) -> Iterator[Statement]:
+        ctx, view, wishes = self._ctx, self._ctx.view, self._wishes
+        record, revision, voting = view.state.amendments, view.state.revision, ctx.me in view.grid.voters
+        if wishes.motion and wishes.motion.number > record.count:
+            yield Amendment(view.height, wishes.motion)
+        awaited = record.pending and not record.pending.passed and ctx.me not in record.agreed
+        if voting and awaited and record.pending and record.pending.name == wishes.agrees == self._sampled:
+            yield Consent(view.height, wishes.agrees)
+        if record.paused_at and ctx.me not in record.lifting:
+            if self._waited and amending.is_organizer(view, ctx.me):
+                yield Resumption(view.height, wanted=False)
+            elif voting and (wishes.lifts == record.paused_at or (self._waited and wishes.seconds)):
+                yield Resumption(view.height)
+        said = revision.known[ctx.me].revision if ctx.me in revision.known else revision.number
+        if voting and said != ctx.options.revision:
+            yield Release(view.height, ctx.options.revision, ctx.options.version)
+
+
+def _stage_of(record: Amendments) -> tuple[int, ...]:
+    return record.count, record.enacted, record.pending is None, record.paused_at

@@ -1,0 +1,61 @@
+"""How a run goes over to a later release's rules, which `State.revision` numbers.
+
+To change a rule, raise `KNOWN`, and let the rule ask the state for its revision. If the state itself must
+change, add a function to `UPGRADES`.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+
+from swarmgrad.protocol.rules.state.state import Knowledge, Revision, State
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.types.blocks import Signed, require
+from swarmgrad.protocol.types.statements import Release
+
+KNOWN = 1
+"""The latest that this release can follow."""
+UPGRADES: dict[int, Callable[[State], None]] = {}
+"""By revision, what its first block does to the state before anything else."""
+
+
+def declare(view: View, state: State, signed: Signed, release: Release) -> None:
+    peer, revision = signed.signer, state.revision
+    last = revision.known.get(peer, Knowledge(revision.number, "", 0))
+    require(peer in view.grid.voters and release.revision != last.revision, "no news of a voter's rules")
+    require(last.height < release.height == state.height, "stale news of a voter's rules")
+    view.check_signed(signed)
+    revision.known[peer] = Knowledge(release.revision, release.version, state.height)
+
+
+def voters_needed(view: View) -> int:
+    """A quorum even if the hostile have lied, unless they could then forbid every upgrade."""
+    return max(view.quorum, min(view.quorum + view.hostile, len(view.grid.voters) - view.hostile))
+
+
+def review(view: View, state: State) -> None:
+    """Call at each base. Rules that enough voters know at two in a row begin after the second."""
+    revision, needed = state.revision, voters_needed(view)
+    claims = sorted(said.revision for peer, said in revision.known.items() if peer in view.grid.voters)
+    common = claims[-needed] if len(claims) >= needed else 0
+    revision.number = max(revision.number, min(revision.coming, common))
+    revision.coming = common if common > revision.number else 0
+
+
+def begin(state: State) -> None:
+    """Call first for each block."""
+    revision = state.revision
+    require(revision.number <= KNOWN, "the run has gone over to the rules of a later swarmgrad")
+    while revision.applied < revision.number:
+        revision.applied += 1
+        if upgrade := UPGRADES.get(revision.applied):
+            upgrade(state)
+
+
+def what_to_install(revision: Revision) -> str:
+    """Members say which versions they run, and the commonest is named. Nobody says where to get it."""
+    number = revision.coming or revision.number
+    versions = Counter(
+        said.version for said in revision.known.values() if said.revision >= number and said.version
+    )
+    named = "".join(f"swarmgrad {version} or " for version, _ in versions.most_common(1))
+    return f"install {named}a later release, which knows revision {number} of the rules"

@@ -1,0 +1,215 @@
+"""`swarmgrad amend` on real peers."""
+
+import json
+import random
+import signal
+
+import pytest
+
+from swarmgrad.node.amending.answers import MOTION
+
+
+def status(collective, name="organizer"):
+    return json.loads(collective.succeed("status", "--json", "--home", collective.folder / name))
+
+
+def edited(collective, old="", new="", tail=""):
+    file = collective.folder / "edited.toml"
+    text = (collective.folder / "run.toml").read_text()
+    assert old in text
+    file.write_text(f"{text.replace(old, new)}\n{tail}")
+    return file
+
+
+def amend(collective, *words, name="organizer"):
+    return collective.succeed("amend", *words, "--home", collective.folder / name)
+
+
+def gather(collective, *options):
+    """The organizer, and a member for each list of options."""
+    lines = zip("abcdefg", collective.invite(len(options)), options, strict=False)
+    peers = [collective.join("organizer"), *(collective.join(n, line, *more) for n, line, more in lines)]
+    for peer in peers:
+        peer.advances(3)
+    return peers
+
+
+def agree(peers):
+    hashes = {}
+    for event in (event for peer in peers for event in peer.events("applied")):
+        assert hashes.setdefault(event["step"], event["state_hash"]) == event["state_hash"]
+    troubles = "accused", "suspended", "banned", "diverged", "mishandled", "unfit", "ignored"
+    assert not [event for peer in peers for name in troubles for event in peer.events(name)]
+    return hashes
+
+
+def test_a_run_is_retuned_paused_lengthened_and_ended_while_peers_come_and_go(collective):
+    collective.found(min_peers=4)
+    peers = organizer, a, b, c = gather(collective, (), (), ("--archive",))
+    amend(collective, "--pause")
+    a.until(lambda: a.events("amended"))
+    step = (seen := status(collective, "a"))["step"]
+    assert seen["condition"] == "paused" and "paused the run" in seen["reason"]
+
+    file = edited(collective, "100000", "200000", "[optimizer]\nlearning_rate = 0.0007")
+    assert "steps: 100000 becomes 200000" in amend(collective, file, "--resume")
+    b.advances(3)
+    b.process.kill()
+    peers.append(b := collective.join("b"))
+    peers.append(newcomer := collective.join("d", *collective.invite()))
+    newcomer.takes_part().advances()
+    b.advances()
+    (notice,) = (seen := status(collective, "d"))["amendments"]
+    assert (seen["steps"], notice["after_step"], notice["in_effect"]) == (200_000, step, True)
+
+    amend(collective, "--end", "--at-step", 150_000)
+    a.until(lambda: len(a.events("proposed")) == 3)
+    a.advances(2)
+    assert "takes effect after step 150,000" in collective.succeed("status", "--home", a.home)
+    amend(collective, "--withdraw")
+    amend(collective, "--end")
+    assert [peer.wait() for peer in (organizer, a, b, c, newcomer)] == [0] * 5
+    last = agree(peers)[organizer.step]
+    for peer in a, c, newcomer:
+        assert "No fault found" in collective.succeed("verify", peer.home)
+        assert last in collective.succeed("export", peer.home, collective.folder / "model.safetensors")
+
+    more = edited(collective, "100000", "300000")
+    assert "0.0007 becomes" in collective.succeed("init", more, "--from", organizer.home)
+
+
+def test_bad_files_and_killed_commands_change_nothing(collective, cli):
+    collective.found(min_peers=2)
+    home = "--home", collective.folder / "organizer"
+    rate = "[optimizer]\nlearning_rate = 0.0007"
+    assert "must be running" in cli("amend", edited(collective, tail=rate), *home, fails=True)
+    organizer, member = gather(collective, ())
+    for (old, new, tail), complaint in {
+        ("", "", ""): "nothing to amend",
+        ("", "", "[optimizer"): "is not TOML",
+        ("", "", "[optimizer]\nlearning_rate = -1"): "learning_rate",
+        ("", "", "[optimizer]\nlearning_rate = nan"): "learning_rate",
+        ("", "", "[optimizer]\nlearning_rat = 1"): "did you mean",
+        ("", "", "[optimizer]\nclip_norm = 2"): "cannot change optimizer.clip_norm",
+        ("", "", "hostile_percent = 0"): "cannot change rules.hostile_percent",
+        ("", "", "max_invitations = 500"): "cannot change rules.max_invitations",
+        ("", "", 'aggregation = "mean"'): "cannot change rules.aggregation",
+        ("", "", "[precision]\nslice_bits = 4"): "cannot change precision.slice_bits",
+        ("floats = 500", "floats = 600", ""): "cannot change task.floats",
+        ("100000", "2", ""): "cannot end before",
+    }.items():
+        assert complaint in cli("amend", edited(collective, old, new, tail), *home, fails=True)
+    file = edited(collective, tail=rate)
+    assert "first to choose" in cli("amend", file, "--at-step", 1, *home, fails=True)
+    assert "only the organizer" in cli("amend", file, "--home", member.home, fails=True)
+    assert "not paused" in cli("amend", "--resume", *home, fails=True)
+
+    organizer.process.send_signal(signal.SIGSTOP)
+    command = collective.start("amend", "organizer", file)
+    command.until((organizer.home / MOTION).exists)
+    command.process.kill()
+    command.wait()
+    organizer.process.send_signal(signal.SIGCONT)
+    organizer.advances(100)
+    assert not organizer.events("proposed")
+    amend(collective, file)
+    member.until(lambda: member.events("amended"))
+
+
+def test_a_peer_that_asks_consents_only_by_its_owner_and_sits_out_without_that(collective):
+    collective.found(min_peers=4)
+    peers = organizer, _, b, c = gather(collective, (), ("--ask",), ("--ask",))
+    amend(collective, edited(collective, tail="[optimizer]\nlearning_rate = 0.0007"))
+    b.until(lambda: [notice["lacking"] for notice in status(collective, "b")["amendments"]] == [1])
+    organizer.advances(50)
+    assert not organizer.events("amended") and "--ask" in status(collective, "b")["objection"]
+    amend(collective, "--accept", name="b")
+    c.until(lambda: "Taking a break: amendment 1 is in effect" in c.output)
+    b.advances()
+    amend(collective, "--accept", name="c")
+    c.until(lambda: len(c.events("resumed")) == 2)
+    c.advances()
+    agree(peers)
+
+
+def test_members_lift_the_pause_of_an_organizer_that_has_gone(collective):
+    collective.found(min_peers=4)
+    organizer, *members = gather(collective, *(("--address", collective.address()) for _ in range(3)))
+    amend(collective, "--pause")
+    for peer in members:
+        peer.until(lambda peer=peer: status(collective, peer.home.name)["condition"] == "paused")
+    organizer.process.kill()
+    for peer in members:
+        amend(collective, "--resume", name=peer.home.name)
+    for peer in members:
+        peer.advances()
+
+
+def _words(seed, count):
+    chance = random.Random(seed)
+    letters = "abcdefgh" if seed else "stuvwxyz"
+    return " ".join("".join(chance.choices(letters, k=chance.randint(2, 7))) for _ in range(count))
+
+
+@pytest.mark.parametrize("local_steps", [1, 3])
+def test_a_language_model_goes_on_with_other_text(collective, local_steps):
+    pytest.importorskip("torch")
+    for seed, name in enumerate(("old.txt", "new.txt")):
+        (collective.folder / name).write_text(_words(seed, 20_000 + 60_000 * seed))
+    task = {"name": "text", "data": "old.txt", "width": 16, "layers": 1, "context": 16, "batch": 4}
+    collective.found(min_peers=2, task=task | {"local_steps": local_steps})
+    peers = organizer, member = gather(collective, ("--archive",))
+    rate = "[optimizer]\nlearning_rate = 0.004"
+    assert "data" not in amend(collective, edited(collective, tail=rate)).partition("The amendment")[2]
+    member.until(lambda: member.events("amended"))
+    assert "the data is new" in amend(collective, edited(collective, "old.txt", "new.txt", rate))
+    member.until(lambda: len(member.events("amended")) == 2)
+    peers.append(newcomer := collective.join("d", *collective.invite()))
+    newcomer.until(lambda: any(event["share"] for event in newcomer.events("applied")))
+    amend(collective, "--end")
+    assert [peer.wait() for peer in peers] == [0] * 3, organizer.output
+    assert organizer.events("loss")[-1]["loss"] < 3  # On held-out text with other letters than the first.
+    last = agree(peers)[organizer.step]
+    assert "No fault found" in collective.succeed("verify", member.home)
+    assert last in collective.succeed("export", newcomer.home, collective.folder / "model.safetensors")
+
+
+SCRIPT = """
+import torch
+from swarmgrad.tasks import training_script
+from swarmgrad.tasks.script import ScriptTask
+
+@training_script
+def make(setup):
+    rows = torch.tensor([[float(x) for x in line.split()] for line in (setup.folder / "rows.txt").open()])
+    loader = torch.utils.data.DataLoader(rows, batch_size=8, shuffle=True)
+    model = torch.nn.Linear(2, 1)
+    optimizer = torch.optim.AdamW(model.parameters(), lr=0.05)
+    loss = lambda batch: ((model(batch[:, :2]) - batch[:, 2:]) ** 2).mean()
+    return ScriptTask(setup, model, loss, loader, torch.utils.data.DataLoader(rows, 50), optimizer, epochs=9)
+"""
+
+
+def test_a_script_gets_other_files_but_no_other_code(collective):
+    pytest.importorskip("torch")
+
+    def write_rows(slope):
+        points = [(random.Random(n).random(), random.Random(-n - 1).random()) for n in range(200)]
+        (collective.folder / "rows.txt").write_text("\n".join(f"{x} {y} {slope * x * y}" for x, y in points))
+
+    (script := collective.folder / "fit.py").write_text(SCRIPT)
+    write_rows(2)
+    collective.found(min_peers=2, task={"name": "fit:make", "data": "rows.txt"})
+    peers = organizer, member = gather(collective, ())
+    write_rows(-30)
+    script.write_text(SCRIPT + "OTHER = 1\n")
+    refused = collective.command("amend", edited(collective), "--home", organizer.home)
+    assert "cannot change the task's code" in refused.stderr
+    script.write_text(SCRIPT)
+    assert "the data is new" in amend(collective, edited(collective))
+    member.until(lambda: member.events("amended"))
+    peers.append(newcomer := collective.join("d", *collective.invite()))
+    newcomer.until(lambda: any(event["share"] for event in newcomer.events("applied")))
+    amend(collective, "--end")
+    assert [peer.wait() for peer in peers] == [0] * 3, organizer.output
+    assert agree(peers)[member.step] in collective.succeed("export", member.home, script.with_name("m"))

@@ -1,0 +1,61 @@
+"""Real peers go over to a release with another rule, one by one, while they train."""
+
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+import swarmgrad
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
+
+
+def next_release(folder):
+    """A copy of the package. Under its rules a step is a tenth shorter, so the models would part."""
+    package = shutil.copytree(Path(swarmgrad.__file__).parent, folder / "swarmgrad")
+    (folder / "swarmgrad-9.1.dist-info").mkdir()
+    (folder / "swarmgrad-9.1.dist-info/METADATA").write_text("Name: swarmgrad\nVersion: 9.1\n")
+    with (package / "protocol/rules/revisions.py").open("a") as file:
+        file.write(
+            "KNOWN += 1\n"
+            "UPGRADES[KNOWN] = lambda state: setattr(state, 'clock', state.clock + 10_000)\n"
+            "_divisor = View.divisor\n"
+            "View.divisor = lambda view, *given: (\n"
+            "    _divisor(view, *given) * (1.1 if view.state.revision.number >= KNOWN else 1)\n"
+            ")\n"
+        )
+    return str(folder)
+
+
+def test_the_run_goes_on_through_an_upgrade_and_a_laggard_is_told_what_to_install(collective):
+    release, names = next_release(collective.folder / "release"), ["organizer", *"abcdef"]
+    collective.found(min_peers=7, checkpoint_steps=8, task={"name": "synthetic", "floats": 50_000})
+    lines = dict(zip(names[1:], collective.invite(6), strict=True))
+    peers = {"organizer": collective.join("organizer", "--archive")}
+    peers |= {n: collective.join(n, line, "--address", collective.address()) for n, line in lines.items()}
+    lives, laggard = list(peers.values()), peers["f"]
+    laggard.advances(10)
+    for number, name in enumerate(names[:6]):
+        assert not laggard.events("upgrading")
+        peers[name].leave() if number % 2 else peers[name].process.kill()
+        peers[name].wait()
+        lives.append(peer := collective.join(name, PYTHONPATH=release))
+        peer.until(lambda peer=peer: any(event["share"] for event in peer.events("applied")))
+        peers[name] = peer
+
+    assert laggard.wait() == 2 and "install swarmgrad 9.1" in laggard.output
+    with closing(Reader(Home(laggard.home))) as reader:
+        state = reader.view().state
+        assert reader.history.block(state.height).checkpoint and state.revision.number == 2
+    assert "install swarmgrad 9.1" in collective.command("join", "--home", laggard.home).stderr
+    assert "install swarmgrad 9.1" in collective.succeed("status", "--home", laggard.home)
+    peers["a"].advances(20)
+    lives.append(laggard := collective.join("f", PYTHONPATH=release))
+    laggard.until(lambda: laggard.events("resumed") and laggard.events("applied")[-1]["share"])
+
+    hashes = {}
+    for event in (event for peer in lives for event in peer.events("applied")):
+        assert hashes.setdefault(event["step"], event["state_hash"]) == event["state_hash"]
+    assert not any(peer.events(name) for peer in lives for name in ("accused", "banned", "diverged"))
+    assert "later swarmgrad" in collective.command("verify", peers["organizer"].home).stderr
+    collective.environment["PYTHONPATH"] = release
+    assert "No fault found" in collective.succeed("verify", peers["organizer"].home)

@@ -1,0 +1,329 @@
+"""Amendments and upgrades in simulated swarms, with crashes, lost disks, newcomers and liars."""
+
+import random
+from dataclasses import replace as with_fields
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.promises import Checker
+from swarmgrad.lab.records import simulated_records
+from swarmgrad.lab.schedules import ENDLESS
+from swarmgrad.lab.simulator import Profile, Rules, Simulation
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute import horizon, upkeep
+from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.numeric.model import Model
+from swarmgrad.protocol import jobs
+from swarmgrad.protocol.disputes.stance import DESERTED_SECONDS
+from swarmgrad.protocol.lifecycle import Turn
+from swarmgrad.protocol.rules import ledger, revisions
+from swarmgrad.protocol.rules.membership.membership import deal_odds
+from swarmgrad.protocol.rules.parts.lines import RUN_ODDS
+from swarmgrad.protocol.rules.training import confirmations, gradients
+from swarmgrad.protocol.types.amendments import Change, Data, Motion, Rates
+from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.statements import Amendment, Consent, Release, Resumption
+from swarmgrad.tasks.registry import prepare_task
+
+
+def record(swarm):
+    return swarm.checker.view.state.amendments
+
+
+def slower(spec, factor=0.25):
+    return replace(Rates.of(spec), learning_rate=spec.learning_rate * factor)
+
+
+def new_rate(swarm):
+    return Change(optimizer=slower(swarm.checker.view.run.optimizer))
+
+
+def paused(swarm):
+    swarm.propose(then="pause")
+    assert swarm.run_until(lambda: record(swarm).paused_at, 60)
+    swarm.wait(5)
+    return swarm.step
+
+
+def refusal(swarm, signer, statement):
+    view = swarm.checker.view
+    with pytest.raises(Invalid) as caught:
+        ledger.check_entry(view, view.domain.sign(swarm.hosts[signer].identity, signer, bytes(8), statement))
+    return str(caught.value)
+
+
+def test_a_new_rate_holds_from_the_step_after_the_chosen_one():
+    swarm = WatchedSwarm(4, archive=True)
+    swarm.propose(new_rate(swarm), at=12)
+    swarm.advance(20 - swarm.step, swarm.hosts)
+    run, store = swarm.run, swarm.hosts[1].store
+    model = Model(run.optimizer, run.calibration.trainable, swarm.task.initial().copy())
+    for block in [block for block in swarm.checker.blocks if block.work]:
+        assert model.state_hash() == block.state_hash
+        if block.step == 13:
+            model.spec = replace(run.optimizer, learning_rate=run.optimizer.learning_rate / 4)
+        slices = [store.read(name).data for name in block.work.digests]
+        model.apply(swarm.checker.view.codec(len(slices)), slices, block.work.radii)
+
+
+@pytest.mark.parametrize("local_steps", [1, 2])
+def test_restarts_lost_disks_and_newcomers_use_the_settings_of_each_step(monkeypatch, local_steps):
+    monkeypatch.setattr(upkeep, "HISTORY_STEPS", 8)
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 8)
+    options = {"floats": 64, "local_steps": local_steps}
+    swarm = WatchedSwarm(7, rules={"checkpoint_steps": 8}, options=options)
+    swarm.advance(2)
+    old = swarm.hosts[3].store.copy()
+    local = swarm.run.task.local_optimizer
+    swarm.propose(
+        Change(optimizer=slower(swarm.run.optimizer), local_optimizer=local and slower(local)), at=11
+    )
+    swarm.advance(11 - swarm.step)
+    swarm.restart(swarm.hosts)
+    swarm.advance(3, swarm.hosts)
+    swarm.crash(swarm.hosts[3])
+    swarm.hosts[3].store = old
+    swarm.checker.rolled_back.add(3)
+    swarm.start(swarm.hosts[3])
+    swarm.advance(80, swarm.hosts)
+    swarm.restart([swarm.hosts[2]], wipe=True)
+    newcomer = swarm.join(Profile())
+    assert swarm.run_until(lambda: all(map(swarm.contributed, (newcomer, swarm.hosts[2]))), 300)
+    assert swarm.noted("snapshot", newcomer) and record(swarm).enacted == 1
+    assert not (swarm.noted("diverged") or swarm.noted("accused"))
+    assert not local or swarm.task.local_optimizer.learning_rate == local.learning_rate / 4
+
+
+@pytest.mark.parametrize(("willing", "enacted"), [(4, 0), (5, 1)])
+def test_it_takes_a_quorum_and_a_refusal_halts_nothing(willing, enacted):
+    swarm = WatchedSwarm(7)
+    for host in swarm.hosts[willing:]:
+        host.profile.consents = False
+    swarm.propose(new_rate(swarm), at=10)
+    swarm.advance(15, swarm.hosts)
+    assert (record(swarm).enacted, record(swarm).pending) == (enacted, None)
+    assert (swarm.checker.view.run.optimizer != swarm.run.optimizer) == enacted
+
+
+def test_the_ledger_refuses_what_no_amendment_may_do():
+    swarm = WatchedSwarm(4)
+    swarm.advance(5)
+    height, rates = swarm.checker.view.height, Rates.of(swarm.run.optimizer)
+
+    def refused(change, signer=0, number=1, **terms):
+        data = change if isinstance(change, bytes) else encode(change)
+        return refusal(swarm, signer, Amendment(height, Motion(number, data, **terms)))
+
+    assert "only the organizer" in refused(new_rate(swarm), signer=1)
+    assert "first to choose" in refused(new_rate(swarm), at=swarm.step + 1)
+    assert "ends at step" in refused(Change(steps=2 * ENDLESS), at=ENDLESS + 1)
+    assert "cannot end before" in refused(Change(steps=swarm.step))
+    assert "in between" in refused(new_rate(swarm), number=2)
+    assert "no rounds" in refused(Change(local_optimizer=rates))
+    assert "reads no data" in refused(Change(data=Data(0, (bytes(32),), None, 0, 0, 0, 1.0)))
+    assert "steps rise" in refused(Change(optimizer=replace(rates, schedule=((2.0, 1.0), (1.0, 1.0)))))
+    for rate in float("nan"), float("inf"), -1.0:
+        assert "malformed" in refused(Change(optimizer=replace(rates, learning_rate=rate)))
+    assert "malformed" in refused(encode([None, None, None, None, {"hostile_percent": 0}]))
+    assert "no open amendment" in refusal(swarm, 1, Consent(height, bytes(32)))
+    assert "no present pause" in refusal(swarm, 1, Resumption(height))
+    assert "stale" in refusal(swarm, 1, Release(height - 1, 2, ""))
+
+
+def test_consent_to_one_amendment_counts_for_no_other():
+    swarm = WatchedSwarm(7)
+    for host in swarm.hosts[4:]:
+        host.profile.consents = False
+    swarm.propose(new_rate(swarm))
+    swarm.advance(4)
+    name = record(swarm).pending.name
+    assert record(swarm).agreed == {0, 1, 2, 3}
+    for host in swarm.hosts:
+        host.profile.consents = host.number >= 4
+    swarm.propose(then="end")
+    swarm.advance(6)
+    assert record(swarm).agreed == {4, 5, 6} and not record(swarm).enacted
+    assert "no open amendment" in refusal(swarm, 1, Consent(swarm.checker.view.height, name))
+
+
+def test_a_longer_run_stays_within_the_odds_that_it_was_founded_with():
+    swarm = Simulation([Profile() for _ in range(4)], steps=8, archive=True)
+    checker = Checker(swarm)
+    swarm.wish(swarm.hosts[0], motion=Motion(1, encode(Change(steps=70)), at=8))
+    assert swarm.run_until(lambda: all(host.peer.finished for host in swarm.hosts), 120)
+    odds = [view.odds for view, _ in simulated_records(swarm).works()]
+    assert len(odds) == 70 and sum(odds) < RUN_ODDS
+    deals = [deal_odds(swarm.run if deal < 3 else checker.view.run, deal) for deal in range(1, 200)]
+    assert deals == [deal_odds(swarm.run, deal) for deal in range(1, 200)]
+
+
+def test_a_run_ends_at_the_chosen_step():
+    swarm = WatchedSwarm(4)
+    swarm.propose(at=9, then="end")
+    assert swarm.run_until(lambda: all(host.peer.finished for host in swarm.hosts), 60)
+    assert swarm.step == 9 and swarm.checker.view.run.optimizer == swarm.run.optimizer
+
+
+def test_a_pause_makes_no_blocks_outlasts_restarts_and_ends_with_a_new_draw():
+    swarm = WatchedSwarm(7)
+    step, before = paused(swarm), swarm.checker.view
+    swarm.wait(300)
+    assert swarm.checker.view is before
+    swarm.restart(swarm.hosts)
+    swarm.wait(30)
+    swarm.leave([swarm.hosts[6]], 60)
+    newcomer = swarm.join(Profile())
+    swarm.wait(60)
+    swarm.propose(new_rate(swarm), then="pause")
+    swarm.wait(30)
+    assert swarm.step == step and record(swarm).enacted == 2
+    swarm.propose()
+    assert swarm.run_until(lambda: not record(swarm).paused_at, 30)
+    assert swarm.checker.view.state.training.draw != before.state.training.draw
+    swarm.advance(10, [*swarm.hosts[:6], newcomer])
+
+
+def test_a_quorum_lifts_a_pause_against_the_organizer():
+    swarm = WatchedSwarm(7)
+    step = paused(swarm)
+    for host in swarm.hosts[1:5]:
+        swarm.wish(host, lifts=record(swarm).paused_at)
+    swarm.wait(60)
+    assert swarm.step == step
+    swarm.wish(swarm.hosts[5], lifts=record(swarm).paused_at)
+    swarm.advance(5, swarm.hosts)
+    step = paused(swarm)
+    swarm.wait(60)
+    assert swarm.step == step and not record(swarm).lifting
+
+
+def test_one_member_lifts_a_pause_only_once_the_organizer_has_gone():
+    swarm = WatchedSwarm(4)
+    step = paused(swarm)
+    swarm.wish(swarm.hosts[1], lifts=record(swarm).paused_at)
+    swarm.wait(1.5 * DESERTED_SECONDS)
+    assert swarm.step == step
+    swarm.crash(swarm.hosts[0], power=True)
+    swarm.advance(5, swarm.hosts[1:], DESERTED_SECONDS + 60)
+
+
+@pytest.mark.parametrize(
+    "attack", ["sign-flip", "cry-wolf", "silent", "purge", "censor", "two-blocks", "fuzz"]
+)
+def test_attackers_neither_block_amendments_nor_get_an_honest_peer_punished(attack):
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack=attack, options={"floats": 64})
+    for host in swarm.hosts[12:]:
+        host.profile.consents = False
+    swarm.propose(new_rate(swarm))
+    assert swarm.run_until(lambda: record(swarm).enacted, 120)
+    paused(swarm)
+    swarm.propose()
+    swarm.advance(6, swarm.hosts[:12])
+    assert {note["peer"] for note in swarm.noted("suspended")} <= {12, 13}
+
+
+def test_long_steps_take_an_amendment_in_their_beats():
+    swarm = WatchedSwarm(4, gradient=100)
+    swarm.advance(1, seconds=600)
+    swarm.wait(30)
+    swarm.propose(new_rate(swarm))
+    assert swarm.run_until(lambda: record(swarm).pending.passed, 45) and swarm.step == 1
+    swarm.advance(3, swarm.hosts, 2000)
+    assert [edition.after for edition in record(swarm).editions] == [3]
+
+
+@pytest.fixture
+def streaming(tmp_path, monkeypatch):
+    """A swarm that streams its data, and a change to other data."""
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
+
+    def start(hostile=(), first_step=1):
+        for seed, batches in enumerate((500, 700)):
+            (tmp_path / str(seed)).write_bytes(random.Random(seed).randbytes(2048 * batches))
+        profiles = [Profile(), *(Profile(data_bytes=400_000) for _ in range(7))]
+        for number in hostile:
+            profiles[number].parts = parts_for(
+                "sign-flip", first_step=first_step, settings={}, allies=hostile
+            )
+        swarm = Simulation(
+            profiles, steps=40, rules=Rules(shuffle_batches=16), task="records:make", options={},
+            data=[tmp_path / "0"], archive=True,
+        )  # fmt: skip
+        swarm.checker = Checker(swarm, frozenset(hostile))
+        spec = prepare_task("records:make", {}, [tmp_path / "1"], swarm.shards, 0)
+        return swarm, Data(0, spec.shards, spec.dataset, 2048 * 700, 4096, 0, 100.0)
+
+    return start
+
+
+def test_each_gradient_is_of_the_data_of_its_step(streaming):
+    swarm, data = streaming()
+    swarm.hosts[5].profile.gradient_seconds *= 6  # It has unused batches when the data changes.
+    swarm.wish(swarm.hosts[0], motion=Motion(1, encode(Change(data=data)), at=15))
+    assert swarm.run_until(lambda: swarm.checker.view.state.training.step == 16, 120)
+    swarm.crash(swarm.hosts[2])
+    swarm.start(swarm.hosts[2])
+    assert swarm.run_until(lambda: all(swarm.step_of(host) == 40 for host in swarm.hosts), 300)
+    tasks = swarm.task, Shelf(swarm.shards).load_task(data.given_to(swarm.run.task))
+    engine, later = swarm.hosts[0].engine, {}
+    for view, work in simulated_records(swarm).works():
+        model = engine.history.model_at(view.state.training.step)
+        for peer, root in confirmations.unpack(work.roots).items():
+            spec = gradients.due(view, peer, model.state_hash())
+            true = tasks[spec.step > 15].contribution(
+                model.parameters, spec.batch_seed, spec.effort, spec.step
+            )
+            assert (
+                engine._calculator.answer(true, spec).root
+                == root
+                == engine.perform(jobs.Repeat(spec, lambda: True)).root
+            )
+            if spec.step > 15:
+                later[peer, spec.draw] = data.dataset.batch(spec.batch_seed).number
+    assert len(set(later.values())) == len(later) > 150 and max(later.values()) > 500
+
+
+def test_a_lie_just_before_new_data_is_judged_by_the_old(streaming):
+    swarm, data = streaming(hostile=[7], first_step=15)
+    swarm.wish(swarm.hosts[0], motion=Motion(1, encode(Change(data=data)), at=15))
+    assert swarm.run_until(lambda: swarm.checker.view.state.training.step == 40, 300)
+    state = swarm.checker.view.state
+    assert state.trials.marks.keys() | state.membership.banned == {7}
+
+
+def test_nobody_consents_to_data_that_cannot_be_had(streaming):
+    swarm, data = streaming()
+    invented = replace(data, dataset=replace(data.dataset, root=bytes(len(data.dataset.root))))
+    swarm.wish(swarm.hosts[0], motion=Motion(1, encode(Change(data=invented)), at=15))
+    assert swarm.run_until(lambda: swarm.checker.view.state.training.step == 40, 300)
+    assert (record(swarm).count, record(swarm).enacted) == (1, 0)
+
+
+def test_new_rules_wait_for_enough_voters_and_stop_the_others_at_a_checkpoint(monkeypatch):
+    swarm = WatchedSwarm(7, rules={"checkpoint_steps": 4})
+    monkeypatch.setattr(revisions, "KNOWN", 2)
+    monkeypatch.setitem(revisions.UPGRADES, 2, lambda state: state.membership.names.update({0: "new"}))
+
+    def install(hosts, revision=2):
+        for host in hosts:
+            host.profile = with_fields(host.profile, revision=revision)
+            swarm.restart([host])
+            swarm.advance(2, [host])
+
+    install(swarm.hosts[:5])
+    install(swarm.hosts[:1], revision=1)
+    install(swarm.hosts[5:6])
+    swarm.advance(12, swarm.hosts)
+    assert swarm.checker.view.state.revision.number == 1
+    install(swarm.hosts[:1])
+    swarm.advance(16, swarm.hosts[:6])
+    stop = swarm.hosts[6].stop
+    assert stop.turn is Turn.OUTDATED and swarm.checker.blocks[stop.height - 1].checkpoint
+    assert swarm.hosts[6].store.height() == stop.height
+    assert swarm.checker.view.state.revision.applied == 2
+    install(swarm.hosts[6:])
+    assert swarm.run_until(lambda: swarm.contributed(swarm.hosts[6]), 120)
