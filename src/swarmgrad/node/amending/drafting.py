@@ -109,7 +109,7 @@ def _data(given: TaskSpec, reader: Reader, shards: Path) -> Data:
         gradient = task.gradient(parameters, batch, 1.0)
         if len(gradient) != len(parameters) or not is_finite(gradient):
             raise UserError("the run's model has no finite gradient on the new data: check the data")
-        own = summarize(gradient, task.bit_reproducible).digest
+        own = summarize(task, gradient).digest
         if custom and Twin(spec, shards, working_folder=here).repeat(parameters, batch, 0)[0].digest != own:
             raise UserError(
                 "a running peer and a new one would get different gradients from the new data: let the "

@@ -141,7 +141,6 @@ class Watcher:
         if trouble := self._home.trouble():
             return "paused", trouble
         if condition in ("starting", "training") and not self._log.fetching:
-        if condition in ("starting", "training"):
             if view.state.amendments.paused_at:
                 return "paused", PAUSED
             joined, needed = roll.size(view.state) + len(view.state.membership.waiting), view.voters_to_begin
@@ -176,7 +175,6 @@ class Watcher:
         steps = [step for step in log.steps if not step.paused][-AVERAGED_STEPS:]
         usual = median(step.seconds for step in steps) if steps else None
         seconds, gradients = fmean(step.seconds for step in steps) if steps else None, chain.gradients()
-        voters = len(view.grid.voters)
         voters, answers = len(view.grid.voters), read_answers(self._home, view.domain.run_id)
         return Overview(
             name=view.run.name,

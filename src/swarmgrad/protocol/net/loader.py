@@ -94,7 +94,7 @@ class Loader:
     def submit(self, request: Perform) -> None:
         """Pass a job on to the host, but a gradient only once its batch is here, lest it block the model."""
         spec = getattr(request.job, "spec", None)
-        if not isinstance(spec, GradientSpec) or (dataset := self._dataset_for(spec)) is None:
+        if not isinstance(spec, GradientSpec) or self._dataset_for(spec) is None:
             self._ctx.effects.append(request)
         elif self._held is None:
             self._unlisted.append(request)
