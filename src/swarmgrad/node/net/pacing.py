@@ -15,6 +15,8 @@ TIMER_S = 0.001
 _BYTES_PER_ITERATION = 4 * 2**20
 _TURN_S = 0.02
 """An urgent message waits for up to one turn, but each turn wakes the processes at both ends."""
+_LONG_TURNS, _BACKLOG_TURNS = 4, 48
+"""A turn is the first times as long while the step's blobs need so many more. Its votes come after those."""
 _CATCH_UP_S = 0.1
 
 
@@ -102,11 +104,16 @@ class Uplink:
             if self.sent_bytes >= yield_at:
                 loop.call_soon(self._give_turns, burst_s)
                 return
+            size = self._turn_bytes
             if lane == Lane.STEP and self._pace:
+                # The gauge would take a long turn's burst for a queue.
+                capped = self.gauge.bytes_per_s > self._cap
+                if capped and sum(s.outbox.queued_bytes[lane] for s in step) > _BACKLOG_TURNS * size:
+                    size *= _LONG_TURNS
                 del step[sender := min(step, key=lambda sender: sender.outbox.deadline())]
             else:
                 sender, _ = self._waiting[lane].popitem(last=False)
             # Under a cap, bulk data that rode along would delay other links' urgent messages.
-            sender.write_some(self._turn_bytes, lane if self._pace else Lane.BACKGROUND)
+            sender.write_some(size, lane if self._pace else Lane.BACKGROUND)
             self.request_turn(sender)
         self._scheduled = False
