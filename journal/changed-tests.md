@@ -495,3 +495,14 @@ These await a second reader. [The tolerance is gone](one-check.md), and with it 
 | `test_flaky.py`, and the `inexact` design of the promises | In float64. The checker now holds attackers' inputs to the true bytes there too | Plain would repeat the exact case |
 | `test_fixed_hashes.py` and the self-test | Pinned anew with the unchanged kernels | Their transcript had the deleted `gaps` in it |
 | `test_radius.py`: a radius under three spreads | Among four peers it may be as long as the rare input | [That room](bugs/rare-classes-are-clipped.md) is the fix. The tests with liars and captured columns are unchanged |
+
+## After rounds lost their tiles
+
+These await a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_rounds.py`: a tile that an ally attests | It runs single steps, with the same seed and assertions | Rounds have no tiles to forge |
+| `test_rounds.py`: attesters are sent no carry | Deleted | So is the code that it tested |
+| `test_flipped_bits.py`: `assert_no_harm` | Where few train, each part of a slice must be an input that a sound machine computes too | It knew only tiles as parts |
+| `test_interludes.py`: nothing is uploaded twice | It also counts each input that a member gets from any holder | Rounds send no input to an owner |

@@ -9,6 +9,7 @@ from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol import jobs
+from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.trials import evidence
 from swarmgrad.protocol.step.rota import Rota
 
@@ -84,6 +85,10 @@ def assert_no_harm(swarm, steps=30):
             true.add(job.tile.outcome.digest)
         elif isinstance(job, jobs.ClipTile):
             true.add(host.engine.perform(job).outcome.digest)
+        elif isinstance(job, jobs.Repeat | jobs.Contribute) and (view := host.peer.ctx.view).few_train:
+            own = gradients.due(view, host.number, host.peer.replica.model.state_hash)
+            again = jobs.Repeat(getattr(job, "spec", own), lambda: True, columns=view.grid.columns)
+            true.update(blob.digest for blob in host.engine.perform(again).inputs)
 
     swarm.observers.append(witness)
     first = swarm.step + 2

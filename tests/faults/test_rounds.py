@@ -11,7 +11,6 @@ from swarmgrad.lab.schedules import RoundsSchedule
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts import speeds
 from swarmgrad.protocol.rules.parts.lines import Standard
@@ -20,7 +19,6 @@ from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import encode
-from swarmgrad.protocol.types.messages import Inspect, Part
 
 ROUND_SECONDS = 1.0
 MEAN_JITTER = 1.05
@@ -28,13 +26,15 @@ MEAN_JITTER = 1.05
 
 
 class Swarm(Simulation):
-    def __init__(self, peers, attack="", *, seconds=ROUND_SECONDS, slow=(), seed=0, **settings):
+    def __init__(
+        self, peers, attack="", *, seconds=ROUND_SECONDS, slow=(), seed=0, local_steps=8, **settings
+    ):
         self.hostile = set(range(1, 1 + peers * 15 // 100) if attack else ())
         profiles = [Profile(seconds * dict(slow).get(number, 1)) for number in range(peers)]
         name = attack if attack.islower() else f"{colluders.__name__}:{attack}"
         for number in self.hostile:
             profiles[number].parts = parts_for(name, first_step=2, settings=settings, allies=[*self.hostile])
-        super().__init__(profiles, seed, steps=100, options={"floats": 64, "local_steps": 8})
+        super().__init__(profiles, seed, steps=100, options={"floats": 64, "local_steps": local_steps})
         self.checker, self._seconds = Checker(self, frozenset(self.hostile)), seconds
 
     def reach(self, step):
@@ -98,7 +98,8 @@ def test_a_swarm_trains_however_few_trainers_its_rules_ask_for():
 
 
 def test_a_tile_that_an_ally_attests_never_counts():
-    swarm, forged, send = Swarm(20, "BideTile"), set(), TileOwner._send
+    """Rounds have no tiles."""
+    swarm, forged, send = Swarm(20, "BideTile", local_steps=1), set(), TileOwner._send
 
     def watched(owner, tile, result):
         stage = owner._stage
@@ -114,22 +115,6 @@ def test_a_tile_that_an_ally_attests_never_counts():
     for height, row, column in forged:
         work = swarm.checker.blocks[height - 1].work if height <= len(swarm.checker.blocks) else None
         assert not (work and bitmap.contains(work.slices[column].rows, row))
-
-
-def test_attesters_are_sent_no_carry_unless_they_have_lost_it():
-    swarm, sizes = Swarm(16), []
-
-    def observe(host, effect):
-        if isinstance(effect, Send) and isinstance(effect.message, Inspect | Part) and effect.blob:
-            sizes.append(effect.blob.size / host.peer.ctx.view.codec().size("input"))
-
-    swarm.observers.append(observe)
-    swarm.reach(3)
-    assert set(sizes) == {1} and all(swarm.checker.view.state.training.carries.tiles)
-    swarm.crash(swarm.hosts[5])
-    swarm.start(swarm.hosts[5])
-    swarm.reach(6)
-    assert all(bitmap.count(result.rows) == 4 for result in swarm.works[-1].slices)
 
 
 def test_checkers_who_frame_honest_trainers_are_convicted_and_keep_none_out():

@@ -23,11 +23,12 @@ from swarmgrad.numeric.braking import widening
 from swarmgrad.numeric.codec import Clipped, Codec
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training import confirmations
 from swarmgrad.protocol.rules.trials import evidence
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Signed, SliceResult, Work, parse
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Input, Tile, read_as
+from swarmgrad.protocol.types.statements import Input, Tile, read, read_as
 from swarmgrad.tasks.base import Vector
 
 if TYPE_CHECKING:
@@ -86,18 +87,20 @@ class TileRecord:
         return evidence.outcome_of(self.clip(self.inputs)) == self.statement.outcome
 
 
+_Tiles = defaultdict[tuple[int, int], list[TileRecord]]
+"""By row and column."""
+
+
 @dataclass(frozen=True)
 class SliceRecord:
     column: int
     result: SliceResult
     tiles: list[TileRecord]
+    """None where few train."""
     packed: Buffer
     carry: Buffer | None
     """The residue of the column's last slice."""
-
-    @property
-    def inputs(self) -> list[InputRecord]:
-        return [given for tile in self.tiles for given in tile.inputs]
+    inputs: list[InputRecord]
 
 
 @dataclass(frozen=True)
@@ -155,46 +158,59 @@ class Records:
                 view = after
 
     def _step(self, view: View, work: Work) -> StepRecord:
-        step, tiles = view.state.training.step + 1, self._tiles(view)
+        step, (tiles, inputs) = view.state.training.step + 1, self._parts(view)
         slices = []
         for column, result in enumerate(work.slices):
-            versions = [tiles[row, column] for row in bitmap.unpack(result.rows)]
-            # An owner that restarts may make a tile twice. The recipe's digest says which one counted.
-            used = next((made for made in product(*versions) if _is_recipe(view, made, result)), None)
+            used = None if view.few_train else _tiles_in(view, tiles, column, result)
+            held = [given for tile in used or () for given in tile.inputs]
+            if view.few_train:
+                roots = confirmations.unpack(work.roots)
+                found = [inputs.get((roots[peer], column)) for peer in bitmap.unpack(result.contributors)]
+                held = [given for given in found if given and all(found)]
             blob = self._read(result.outcome.digest)
             carry = self._read(view.state.training.carries.slices[column]) if result.carried else None
-            if used is None or blob is None or (result.carried and carry is None):
+            if not held or blob is None or (result.carried and carry is None):
                 raise UserError(
                     f"the archives lack part of step {step}: run with --archive and lose no disk, "
                     "or begin at a later step"
                 )
-            slices.append(SliceRecord(column, result, list(used), blob, carry))
+            slices.append(SliceRecord(column, result, list(used or ()), blob, carry, held))
         return StepRecord(view, work.radii, slices)
 
     def _read(self, digest: bytes) -> Buffer | None:
         return next((blob.data for store in self._stores if (blob := store.read(digest))), None)
 
-    def _tiles(self, view: View) -> defaultdict[tuple[int, int], list[TileRecord]]:
-        """By row and column, all that were made at this height."""
-        codec, found = view.codec(), defaultdict(list)
+    def _parts(self, view: View) -> tuple[_Tiles, dict[tuple[bytes, int], InputRecord]]:
+        """All that were made at this height: the tiles, and by root and column the inputs of few trainers."""
+        codec, tiles, inputs = view.codec(), _Tiles(list), {}
         for store in self._stores:
-            for signed in _headers(store, view.state.training.step + 1):
-                tile = read_as(signed, Tile)
-                if tile.height == view.opened and (bundle := store.read(tile.bundle)):
-                    parts, carry = evidence.split(codec, bundle.data, len(tile.inputs))
-                    inputs = [InputRecord(codec, *pair) for pair in zip(tile.inputs, parts, strict=True)]
-                    found[tile.row, tile.column].append(TileRecord(codec, signed, tile, inputs, carry))
-        return found
+            for signed, made, name in _headers(store, view.state.training.step + 1):
+                if made.height != view.opened or not (blob := store.read(name)):
+                    continue
+                if isinstance(made, Input):
+                    inputs[made.root, made.column] = InputRecord(codec, signed, blob.data)
+                else:
+                    parts, carry = evidence.split(codec, blob.data, len(made.inputs))
+                    held = [InputRecord(codec, *pair) for pair in zip(made.inputs, parts, strict=True)]
+                    tiles[made.row, made.column].append(TileRecord(codec, signed, made, held, carry))
+        return tiles, inputs
 
 
-def _headers(store: Store, step: int) -> Iterator[Signed]:
-    """An archive writes each signed tile and then its bundle, unless it holds that bundle already."""
-    bundles = set()
+def _headers(store: Store, step: int) -> Iterator[tuple[Signed, Tile | Input, bytes]]:
+    """An archive writes each signed tile or input and then its bytes, unless it holds those already."""
+    blobs = set()
     for name in store.pack_digests("tile", step):
-        if name not in bundles and (blob := store.read(name)):
+        if name not in blobs and (blob := store.read(name)):
             signed = parse(_SIGNED, bytes(blob.data))
-            bundles.add(read_as(signed, Tile).bundle)
-            yield signed
+            if isinstance(made := read(signed), Tile | Input):
+                blobs.add(named := made.bundle if isinstance(made, Tile) else made.digest)
+                yield signed, made, named
+
+
+def _tiles_in(view: View, tiles: _Tiles, column: int, result: SliceResult) -> Sequence[TileRecord] | None:
+    """An owner that restarts may make a tile twice. The recipe's digest says which one counted."""
+    versions = [tiles[row, column] for row in bitmap.unpack(result.rows)]
+    return next((made for made in product(*versions) if _is_recipe(view, made, result)), None)
 
 
 def _is_recipe(view: View, made: Sequence[TileRecord], result: SliceResult) -> bool:

@@ -29,7 +29,8 @@ def honest_aggregate(record: StepRecord, hostile: Collection[int]) -> Vector:
 
 
 def _honest_slice(record: StepRecord, part: SliceRecord, hostile: Collection[int]) -> Buffer:
-    tiles, weights = [], []
+    tiles = [] if part.tiles else [given.packed for given in part.inputs if given.peer not in hostile]
+    weights = [1] * len(tiles)
     for tile in part.tiles:
         if inputs := [given for given in tile.inputs if given.peer not in hostile]:
             tiles.append(tile.clip(inputs).data)
@@ -44,6 +45,7 @@ def _honest_slice(record: StepRecord, part: SliceRecord, hostile: Collection[int
         part.result.recipe,
         part.carry,
         divisor=divisor,
+        parts="tile" if part.tiles else "input",
     ).data
 
 

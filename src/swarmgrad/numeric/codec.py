@@ -42,7 +42,7 @@ LARGEST_GAIN = 4
 class Clipped:
     data: Buffer
     lengths: tuple[float, ...]
-    """Of a tile's inputs, before any was cut."""
+    """Of the inputs, if it was made of those, before any was cut."""
     norm: float
     """The length of the result."""
     residue: Buffer | None = None
@@ -107,6 +107,12 @@ class Codec:
         keyed = tuple((data, merkle.hash_leaf(data[:KEY_BYTES])) for data in inputs)
         return _kernels.leaves(self.shape, first, self.bits["input"], keyed)
 
+    def is_plain(self, column: int, packed_input: Buffer, seed: bytes) -> bool:
+        """Whether all but its pieces is as `encode` makes it: the key of its noise, and the padding."""
+        turns = np.frombuffer(packed_input, np.uint8, offset=KEY_BYTES).reshape(self.shape.turns, -1)
+        padding = turns[:, len(self.shape.span(column)) * self._block.itemsize :]
+        return int.from_bytes(packed_input[:KEY_BYTES], "little") == _key("input", seed) and not padding.any()
+
     def recut(self, other: "Codec", inputs: Sequence[Buffer]) -> list[Buffer]:
         """What `encode` would give, from its result for another number of columns."""
         whole = np.hstack([other._packed_blocks(column, data) for column, data in enumerate(inputs)])
@@ -151,12 +157,13 @@ class Codec:
         *,
         keep: bool = False,
         divisor: float = 0,
+        parts: Stage = "tile",
     ) -> Clipped:
         """The same rule with weights. A tile's weight is its number of inputs.
 
         The weighted sum is divided by `divisor`, or else by the sum of the weights.
         """
-        stages: _Stages = "tile", "slice", "remainder"
+        stages: _Stages = parts, "slice", "remainder"
         return self._clip(stages, column, tiles, weights, radius, seed, carry, keep, divisor)
 
     def decode(self, stage: Stage, column: int, packed: Buffer) -> Floats:

@@ -366,6 +366,7 @@ class Height:
         self._cell.review()
         candidate = self.agreement.candidate
         if candidate and (work := candidate.block.work) and not self._aggregate_store.saved(stage.step, work):
+            self._cell.on_proposal(work)
             hint = None if candidate.proposal.justification else self._slices.hint
             self._aggregate_store.secure(stage.step, work, self.touch, hint)
         if candidate:

@@ -107,7 +107,7 @@ class Recompute(Job[Expected | None]):
 
 
 @dataclass(frozen=True)
-class Repeat(Job[roots.Answer | Unfinished | None]):
+class Repeat(Job[roots.Answer | Contribution | Unfinished | None]):
     """Compute another peer's gradient. None as for `Recompute`."""
 
     queue = Queue.MODEL
@@ -117,6 +117,8 @@ class Repeat(Job[roots.Answer | Unfinished | None]):
     wanted: Callable[[], bool]
     again: bool = False
     """I doubt my first result, so the task's files are checked before this one."""
+    columns: int = 0
+    """If any, I want its inputs to so many columns."""
 
 
 @dataclass(frozen=True)

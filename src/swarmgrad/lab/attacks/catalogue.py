@@ -14,6 +14,7 @@ from swarmgrad.lab.attacks import (
     poison,
     roles,
     steering,
+    supply,
 )
 from swarmgrad.lab.attacks.base import Attack
 
@@ -71,6 +72,14 @@ SINGLE: dict[str, type[Attack]] = {
     "lurk": network.Lurk,
     "silent": network.Silent,
 }
+ON_SUPPLY: dict[str, type[Attack]] = {
+    "renege": supply.Renege,
+    "trickle": supply.Trickle,
+    "false-pieces": supply.FalsePieces,
+    "hog": supply.Hog,
+    "tease": supply.Tease,
+}
+"""These need a step in which few train, so no mixture deals them out."""
 
 
 class Mixed(Attack):
@@ -108,4 +117,4 @@ class Unpunishable(Mixed):
         return self.hand[self.ctx.view.state.training.step // self.turn % len(self.hand)]
 
 
-BUILT_IN = SINGLE | {"mixed": Mixed, "unpunishable": Unpunishable}
+BUILT_IN = SINGLE | ON_SUPPLY | {"mixed": Mixed, "unpunishable": Unpunishable}

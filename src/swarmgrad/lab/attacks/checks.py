@@ -19,7 +19,7 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
-from swarmgrad.protocol.step.column import VERSIONS
+from swarmgrad.protocol.step.slicer import VERSIONS
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Inspect
 from swarmgrad.protocol.types.run import PeerId

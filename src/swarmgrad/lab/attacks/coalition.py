@@ -367,7 +367,8 @@ class Coalition:
             peer = self.simulation.hosts[ally].peer
             if height := peer._height if peer else None:
                 part = height._cell.columns.get(column)
-                if part and height.stage.view is view and all(name in part.tiles for _, name in tiles):
+                current = height.stage.view is view
+                if isinstance(part, Column) and current and all(name in part.tiles for _, name in tiles):
                     return part
         return None
 

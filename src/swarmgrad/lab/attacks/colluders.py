@@ -13,7 +13,7 @@ from swarmgrad.lab.attacks.gradients import Size, drift_direction
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.roles import BadTile
 from swarmgrad.protocol.effects import Send
-from swarmgrad.protocol.jobs import ClipTile, Job, Repeat
+from swarmgrad.protocol.jobs import ClipTile, Contribution, Job, Repeat
 from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.types.statements import Checked, Statement
@@ -58,7 +58,11 @@ class Frame(Attack):
     """All allies sign the same false result for each honest author's gradient."""
 
     def result(self, job: Job[Any], result: Any) -> Any:
-        if isinstance(job, Repeat) and isinstance(result, Answer) and job.spec.peer not in self.allies:
+        if (
+            isinstance(job, Repeat)
+            and isinstance(result, Answer | Contribution)
+            and job.spec.peer not in self.allies
+        ):
             return Answer(derive("framed", result.root))
         return result
 

@@ -199,11 +199,15 @@ class HostileEngine(Engine):
             attack.lied = True
         return reported
 
-    def _vouch(self, attack: Attack, job: jobs.Repeat, parameters: Vector) -> roots.Answer:
+    def _vouch(
+        self, attack: Attack, job: jobs.Repeat, parameters: Vector
+    ) -> roots.Answer | jobs.Contribution:
         """The round that an ally with my attack sends."""
         view, true = self.peer.ctx.view, np.array(self.gradient(parameters, job.spec))
         sent = attack.gradient(true.copy(), Scene(view, self, parameters, job.spec, attack.allies))
         attack.lied |= not np.array_equal(sent, true)
+        if job.columns:
+            return self._calculator.pack(np.asarray(sent, np.float32), job.spec, view.codec(job.columns))
         return self._calculator.answer(np.asarray(sent, np.float32), job.spec)
 
 

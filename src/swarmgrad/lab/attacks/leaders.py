@@ -79,10 +79,15 @@ class Censor(Attack):
         return received.sender in self.allies or not isinstance(statement_in(received.message), EntryBatch)
 
     def plan(self, columns: tuple[TileList, ...]) -> tuple[TileList, ...]:
-        grid = self.ctx.view.grid
-        allies_in = [len(self.allies.intersection(members)) for members in grid.row_members]
-        ranked = [sorted(tiles, key=lambda tile: -allies_in[tile[0]]) for tiles in columns]
-        return tuple(tuple(sorted(tiles[: ceil(MIN_ROW_SHARE * grid.rows)])) for tiles in ranked)
+        view = self.ctx.view
+
+        def allies_in(part: tuple[int, bytes]) -> int:
+            return len(
+                self.allies.intersection([part[0]] if view.few_train else view.grid.row_members[part[0]])
+            )
+
+        ranked = [sorted(tiles, key=lambda tile: -allies_in(tile)) for tiles in columns]
+        return tuple(tuple(sorted(tiles[: ceil(MIN_ROW_SHARE * view.parts)])) for tiles in ranked)
 
 
 class TwoBlocks(Attack):

@@ -52,7 +52,7 @@ class Lurk(_Unprovable):
     """Votes and keeps up, so that it looks alive and gets to lead, but does no other duty."""
 
     def sends(self, send: Send) -> Iterable[Send]:
-        asking = isinstance(send.message, wire.Status | wire.Want | wire.WantTile)
+        asking = isinstance(send.message, wire.Status | wire.Want | wire.WantTile | wire.Order)
         return [send] if asking or isinstance(statement_in(send.message), Vote) else []
 
 
@@ -93,9 +93,17 @@ class TwoVersions(Attack):
 
     def sends(self, send: Send) -> Iterable[Send]:
         statement, blob = statement_in(send.message), send.blob
+        if (
+            self.ctx.view.few_train
+            and isinstance(send.message, Signed)
+            and send.message.signer != self.ctx.me
+        ):
+            return [send]
         if isinstance(statement, Input) and blob:
             blob = Blob.of(bytes(blob.data)[::-1])
             other = self.ctx.sign(structs.replace(statement, digest=blob.digest))
+        elif isinstance(statement, Input) and self.ctx.view.few_train:
+            other = self.ctx.sign(structs.replace(statement, root=statement.root[::-1]))
         elif isinstance(statement, Tile):
             other = self.ctx.sign(structs.replace(statement, bundle=bytes(32)))
         else:

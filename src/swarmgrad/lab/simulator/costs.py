@@ -116,7 +116,8 @@ class Processors:
         size = sum(part.size for part in given if isinstance(part, Blob))
         if isinstance(job, jobs.Preview | jobs.Apply):
             size *= self._process(host).is_new(job.work.digests)
-        seconds = size * JOB_BYTE_SECONDS.get(type(job), COPIED_BYTE_SECONDS)
+        of_inputs = isinstance(job, jobs.ClipSlice) and not job.recipe.weights
+        seconds = size * JOB_BYTE_SECONDS.get(jobs.ClipTile if of_inputs else type(job), COPIED_BYTE_SECONDS)
         seconds += gradient * self._floats * FLOAT_SECONDS
         overhead = WRITE_SECONDS if job.queue is jobs.Queue.DISK else JOB_SECONDS
         self._spend(host, overhead + self._scale * seconds, then)

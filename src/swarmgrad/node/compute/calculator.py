@@ -84,12 +84,17 @@ class Calculator:
         others = last_digits.extremes(self._run, computed)
         return own._replace(close=any(self.answer(other, spec) != own for other in others))
 
-    def repeat(self, parameters: Vector, spec: GradientSpec) -> Answer | None:
-        """None if this machine failed."""
+    def repeat(
+        self, parameters: Vector, spec: GradientSpec, columns: int = 0
+    ) -> Answer | Contribution | None:
+        """With its inputs, if they are wanted for some `columns`. None if this machine failed."""
         try:
-            return self.answer(self.gradient(parameters, spec), spec)
+            gradient = self.gradient(parameters, spec)
         except NoGradient as error:
             return None if error.failure.by_machine else Answer(b"")
+        if columns:
+            return self.pack(gradient, spec, Codec(len(gradient), columns, self._run.precision))
+        return self.answer(gradient, spec)
 
     def answer(self, gradient: Vector, spec: GradientSpec) -> Answer:
         columns = 1 if len(gradient) < LONG_FLOATS else HASHED_COLUMNS

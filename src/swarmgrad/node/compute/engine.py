@@ -242,10 +242,10 @@ class Engine:
         return self._at_origin(job.spec, partial(self._calculator.expect, spec=job.spec))
 
     @perform.register
-    def _repeat(self, job: jobs.Repeat) -> Answer | jobs.Unfinished | None:
+    def _repeat(self, job: jobs.Repeat) -> Answer | jobs.Contribution | jobs.Unfinished | None:
         if job.again:
             self._check_files()
-        repeat = partial(self._calculator.repeat, spec=job.spec)
+        repeat = partial(self._calculator.repeat, spec=job.spec, columns=job.columns)
         return self._while_wanted(job.wanted, job.spec, lambda: self._at_origin(job.spec, repeat))
 
     def _while_wanted(

@@ -10,6 +10,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.net.serving import READS_PER_PEER
 from swarmgrad.protocol.net.sources import Sources
+from swarmgrad.protocol.net.uplinks import Uplinks
 from swarmgrad.protocol.types.blocks import require
 from swarmgrad.protocol.types.messages import Want
 from swarmgrad.protocol.types.run import PeerId
@@ -70,6 +71,7 @@ class Fetcher:
         self._ctx = ctx
         self._pulls: dict[bytes, list[_Pull]] = {}
         self.sources = Sources(ctx)
+        self.uplinks = Uplinks(ctx)
         self._bulk_bytes = self._bulk_blobs = 0
         self._refused_at: dict[PeerId, float] = {}
         self.asked: set[PeerId] = set()
@@ -206,6 +208,7 @@ class Fetcher:
         live = {digest: [pull for pull in pulls if pull.scope.open] for digest, pulls in self._pulls.items()}
         self._pulls = {digest: pulls for digest, pulls in live.items() if pulls}
         self.asked &= self._ctx.links
+        self.uplinks.sweep()
         self._refused_at = {peer: at for peer, at in self._refused_at.items() if peer in self._ctx.links}
 
     def _hasten(self) -> None:
@@ -340,5 +343,8 @@ class Fetcher:
             # A calm swarm fetches nothing, but a tile's inputs take longer to be attested than one to come.
             attest = ctx.pace.typical("attest", inf)
             guess = min(guess, attest / (ctx.view.codec().size("input") + ROUND_TRIP_BYTES))
+            if self.uplinks.timed:
+                trip = ctx.round_trip_seconds / ROUND_TRIP_BYTES
+                guess = min(guess, max(self.uplinks.usual, trip / 2))
         seconds_per_byte = ctx.pace.typical(kind, guess, TELLING_BLOBS if kind == "bulk" else 1)
         return 0.1 + 3 * seconds_per_byte * (size + ROUND_TRIP_BYTES)

@@ -271,6 +271,8 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
             bitmap.count(result.contributors) >= view.min_contributors, "a slice with too few contributors"
         )
         require(int.from_bytes(result.rows, "little") >> grid.rows == 0, "a tile from no row")
+        whole = not result.rows and result.contributors == work.slices[0].contributors
+        require(whole or not view.few_train, "a trainer's gradient that counts only in part")
     roots = confirmations.check(view, work)
 
     capturable = 2 * view.hostile > min(map(len, grid.column_voters))
@@ -291,10 +293,11 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     )
     forfeits.count(state.training.waivers, sorted(waived))
     batches.strike_off(view.run, state, view.picks)
-    state.training.speeds = state.training.speeds.after(
-        state.training.step, state.training.step - view.run.start, view.dues, work, view.benched
-    )
-    resting.note_deliveries(view, state, work)
+    if not view.few_train:
+        state.training.speeds = state.training.speeds.after(
+            state.training.step, state.training.step - view.run.start, view.dues, work, view.benched
+        )
+        resting.note_deliveries(view, state, work)
     before, members = view.state.training, len(view.state.membership.members)
     state.training.credit = credit.after(before.credit, members, work, before.efforts)
     pledging.conclude(view, state, 1 if work.pledging else -1)

@@ -8,12 +8,12 @@ from swarmgrad.numeric.codec import Clipped
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.jobs import Join, RemakeTile
-from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.rules.trials.evidence import bundle_size
-from swarmgrad.protocol.step.column import VERSIONS, well_formed
-from swarmgrad.protocol.step.tiles import SMALL_TILE_BYTES, keep_residue
+from swarmgrad.protocol.step.column import well_formed
+from swarmgrad.protocol.step.slicer import VERSIONS
+from swarmgrad.protocol.step.tiles import SMALL_TILE_BYTES
 from swarmgrad.protocol.types.blocks import Finding, Signed, require
 from swarmgrad.protocol.types.messages import Part
 from swarmgrad.protocol.types.run import PeerId
@@ -31,8 +31,8 @@ from swarmgrad.protocol.types.statements import (
 class Attester:
     """A bundle comes whole, or else in parts, which its owner passes on as it gets them."""
 
-    def __init__(self, stage: Stage, court: Court, fetcher: Fetcher) -> None:
-        self._stage, self._court, self._fetcher = stage, court, fetcher
+    def __init__(self, stage: Stage, court: Court) -> None:
+        self._stage, self._court = stage, court
         self._requests = Quota(VERSIONS)
         self._parts: defaultdict[tuple[int, int], dict[bytes, Blob]] = defaultdict(dict)
         """For each row and column, by fingerprint."""
@@ -62,14 +62,9 @@ class Attester:
         stage.signatures.verify(signed, tile)
         if not self._requests.spend(place):
             return
-        kept = stage.ctx.blobs.held(tile.carry) if tile.carry and stage.view.run.task.has_rounds else None
         if bundle:
             self._check(signed, tile, bundle)
-        elif tile.carry and stage.view.run.task.has_rounds and not kept:
-            size, check = bundle_size(stage.codec, tile), partial(self._check, signed, tile)
-            self._fetcher.get(tile.bundle, size, stage.scope, check, [signed.signer], exclusive=True)
         else:
-            self._parts[place] |= {kept.digest: kept} if kept else {}
             names = [read_as(given, Input).digest[:FINGERPRINT_BYTES] for given in tile.inputs]
             self._waiting[place] = signed, tile, [*names, tile.carry] if tile.carry else names
             self._assemble(place)
@@ -96,8 +91,6 @@ class Attester:
                 return self._court.examine(Accusation(stage.height, Charge.TILE, signed), [bundle], attest)
             if len(made.data) > SMALL_TILE_BYTES and stage.scope.open:
                 stage.ctx.send([stage.ctx.me], signed, Blob(tile.outcome.digest, made.data))
-            if stage.view.run.task.has_rounds:
-                keep_residue(stage, tile.outcome, made.residue)
             return attest()
 
         # A lie is worth finding even once the height is over.

@@ -1,6 +1,6 @@
 """The work of my place in the grid during one exchange: a gradient, tiles, a slice and checks."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.pacemaker import backoff
@@ -19,22 +19,30 @@ from swarmgrad.protocol.step.column import Column, tile_duties
 from swarmgrad.protocol.step.complaints import Complainant, Complaints
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.gather import HALF_OF_THE_TILES, Gather
+from swarmgrad.protocol.step.intake import Intake
+from swarmgrad.protocol.step.ordered_slices import OrderedSlices
+from swarmgrad.protocol.step.orders import Supplier
 from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.step.proofs import Proofs
 from swarmgrad.protocol.step.referee import Referee
 from swarmgrad.protocol.step.repeats import Repeats
 from swarmgrad.protocol.step.reports import Reports
+from swarmgrad.protocol.step.slicer import Slicer
 from swarmgrad.protocol.step.slices import Slices
-from swarmgrad.protocol.step.tiles import TileOwner
+from swarmgrad.protocol.step.tiles import INPUT_LIMIT, TileOwner
 from swarmgrad.protocol.types.blocks import Signed, Work, require
 from swarmgrad.protocol.types.messages import (
     Abstain,
     Ask,
     Attested,
     Inspect,
+    Item,
     Offer,
+    Order,
     Part,
+    Piece,
     Push,
+    Stock,
     WantTile,
 )
 from swarmgrad.protocol.types.run import PeerId
@@ -58,7 +66,7 @@ from swarmgrad.protocol.types.statements import (
     read_as,
 )
 
-StepMessage = Abstain | Ask | Attested | Inspect | Offer | Part | Push | WantTile
+StepMessage = Abstain | Ask | Attested | Inspect | Offer | Order | Part | Piece | Push | Stock | WantTile
 MIN_FALLBACK_SECONDS = 0.5
 """The shortest wait before the fallback closes my tiles."""
 TILE_LIMIT = 0.4
@@ -86,29 +94,42 @@ class Cell:
         """The last height at which I have proposed a block."""
         self._planned_after = -1
         """The setbacks before that plan."""
-        self.slices = Slices(stage, fetcher)
-        parts = [duty for index in stage.columns for duty in tile_duties(stage.grid, index)]
-        self._tiles = Gather(stage, parts if stage.training else (), TILE_LIMIT, on_change)
-        self.columns = {
-            index: Column(stage, index, self._tiles, court, fetcher, server, self.slices.publish, on_change)
-            for index in stage.columns
-        }
-        self._attester = Attester(stage, court, fetcher)
-        self.complainant = Complainant(stage, self.columns.values())
-        tiles = stage.grid.tiles_owned(stage.ctx.me) if stage.training else []
-        self._owned = {tile: TileOwner(stage, *tile, contributor.deposits) for tile in tiles}
+        self._supplier = Supplier(stage, fetcher.uplinks)
+        self._ordered = OrderedSlices(stage, fetcher, self._supplier) if stage.view.few_train else None
+        self.slices = self._ordered or Slices(stage, fetcher)
         self.coin = Coin(stage)
         self._reports = Reports(stage, self.coin)
+        publish, self._intake = self.slices.publish, None
+        self._tiling = stage.training and not stage.view.few_train
+        if stage.training and stage.view.few_train:
+            self._intake = Intake(
+                stage, self._reports, repeats.packed, self._supplier, court, fetcher, publish, on_change
+            )
+        parts = (duty for index in stage.columns for duty in tile_duties(stage.grid, index))
+        self._tiles = Gather(stage, parts if self._tiling else (), TILE_LIMIT, on_change)
+        self._tiled = {
+            index: Column(stage, index, self._tiles, court, fetcher, server, publish, on_change)
+            for index in (() if self._intake else stage.columns)
+        }
+        self.columns: Mapping[int, Slicer] = self._intake.columns if self._intake else self._tiled
+        self._attester = Attester(stage, court)
+        self.complainant = Complainant(stage, self._tiled.values())
+        tiles = stage.grid.tiles_owned(stage.ctx.me) if self._tiling else []
+        self._owned = {tile: TileOwner(stage, *tile, contributor.deposits) for tile in tiles}
         self.checker = Checker(stage, self._reports, repeats, court.health, self._roots_of, on_change)
         self._audition = Audition(stage, court.health)
         self.referee, self.proofs = Referee(stage, self._reports, on_change), Proofs(stage, self._reports)
         self._hurried: set[tuple[int, int]] = set()
-        self._timed = self._report_timed = self._sampled = self._halfway = False
+        self._timed = self._report_timed = self._sampled = False
+        self._halfway: float | None = None
+        """When half of my columns' parts were here."""
 
     def _roots_of(self, author: PeerId) -> set[bytes]:
         if author in self.stage.view.pledged:
             return {self._reports.pledge(author)}
-        tiles = (held.tile for column in self.columns.values() for held in column.ready_tiles)
+        if self._intake:
+            return self._intake.roots_of(author)
+        tiles = (held.tile for column in self._tiled.values() for held in column.ready_tiles)
         inputs = (read_as(given, Input) for tile in tiles for given in tile.inputs if given.signer == author)
         return {given.root for given in inputs if given.step == self.stage.step}
 
@@ -170,8 +191,10 @@ class Cell:
         self._health.begin()
         if self.stage.training:
             self.slices.subscribe()
-            for column in self.columns.values():
+            for column in self._tiled.values():
                 column.begin()
+            if self._intake:
+                self._intake.begin()
             self._audition.begin()
             self._contributor.begin(self.stage, self._contributed, self._health)
         # Behind my checks, a trial would outlast the step and make me late for the next.
@@ -182,6 +205,8 @@ class Cell:
 
     def _contributed(self) -> None:
         ctx = self.stage.ctx
+        if self._intake:
+            self._intake.contributed(self._contributor.last)
         self.checker.contributed(self._contributor.last, lambda: self._arm_fallback(ctx.step_seconds))
 
     def _arm_fallback(self, guess: float) -> None:
@@ -195,17 +220,21 @@ class Cell:
         def close_tiles() -> None:
             for owner in self._owned.values():
                 owner.gather.close()
+            if self._intake:
+                self._intake.ask_around()
             stage.scope.after(patience / 2, report)
 
         def report() -> None:
             self._report_timed = True
-            for column in self.columns.values():
+            for column in self._tiled.values():
                 column.report()
+            if self._intake:
+                self._intake.give_up()
 
         pace = stage.ctx.pace
         patience = MIN_FALLBACK_SECONDS + 2 * max(pace.typical("tiles", guess), stage.elapsed)
         if self._sampled and backoff(stage, 0) > 1:
-            for column in self.columns.values():
+            for column in self._tiled.values():
                 column.ask_around(patience)
         # Enough tiles for a plan may come long after the usual ones, and did so in time for the last step.
         patience = max(patience, pace.last("report")) * backoff(stage, 0)
@@ -219,6 +248,8 @@ class Cell:
             return
         require(bounds.is_lean(stage.view, statement), "a padded statement")
         match statement:
+            case Input() if self._intake:
+                self._intake.on_word(signed, statement)
             case Input() | Tile() | Attestation():
                 self._on_work(sender, signed, statement, blob)
             case Checked() | Strays():
@@ -231,15 +262,16 @@ class Cell:
                 self.complaints.hear(signed, statement)
                 news = True
             case Claim():
-                self._on_work(sender, signed, statement, None)
+                if statement.column in self.columns:
+                    self.columns[statement.column].on_claim(signed, statement)
                 news = self.planner.on_claim(signed, statement)
         if news:
             self._on_change()
 
     def _on_work(
-        self, sender: PeerId, signed: Signed, statement: Input | Tile | Attestation | Claim, blob: Blob | None
+        self, sender: PeerId, signed: Signed, statement: Input | Tile | Attestation, blob: Blob | None
     ) -> None:
-        stage, column = self.stage, self.columns.get(statement.column)
+        stage, column = self.stage, self._tiled.get(statement.column)
         match statement:
             case _ if not (column and stage.training):
                 return
@@ -253,36 +285,36 @@ class Cell:
                 if owner := self._owned.get((statement.row, column.index)):
                     owner.on_attestation(signed, statement)
                 column.on_attestations(sender, [signed])
-            case Claim():
-                column.on_claim(signed, statement)
 
     def on_message(self, sender: PeerId, message: StepMessage, blob: Blob | None) -> None:
         stage = self.stage
         match message:
-            case Ask():
+            case Ask() if isinstance(self.slices, Slices):
                 self.slices.on_ask(sender, message)
-            case Offer():
+            case Offer() if isinstance(self.slices, Slices):
                 self.slices.on_offer(sender, message)
             case Push() if blob:
                 self.slices.on_push(sender, message, blob)
+            case Order():
+                self._supplier.on_order(sender, message)
+            case Stock(item=Item(author=None)) if self._ordered:
+                self._ordered.buyer.on_stock(sender, message)
+            case Stock() | Piece() | Abstain() if self._intake:
+                self._intake.on_message(sender, message, blob)
             case Abstain(tile=(row, index)):
-                if (
-                    stage.training
-                    and index in self.columns
-                    and (row, index) in stage.grid.tiles_owned(sender)
-                ):
-                    self.columns[index].give_up(row)
+                if stage.training and index in self._tiled and (row, index) in stage.grid.tiles_owned(sender):
+                    self._tiled[index].give_up(row)
             case Abstain():
                 for owner in self._owned.values():
                     owner.excuse(sender)
-            case Part() if blob and stage.training:
+            case Part() if blob and self._tiling:
                 self._attester.on_part(sender, message, blob)
-            case Inspect() if stage.training and sender == message.tile.signer:
+            case Inspect() if self._tiling and sender == message.tile.signer:
                 self._attester.on_inspect(message.tile, blob)
-            case Attested() if stage.training and message.column in self.columns:
-                self.columns[message.column].on_attestations(sender, message.words)
-            case WantTile() if message.column in self.columns:
-                self.columns[message.column].on_want(sender, message)
+            case Attested() if self._tiling and message.column in self._tiled:
+                self._tiled[message.column].on_attestations(sender, message.words)
+            case WantTile() if message.column in self._tiled:
+                self._tiled[message.column].on_want(sender, message)
 
     def on_check(self, signed: Signed, statement: AnyStatement) -> None:
         """Any peer may come to lead, so each keeps the reports that it is sent."""
@@ -313,11 +345,19 @@ class Cell:
             self.stage.outbox.stop_uploading_tiles()
         self.complainant.on_plan(plan)
 
+    def on_proposal(self, work: Work) -> None:
+        if self._ordered:
+            self._ordered.on_proposal(work.digests)
+
     def on_link_down(self, peer: PeerId) -> None:
+        if self._ordered:
+            self._ordered.buyer.on_link_down(peer)
         for owner in self._owned.values():
             owner.excuse(peer)
-        for column in self.columns.values() if self.stage.training else ():
+        for column in self._tiled.values() if self._tiling else ():
             column.write_off()
+        if self._intake:
+            self._intake.on_link_down(peer)
 
     def enter_round(self) -> None:
         for column in self.columns.values():
@@ -344,7 +384,10 @@ class Cell:
         self._audition.close(work)
         self.stage.close()
         self._attester.close()
-        for column in self.columns.values():
+        self._supplier.close()
+        if self._intake:
+            self._intake.close()
+        for column in self._tiled.values():
             column.close()
         for owner in self._owned.values():
             owner.close()
@@ -353,24 +396,27 @@ class Cell:
         stage, columns = self.stage, self.columns.values()
         if not stage.training:
             return
-        for column in columns:
+        for column in self._tiled.values():
             column.review()
+        if self._intake:
+            self._intake.review()
         self.coin.announce()
         self.checker.review()
         self.complainant.review()
-        if not self._timed and self._tiles.closed:
-            self._timed = True
-            stage.time("tiles", min(stage.elapsed, stage.ctx.step_seconds))
-        if not self._halfway and all(column.moving_on for column in columns):
-            self._halfway = True
+        if self._halfway is None and all(column.moving_on for column in columns):
+            self._halfway = stage.elapsed
             stage.time(HALF_OF_THE_TILES, stage.elapsed)
+        if not self._timed and (self._halfway and self.reported if self._intake else self._tiles.closed):
+            # Batches are fitted to this time, so the wait for a slow trainer must not be in it.
+            usual = (1 + INPUT_LIMIT) * self._halfway if self._intake and self._halfway else stage.elapsed
+            self._timed = True
+            stage.time("tiles", min(usual, stage.ctx.step_seconds))
         if self.reported:
             stage.mark("tiles")
             if not self._report_timed:
                 self._report_timed = True
                 stage.time("report", min(stage.elapsed, stage.ctx.step_seconds))
-        expected = map(stage.view.dues.busy_rows, self.columns)
-        if not self._sampled and 4 * sum(len(c.ready) for c in columns) > sum(expected):
+        if not self._sampled and 4 * sum(len(c.ready) for c in columns) > stage.view.parts * len(columns):
             # Half of the tiles may never come, and these show better than any guess how long one takes.
             self._sampled = True
             self._arm_fallback(0)

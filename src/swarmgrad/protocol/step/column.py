@@ -1,4 +1,4 @@
-"""A committee member's duty in one column: hold the tiles, and recompute the slice."""
+"""A committee member's duty in one column, where everybody trains: get and hold the attested tiles."""
 
 from collections import defaultdict
 from collections.abc import Callable, Sequence
@@ -10,40 +10,26 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.detector import Duty
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Urgency
-from swarmgrad.protocol.jobs import Clipping, ClipSlice, SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.serving import Server
-from swarmgrad.protocol.rules.parts import carries, radius, speeds
+from swarmgrad.protocol.rules.parts import carries, speeds
 from swarmgrad.protocol.rules.parts.grid import Grid
-from swarmgrad.protocol.rules.training import bounds, confirmations
+from swarmgrad.protocol.rules.training import bounds
 from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.rules.trials.evidence import recipe_for
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, MOST, Gather
-from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Signed, SliceResult, require
+from swarmgrad.protocol.step.slicer import Mixture, Slicer
+from swarmgrad.protocol.types.blocks import Signed, require
 from swarmgrad.protocol.types.messages import Attested, WantTile
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
-    Accusation,
     Attestation,
-    Charge,
-    Claim,
-    Holdings,
-    Input,
-    Plan,
-    Query,
-    Recipe,
-    Strays,
     Tile,
     TileList,
-    plan_digest,
     read_as,
 )
 
-VERSIONS = 3
-"""How many different tiles I keep for one row, besides a planned one."""
 HELPERS = 2
 """How many members I ask at once for a tile that its owner has not sent."""
 
@@ -86,7 +72,7 @@ def well_formed(stage: Stage, signed: Signed, tile: Tile) -> bool:
     )
 
 
-class Column:
+class Column(Slicer):
     def __init__(
         self,
         stage: Stage,
@@ -98,52 +84,24 @@ class Column:
         publish: Callable[[int, Blob], None],
         on_change: Callable[[], None],
     ) -> None:
-        self._stage, self._court, self._server, self._on_change = stage, court, server, on_change
-        self.index, self._gather, self._publish = index, gather, publish
+        self._server, self._gather = server, gather
         self._sources, grid = fetcher.sources, stage.grid
         self.tiles: dict[bytes, HeldTile] = {}
         self._attesters = cache(lambda row: Attesters(stage.view, row, index))
         self._attestations: dict[tuple[int, bytes], dict[PeerId, Signed]] = {}
         """By row, whole digest and signer, so that no attester can take the place of another's word."""
-        self.ready: dict[int, bytes] = {}
-        """For each row, the fingerprint of the first attested tile."""
-        self.reported = self._waited = False
-        """A plan makes me report although I have not waited for the tiles."""
-        self.results: dict[bytes, tuple[Recipe, SliceResult] | None] = {}
-        """By plan digest. None while the slice is being computed."""
-        self._inputs: dict[bytes, list[Signed]] = {}
-        """Those of each slice, by their summary."""
         self._attested: dict[bytes, HeldTile] = {}
-        self._versions = Quota(VERSIONS)
-        self._plan: TileList | None = None
-        self._order: Plan | None = None
-        """The whole plan, of which the above is my column's part."""
-        self._report_due = False
         self._last_call = False
         """I could report, and give the missing owners time to send what they have."""
         self._lost: set[int] = set()
         """Rows whose tiles nobody waits for."""
         self._owners = grid.owners(index)
-        self._claimed = self._published = b""
-        """The plan digests of the last slice that I have claimed, and of the last that I have sent out."""
         self._parts = tile_duties(grid, index)
         self._helpers: dict[int, Duty] = {}
         """For each row whose owner I have no link to, the member that I have asked for its tile."""
         self._askers: defaultdict[int, list[PeerId]] = defaultdict(list)
         """The members that have asked me so."""
-        self._carry: Blob | None = None
-        """The last slice's residue, once the fetcher has checked its size."""
-        if stage.training and (carry := stage.view.state.training.carries.of_slice(self.index)):
-            members, size = grid.column_members[self.index], stage.codec.size("remainder")
-            fetcher.get(carry, size, stage.scope, self._on_carry, members, exclusive=True)
-
-    def _on_carry(self, blob: Blob) -> None:
-        """I have the last slice's residue at once, unless I did not compute that slice."""
-        stage, self._carry = self._stage, blob
-        stage.ctx.blobs.hold(blob, stage.height)
-        if stage.ctx.options.archive:
-            stage.ctx.forever.run(SaveBlobs("residue", stage.step, [blob]))
-        self._compute()
+        super().__init__(stage, index, court, fetcher, publish, on_change)
 
     def _has_room(self, kind: str, row: int, fingerprint: bytes) -> bool:
         return self._versions.spend((kind, row)) or (row, fingerprint) in (self._plan or ())
@@ -198,7 +156,7 @@ class Column:
         return list(known.values()) if self._attesters(held.tile.row).suffice(known) else []
 
     def _complete(self, fingerprint: bytes) -> None:
-        stage, held = self._stage, self.tiles.get(fingerprint)
+        held = self.tiles.get(fingerprint)
         if held is None or fingerprint in self._attested or not self.attestation_of(held):
             return
         self._attested[fingerprint] = held
@@ -206,19 +164,12 @@ class Column:
         self._gather.arrive(self._parts[held.tile.row])
         for peer in self._askers.pop(held.tile.row, ()):
             self._serve(peer, fingerprint, "step")
-        if self._plan is not None:
-            self._compute()
-        elif len(self.ready) == stage.grid.rows:
-            self.report()
-        elif self.reported and not self._report_due:
-            self._report_due = True
-            stage.scope.after(JITTER_SECONDS + stage.exchanging / 4, self.report)
-        self._on_change()
+        self._on_part()
 
     def write_off(self) -> None:
         """Stop waiting for each tile whose owner or senders are all gone."""
         stage, gone = self._stage, self._stage.ctx.down
-        for row, owner in enumerate(self._owners) if gone or stage.view.run.task.has_rounds else ():
+        for row, owner in enumerate(self._owners) if gone else ():
             senders = stage.view.dues.senders(row, self.index)
             if owner in gone or senders <= gone:
                 self.give_up(row)
@@ -237,7 +188,7 @@ class Column:
     @property
     def moving_on(self) -> bool:
         """Most of the tiles are here, or half are and would do for a step. Scarce inputs must always do."""
-        surplus = 2 * len(self.ready) - self._stage.view.dues.busy_rows(self.index)
+        surplus = 2 * len(self.ready) - self._stage.grid.rows
         ample = surplus > 0 and not self._stage.view.inputs_are_scarce
         return ample or (surplus >= 0 and self.has_contributors) or self._last_call
 
@@ -249,7 +200,7 @@ class Column:
 
     def review(self) -> None:
         """Report once the wait is over. A leader gives up on too few tiles, so with those I wait on."""
-        rows, gather = self._stage.view.dues.busy_rows(self.index), self._gather
+        rows, gather = self._stage.grid.rows, self._gather
         if self.reported or not (gather.closed or gather.awaited.isdisjoint(self._parts)):
             return
         enough = self.has_contributors and 3 * len(self.ready) > rows
@@ -267,54 +218,16 @@ class Column:
             self.report()
 
     def report(self) -> None:
-        """After a plan, only a new round makes a report worth sending."""
-        stage, self._report_due = self._stage, False
-        if self._plan is None or not self.reported:
-            if not self.reported and self.ready:
-                middle = speeds.usual_arrival(held.tile for held in self.ready_tiles)
-                stage.ctx.pace.record(f"inputs to {self.index}", min(middle, 1) * stage.ctx.step_seconds)
-            self.reported = self._waited = True
-            self._refresh_report()
-            self._on_change()
+        ctx = self._stage.ctx
+        if not self.reported and self.ready:
+            middle = speeds.usual_arrival(held.tile for held in self.ready_tiles)
+            ctx.pace.record(f"inputs to {self.index}", min(middle, 1) * ctx.step_seconds)
+        super().report()
 
-    @property
-    def ripe(self) -> bool:
-        """More than a leader's word tells me that the tiles are due."""
-        return self._waited or bool(self.results) or (self.reported and not self._stage.is_long)
-
-    def enter_round(self) -> None:
-        if not self.ripe:
-            self._plan, self._order, self.reported = None, None, False
-        if self.reported:
-            self._refresh_report()
-
-    def _refresh_report(self) -> None:
-        stage = self._stage
-        carry = stage.view.state.training.carries.of_slice(self.index)
-        lacking = bool(carry and not self._carry)
-        stage.outbox.tell_leader(Holdings(stage.height, self.index, self._holdings, lacking), self.index)
-        self._compute()
-
-    @property
-    def _holdings(self) -> TileList:
-        return tuple(sorted(self.ready.items()))
-
-    def on_plan(self, order: Plan) -> None:
-        stage = self._stage
-        plan = order.columns[self.index]
-        rows = [row for row, _ in plan]
-        if not rows or rows != sorted(set(rows)) or rows[-1] >= stage.grid.rows:
-            return
-        if order.afresh and not stage.view.state.training.carries.may_lose(carries.COLUMNS):
-            return
-        self._order = order
-        if plan == self._plan:
-            self._compute()
-            return
-        self._plan, self.reported = plan, True
-        for row in self._helpers.keys() & set(rows) - self.ready.keys():
-            stage.ctx.detector.blame(self._helpers[row], stage.ctx.exchanges)
-        self._compute()
+    def _complete_plan(self, plan: TileList) -> None:
+        ctx = self._stage.ctx
+        for row in self._helpers.keys() & dict(plan).keys() - self.ready.keys():
+            ctx.detector.blame(self._helpers[row], ctx.exchanges)
         self._pull(plan, attempt=0)
 
     def _pull(self, plan: TileList, attempt: int) -> None:
@@ -380,102 +293,18 @@ class Column:
             ctx.send([peer], held.signed, ctx.blobs.held(held.tile.outcome.digest), lane, self._stage.expiry)
 
     @property
-    def _aim(self) -> tuple[TileList, bool] | None:
-        """The tiles to clip, and whether afresh. Once all that I awaited are in, I expect their plan."""
-        if self._order:
-            return self._order.columns[self.index], self._order.afresh
-        foreseeable = (
-            self.reported and self.has_contributors and not any(map(self._gather.is_trusted, self._parts))
-        )
-        return (self._holdings, False) if foreseeable else None
+    def _expects_more(self) -> bool:
+        return any(map(self._gather.is_trusted, self._parts))
 
-    def _announce(self, key: bytes) -> None:
-        """A slice that lacks a tile is sent out only once it is planned, since that tile may yet come."""
-        stage, made = self._stage, self.results[key]
-        if made and key != self._claimed:
-            self._claimed = key
-            stage.outbox.tell_leader(Claim(stage.height, self.index, key, made[1]), self.index)
-        likely = made and (self._order or len(made[0].tiles) + len(self._lost) >= stage.grid.rows)
-        if (
-            made
-            and likely
-            and key != self._published
-            and (blob := stage.ctx.blobs.held(made[1].outcome.digest))
-        ):
-            self._published = key
-            self._publish(self.index, blob)
+    def _is_all(self, parts: int) -> bool:
+        return parts + len(self._lost) >= self._stage.grid.rows
 
-    def _compute(self) -> None:
-        stage, ctx, aim = self._stage, self._stage.ctx, self._aim
-        if aim is None:
-            return
-        plan, afresh = aim
-        if (key := plan_digest(plan, afresh=afresh)) in self.results:
-            self._announce(key)
-            return
+    def _mixture(self, plan: TileList, *, afresh: bool) -> Mixture | None:
         held = [self._attested.get(fingerprint) for _, fingerprint in plan]
         tiles = [
             item.tile for item, (row, _) in zip(held, plan, strict=True) if item and item.tile.row == row
         ]
         if len(tiles) < len(plan):
-            return
-        recipe = recipe_for(stage.view, tiles, afresh=afresh)
-        if recipe.carry and not self._carry:
-            return
-        self.results[key] = None
-
-        def claim(clipping: Clipping) -> None:
-            blob, outcome = clipping.blob, clipping.outcome
-            if clipping.residue and outcome.residue:
-                ctx.blobs.hold(Blob(outcome.residue, clipping.residue), stage.height)
-            residues = b"".join((tile.outcome.residue or b"")[:FINGERPRINT_BYTES] for tile in tiles)
-            bare = bitmap.pack(tile.row for tile in tiles if not tile.carry)
-            rows = bitmap.pack(tile.row for tile in tiles)
-            contributors = bitmap.pack(given.signer for tile in tiles for given in tile.inputs)
-            measured = (([given.signer for given in tile.inputs], tile.outcome.lengths) for tile in tiles)
-            lengths = radius.report(stage.view.sampled, measured)
-            held_inputs = [given for tile in tiles for given in tile.inputs]
-            inputs = confirmations.summary(held_inputs)
-            self._inputs[inputs] = held_inputs
-            timed = speeds.is_timed(stage.step, self.index, stage.grid.columns, len(stage.grid.place))
-            timings = speeds.report(tiles) if timed else b""
-            result = SliceResult(
-                rows, contributors, recipe.digest, outcome, lengths, residues, bare, bool(recipe.carry),
-                inputs, timings,
-            )  # fmt: skip
-            self.results[key] = recipe, result
-            ctx.blobs.hold(blob, stage.height)
-            stage.mark("slice")
-            self._compute()
-            self._on_change()
-
-        twice = ctx.marked or len(stage.grid.column_voters[self.index]) == 1
-        stage.scope.run(ClipSlice(stage.view, recipe, self._blobs(recipe), twice), claim)
-
-    def _blobs(self, recipe: Recipe) -> list[Blob]:
-        return [blob for digest in recipe.parts if (blob := self._stage.ctx.blobs.held(digest))]
-
-    def confirms(self, result: SliceResult) -> bool:
-        return any(mine and mine[1] == result for mine in self.results.values())
-
-    def on_query(self, signed: Signed, query: Query) -> None:
-        stage, inputs = self._stage, self._inputs.get(query.inputs)
-        if not (inputs and stage.is_leading(signed.signer, query.round)):
-            return
-        stage.signatures.verify(signed, query)
-        if self._versions.spend(("query", query.height, query.round)):
-            roots, told = confirmations.unpack(query.roots), ((s, read_as(s, Input)) for s in inputs)
-            strays = (
-                s for s, given in told if given.step == stage.step and given.root != roots.get(s.signer)
-            )
-            answer = Strays(stage.height, self.index, tuple(strays), query.roots)
-            stage.router.to(signed.signer, stage.ctx.sign(answer))
-
-    def on_claim(self, signed: Signed, claim: Claim) -> None:
-        """A claim that differs from mine on the same recipe is a provable lie."""
-        mine = self.results.get(claim.plan)
-        if mine and mine[1].recipe == claim.result.recipe and mine[1].outcome != claim.result.outcome:
-            self._stage.signatures.verify(signed, claim)
-            if self._has_room("claim", signed.signer, b""):
-                accusation = Accusation(self._stage.height, Charge.SLICE, signed, recipe=mine[0])
-                self._court.examine(accusation, self._blobs(mine[0]))
+            return None
+        inputs = [given for tile in tiles for given in tile.inputs]
+        return Mixture(recipe_for(self._stage.view, tiles, afresh=afresh), inputs, tiles)

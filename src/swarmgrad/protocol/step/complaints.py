@@ -90,7 +90,7 @@ class Deliveries:
             )
         if not viable:
             # Thin tiles can make me report before the last of the others has had its time.
-            hasty = len(self._column.ready) >= MOST * self._stage.view.dues.busy_rows(self._column.index)
+            hasty = len(self._column.ready) >= MOST * grid.rows
             # On a slow uplink my own may be on their way, and my word could make the leader give them up.
             sending = set() if stage.setbacks or ctx.me in self._took else {ctx.me}
             return short & self._took.keys() if hasty else short - sending

@@ -1,7 +1,7 @@
 """Computing my gradient, and sending each owner the slice that I owe it."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from math import inf
 from statistics import median_low
@@ -74,27 +74,23 @@ class Contributor:
         self._began, benched = stage.started, ctx.me in view.benched or not health.fit
         debts = {} if benched else self._debts(stage)
         fresh = [column for column in columns if column not in view.dues.batch(ctx.me).displaced]
-        backlog = self._deposit()
+        tiled, backlog = [] if view.few_train else fresh, self._deposit()
         if benched or backlog or not fresh or self._rests(stage):
-            unserved = {self._owner(stage, column) for column in columns if column not in debts}
-            stage.outbox.post(sorted(unserved), Abstain(stage.height), relay=True)
+            self._abstain(stage, set(columns).difference(debts))
             self._send(stage, debts)
             self._misses -= not view.few_train
             if ctx.me in view.dues.idle and not benched:
                 ctx.note("abstained", step=stage.step)
             return then()
         self._training, asked_at = True, ctx.now
-        barren = [self._owner(stage, column) for column in set(columns).difference(fresh, debts)]
-        stage.outbox.post(barren, Abstain(stage.height), relay=True)
+        self._abstain(stage, set(columns).difference(fresh, debts))
         self._send(stage, debts)
 
         def skip(failure: Failure | Unsteady) -> None:
             """I sign nothing and get no other batch, so to feign this gains no more than silence does."""
             ctx.note("skipped", step=stage.step, reason=failure.reason)
             if stage.scope.open:
-                stage.outbox.post(
-                    [self._owner(stage, column) for column in fresh], Abstain(stage.height), relay=True
-                )
+                self._abstain(stage, fresh)
                 self._misses -= 1
                 then()
 
@@ -115,7 +111,7 @@ class Contributor:
                 if stage.elapsed <= TIMELY_FACTOR * ctx.pace.typical(f"inputs to {stage.columns[-1]}", 0):
                     self._timely = stage.step, fresh
                 self.last = result
-                slices = {c: (result.statement(stage.height, c), result.inputs[c]) for c in fresh}
+                slices = {c: (result.statement(stage.height, c), result.inputs[c]) for c in tiled}
                 self._sent |= {(result.spec, column): held for column, held in slices.items()}
                 self._send(stage, slices)
                 then()
@@ -149,7 +145,7 @@ class Contributor:
         self._sent = {
             (spec, column): held
             for (spec, column), held in self._sent.items()
-            if (spec.step, column) in owed or spec.step in self._deferred
+            if ((spec.step, column) in owed or spec.step in self._deferred) and not view.few_train
         }
         return {
             column: held
@@ -159,6 +155,11 @@ class Contributor:
 
     def _owner(self, stage: Stage, column: int) -> PeerId:
         return stage.grid.owner(stage.view.dues.row(self._ctx.me, column), column)
+
+    def _abstain(self, stage: Stage, columns: Iterable[int]) -> None:
+        if not stage.view.few_train:
+            owners = sorted({self._owner(stage, column) for column in columns})
+            stage.outbox.post(owners, Abstain(stage.height), relay=True)
 
     def _send(self, stage: Stage, slices: Slices) -> None:
         count, first = len(stage.grid.committees), stage.column + stage.row

@@ -97,10 +97,10 @@ class Gather:
 
     @property
     def _step(self) -> float:
-        """Until a step has been timed, it goes by how long the first half took."""
+        """Until one has been timed, it goes by the first half. Where few train, no checks follow that."""
         if self._middle is None or self._timed:
             return self._known_step
-        return FIRST_STEP_FACTOR * (self._middle - self._start)
+        return (1 if self._stage.view.few_train else FIRST_STEP_FACTOR) * (self._middle - self._start)
 
     @property
     def _limit(self) -> float:

@@ -48,7 +48,7 @@ class Planner:
         """Whether the leader should look again. It gets each report of the swarm, most of them twice."""
         stage, peer, column = self._stage, signed.signer, holdings.column
         known = self._holdings.get((peer, column))
-        if column not in stage.grid.columns_of(peer) or len(holdings.tiles) > stage.grid.rows:
+        if column not in stage.grid.columns_of(peer) or len(holdings.tiles) > stage.view.parts:
             return False
         if known is not None and len(holdings.tiles) <= len(known):
             return False
@@ -62,7 +62,7 @@ class Planner:
         stage.signatures.verify(signed, holdings)
         self._holdings[peer, column] = tiles
         self._reporters.add((peer, column))
-        if len(tiles) >= MOST * stage.view.dues.busy_rows(column) and not holdings.lacks_residue:
+        if len(tiles) >= MOST * stage.view.parts and not holdings.lacks_residue:
             self._alike[column][holdings.tiles] += 1
         self._reports[column] += known is None
         if holdings.lacks_residue:
@@ -102,7 +102,22 @@ class Planner:
             if not self._viable(column):
                 self._stuck = column
                 return None
-        return tuple(self._tiles(column) for column in range(grid.columns))
+        columns = tuple(self._tiles(column) for column in range(grid.columns))
+        return self._whole(columns) if self._stage.view.few_train else columns
+
+    def _whole(self, columns: tuple[TileList, ...]) -> tuple[TileList, ...] | None:
+        """The gradients that every column holds. So that a few liars drop none, a majority must lack it."""
+        stage, named = self._stage, Counter(part for parts in columns for part in parts)
+        whole = tuple(part for part in columns[0] if named[part] == len(columns))
+        for part in named.keys() - whole:
+            for column, holders in enumerate(self._holders):
+                lacked = self._reports[column] - holders[part] >= self._needed(column)
+                if not (part in columns[column] or lacked or self._has_heard_all(column)):
+                    return None
+        early = len(whole) < stage.view.min_contributors and not all(
+            map(self._has_heard_all, range(len(columns)))
+        )
+        return (whole,) * len(columns) if whole and not early else None
 
     @property
     def doubts_residues(self) -> bool:
@@ -118,7 +133,7 @@ class Planner:
         return MIN_ROW_SHARE
 
     def _viable(self, column: int) -> bool:
-        covered, rows = len(self._tiles(column)), self._stage.view.dues.busy_rows(column)
+        covered, rows = len(self._tiles(column)), self._stage.view.parts
         # Once a round has failed, no more tiles are likely, and a third may have enough contributors.
         failed = self._stage.setbacks > 0
         enough_rows = 3 * covered > rows if failed else covered >= self._row_share(column) * rows
@@ -174,7 +189,7 @@ class Planner:
         column = self._stuck
         if not self._has_heard_all(column):
             return False
-        return 3 * len({row for row, _ in +self._holders[column]}) <= self._stage.view.dues.busy_rows(column)
+        return 3 * len({row for row, _ in +self._holders[column]}) <= self._stage.view.parts
 
     def is_thin(self, keys: list[bytes]) -> bool:
         """A slice has too few contributors, and few tiles can still come. Tiles are made only once.
@@ -188,7 +203,7 @@ class Planner:
             and bitmap.count(result.contributors) < stage.view.min_contributors
             and (
                 early
-                or bitmap.count(result.rows) >= MOST * self._stage.view.dues.busy_rows(column)
+                or bitmap.count(result.rows) >= MOST * self._stage.view.parts
                 or self._has_heard_all(column)
             )
             for column, (settled, key) in enumerate(zip(self._settled, keys, strict=True))

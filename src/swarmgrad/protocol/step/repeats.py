@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection
 
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.disputes.court import Court
-from swarmgrad.protocol.jobs import Repeat, Unfinished, Unsteady
+from swarmgrad.protocol.jobs import Contribution, Repeat, Unfinished, Unsteady
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.rules.trials.claims import is_echo
@@ -20,6 +20,8 @@ class Repeats:
         """Empty for a batch that has no gradient."""
         self.answers: dict[GradientSpec, Answer] = {}
         """From the first computation on."""
+        self.packed: dict[GradientSpec, Contribution] = {}
+        """Where few train, I share in the upload of what I check."""
         self._repeated: set[GradientSpec] = set()
         """Those that I have begun to compute a second time."""
         self.jobs: dict[GradientSpec, Scope] = {}
@@ -40,6 +42,7 @@ class Repeats:
         if self._draw != (draw := self._ctx.view.state.training.draw):
             self._draw = draw
             self._failed.clear()
+            self.packed.clear()
             self.roots, self.answers, self._repeated = {}, {}, set()
             self.keep_only(())
 
@@ -57,7 +60,10 @@ class Repeats:
         scope = self.jobs[spec] = ctx.forever.child()
         timing = ctx.me not in ctx.view.authors
 
-        def repeated(result: Answer | Unfinished | None) -> None:
+        def repeated(result: Answer | Contribution | Unfinished | None) -> None:
+            if isinstance(result, Contribution):
+                self.packed |= {spec: result} if scope.open else {}
+                result = Answer(result.root, result.secret)
             if isinstance(result, Answer) and scope.open and self.answers.setdefault(spec, result) != result:
                 self._court.health.on_unsteady(Unsteady.of_gradient(spec.step).reason)
                 result = None
@@ -67,7 +73,9 @@ class Repeats:
             self._free_at = ctx.now
             self._end(spec, scope, result.root if isinstance(result, Answer) else None)
 
-        scope.run(Repeat(spec, lambda: scope.open, spec in self._repeated), repeated, even_if_closed=True)
+        columns = ctx.view.grid.columns if ctx.view.few_train else 0
+        job = Repeat(spec, lambda: scope.open, spec in self._repeated, columns)
+        scope.run(job, repeated, even_if_closed=True)
 
     def doubts(self, spec: GradientSpec, claimed: Collection[bytes]) -> bool:
         """Call before I sign a root. I forget it if I am marked or its author has `claimed` only others."""

@@ -3,7 +3,7 @@
 from functools import partial
 from math import ceil
 
-from swarmgrad.crypto.hashing import Blob, Buffer
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.detector import Duty
 from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile
@@ -12,7 +12,7 @@ from swarmgrad.protocol.rules.training import roots
 from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.step.deposits import Deposits
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, Gather
-from swarmgrad.protocol.types.blocks import Outcome, Signed
+from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Abstain, Attested, Inspect, Part
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, Attestation, Input, Tile
@@ -27,16 +27,10 @@ SMALL_TILE_BYTES = 16 << 10
 """A smaller tile waits for its attestation, so that both go out in one packet."""
 
 
-def keep_residue(stage: Stage, outcome: Outcome, residue: Buffer | None) -> None:
-    """For the next tile. It stays for as long as the ledger names it, which is by its fingerprint alone."""
-    if residue and outcome.residue:
-        stage.ctx.blobs.hold(Blob(outcome.residue[:FINGERPRINT_BYTES], residue), stage.height)
-
-
 def _slack(stage: Stage, usual: float) -> float:
     """Where the checks outlast the exchange, a tile can wait for part of the difference at no cost."""
     pace, gradient = stage.ctx.pace, min(stage.ctx.gradient_seconds, usual)
-    checks = 0 if stage.view.run.task.has_rounds else stage.view.lines.confirming.lead * gradient
+    checks = stage.view.lines.confirming.lead * gradient
     return min(max(checks - 2 * (pace.typical("attest", 0) + pace.typical("upload", 0)), 0), gradient) / 2
 
 
@@ -71,17 +65,11 @@ class TileOwner:
         self._carry = ctx.blobs.held(due) if due else None
         self._barred = not (self._carry or carries.admits(ctx.me, row, column, None))
         """I have lost a second residue too soon, so the column would refuse my tile."""
-        slow_links = (
-            stage.view.run.task.has_rounds
-            or ctx.pace.typical("upload", 0) > STREAMING_SHARE * ctx.step_seconds
-        )
+        slow_links = ctx.pace.typical("upload", 0) > STREAMING_SHARE * ctx.step_seconds
         self._following = self._more_attesters() if slow_links and not self._barred else []
         """The attesters that get each part of the bundle as I do."""
         if self._carry:
-            if (
-                not stage.view.run.task.has_rounds
-            ):  # There the same members attest at each step, and keep the residue.
-                self._pass_on(self._carry)
+            self._pass_on(self._carry)
         elif self._barred:
             self._abstain()
 
@@ -150,7 +138,9 @@ class TileOwner:
         def publish(result: Clipping) -> None:
             bundle = result.parts[0]
             ctx.blobs.hold(bundle, stage.view.height)
-            keep_residue(stage, result.outcome, result.residue)
+            if result.residue and result.outcome.residue:
+                # It stays for as long as the ledger names it, which is by its fingerprint alone.
+                ctx.blobs.hold(Blob(result.outcome.residue[:FINGERPRINT_BYTES], result.residue), stage.height)
             radius = stage.view.reaches[self._column]
             tile = Tile(
                 stage.height, stage.step, self._row, self._column, stage.grid.columns, radius,
@@ -211,11 +201,7 @@ class TileOwner:
     def _unreliability(self, peer: PeerId) -> tuple[int, ...]:
         """Each one that is passed over makes a line need more."""
         ctx = self._stage.ctx
-        failures = ctx.detector.failures(peer)
-        if self._stage.view.run.task.has_rounds:
-            # Its substitute would also lack the residue.
-            return (peer in ctx.down or failures > 1,)
-        return peer in ctx.down, ctx.suspects(peer), not ctx.is_lively(peer), failures
+        return peer in ctx.down, ctx.suspects(peer), not ctx.is_lively(peer), ctx.detector.failures(peer)
 
     def on_attestation(self, signed: Signed, attestation: Attestation) -> None:
         """The owner passes it on, since an attester behind NAT has no link to much of the committee."""

@@ -20,7 +20,14 @@ from swarmgrad.protocol.types.blocks import (
     parse,
 )
 from swarmgrad.protocol.types.run import Address, MemberId
-from swarmgrad.protocol.types.statements import AnyStatement, Certified, Fingerprint, Statement
+from swarmgrad.protocol.types.statements import (
+    FINGERPRINT_BYTES,
+    MAX_PATH_BYTES,
+    AnyStatement,
+    Certified,
+    Fingerprint,
+    Statement,
+)
 
 MAX_MESSAGE_BYTES = 2 * MAX_BLOCK_BYTES + (1 << 16)
 MAX_COMMITS = 64
@@ -134,6 +141,44 @@ class Push(Record, tag="push", frozen=True):
 
     height: Count
     column: Count
+
+
+class Item(Record, frozen=True):
+    """A trainer's input to a column, or without an author that column's slice."""
+
+    column: Count
+    author: MemberId | None
+    version: Annotated[bytes, Meta(max_length=FINGERPRINT_BYTES)] = b""
+    """The start of its root or digest. Without it, any will do."""
+
+
+class Order(Record, tag="order", frozen=True):
+    """Once you have this, send it if that takes no more than `seconds`, and otherwise tell me."""
+
+    height: Count
+    item: Item
+    seconds: Length = 0.0
+    timed: Length = 0.0
+    """The seconds that each of your bytes has taken, if I have had any."""
+
+
+class Stock(Record, tag="stock", frozen=True):
+    """I have it, and my uplink is busy for so long."""
+
+    height: Count
+    item: Item
+    seconds: Length
+    taken: bool
+    """That includes your copy."""
+
+
+class Piece(Record, tag="piece", frozen=True):
+    """The blob is an input. With `path`, it opens under the root that its author has signed in `word`."""
+
+    height: Count
+    word: Signed
+    column: Count
+    path: Annotated[bytes, Meta(max_length=MAX_PATH_BYTES)]
 
 
 class WantTile(Record, tag="want-tile", frozen=True):
@@ -307,7 +352,7 @@ class Rival(Record, tag="rival", frozen=True):
 
 Message = (
     Signed | Certified | Routed | Abstain | Inspect | Part | Offer | Push | WantTile | Want | Give
-    | Lack | Submit | Deposit | Kept
+    | Lack | Submit | Deposit | Kept | Order | Stock | Piece
     | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
     | Parcel | Returned | Meet | Compare | Rival | WantCommits | Pruned | WantBase | Base
     | Batch | Attested

@@ -54,7 +54,10 @@ MAX_CALLS = 16
 """Of one leader in one round."""
 Peers = Annotated[tuple[MemberId, ...], Meta(max_length=MAX_AUTHORS)]
 TileList = Annotated[tuple[tuple[Count, Fingerprint], ...], Meta(max_length=1 << 14)]
-"""Rows with the start of their signed tile's digest. Full digests bind the result, in `Recipe`."""
+"""Rows with the start of their signed tile's digest, or trainers with that of their root.
+
+Full digests bind the result, in `Recipe`.
+"""
 
 
 class Certified(Record, tag="certified", frozen=True):
@@ -87,6 +90,7 @@ class Recipe(Record, frozen=True):
     radius: Length
     tiles: Annotated[tuple[Digest, ...], Meta(min_length=1)]
     weights: tuple[Annotated[int, Meta(ge=1, le=4 * MAX_COLUMNS)], ...]
+    """None if `tiles` are the trainers' own inputs."""
     divisor: Annotated[float, Meta(ge=0, le=1 << 32)] = 0.0
     """Of the weighted sum. Zero stands for the sum of the weights."""
     carry: Digest | None = None

@@ -118,7 +118,7 @@ class Dues:
         idle: frozenset[PeerId] = frozenset(),
     ) -> None:
         self.rows, self.idle = grid.rows, idle
-        """Members that were not drawn to train. They owe only their debts, and their kept batches wait."""
+        """Members that were not drawn to train. Their kept batches wait."""
         self._step, self._grid, self._usual = step, grid, Batch(step, draw, ())
         self._no_batch = Batch(step, draw, tuple(range(grid.columns)))
         self._numbers, self.members = numbers, grid.place.keys()
@@ -142,7 +142,7 @@ class Dues:
         lane, columns = self._lane, range(self._grid.columns)
         waiting = sorted(
             (oldest.step, peer, oldest)
-            for peer in (lane.debts.keys() & self.members) - lane.kept.keys() - self.idle
+            for peer in (lane.debts.keys() & self.members) - lane.kept.keys()
             if self._step - (oldest := min(lane.debts[peer].values(), key=attrgetter("step"))).step
             > RESEND_STEPS
         )
@@ -188,18 +188,7 @@ class Dues:
         senders = self._grid.row_sets[tile]
         if moved := self._moved.get((tile, column)):
             senders ^= moved
-        if idle := senders & self.idle:
-            senders -= {peer for peer in idle if not self.debt(peer, column)}
         return senders
-
-    def busy_rows(self, column: int) -> int:
-        """How many can have a tile. In a run of rounds, the trainers may sit in few."""
-        return self._busy_rows[column] if self.idle else self.rows
-
-    @cached_property
-    def _busy_rows(self) -> list[int]:
-        rows, columns = range(self.rows), range(self._grid.columns)
-        return [sum(bool(self.senders(row, column)) for row in rows) for column in columns]
 
     @cached_property
     def _moved(self) -> dict[tuple[int, int], set[PeerId]]:
@@ -248,14 +237,13 @@ class Dues:
         kept, debts, waived = self._lane.kept.copy(), self._lane.debts.copy(), set()
         sources: dict[PeerId, Source] = {}
         doublings = forfeits.excess(waivers, self.members)
-        for peer in sorted(((missed.keys() | kept.keys()) - self.idle | debts.keys()) & self.members):
+        for peer in sorted((missed.keys() | kept.keys() | debts.keys()) & self.members - self.idle):
             unused, batch, factor = missed.get(peer, set()), self.batch(peer), 1 << doublings.get(peer, 0)
             factor *= len(endings(batch.draw))  # Its member's turns to train are so much rarer.
             owed = {column: debt for column, debt in debts.pop(peer, {}).items() if column in unused}
             void = peer not in roots and peer in self.repeats  # Its old debts stay as they are.
             fresh = set() if void else unused.difference(batch.displaced)
-            if peer not in self.idle:
-                kept.pop(peer, None)
+            kept.pop(peer, None)
             source = Source(
                 self._step, state_hash, effort(peer), batch.draw, batch.step, roots.get(peer, b"")
             )

@@ -370,6 +370,11 @@ class View:
         absent = self.terms.away | self.state.training.excluded
         return kept | choose_trainers(self.lines, able - kept, absent, vacant, rows)
 
+    @property
+    def parts(self) -> int:
+        """The most that go into a slice: a tile for each row, or where few train, each one's input."""
+        return len(self.authors) if self.few_train else self.grid.rows
+
     def is_checked(self, peer: PeerId) -> bool:
         return peer in self.authors or peer in self.pledged
 
@@ -385,8 +390,9 @@ class View:
 
     def _dues(self, numbers: dict[PeerId, bytes]) -> Dues:
         idle = frozenset(self.grid.place.keys() - self.authors if self.few_train else ())
+        lane = self.state.training.lanes[0]
         return Dues(
-            self.state.training.lanes[0],
+            lane.recut() if self.few_train else lane,
             self.state.training.step + 1,
             self.state.training.draw,
             self.grid,

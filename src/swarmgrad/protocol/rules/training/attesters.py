@@ -8,7 +8,6 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.rules.parts.grid import majority
 from swarmgrad.protocol.rules.parts.lines import standards
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.run import PeerId
 
 
@@ -22,20 +21,9 @@ class Attesters:
         each = max(ceil(grid.rows * grid.columns / (3 * view.hostile or 1)), 1)
         self._standard, _ = standards(len(grid.voters), view.hostile, view.hostile, view.odds / each)
         self._committee = grid.column_voters[column]
-        self.line: list[PeerId]
+        order = draws.shuffled(self._committee, derive("attesters", beacon, row, column))
+        self.line = [peer for peer in order if peer != self._owner] or [self._owner]
         """In the order in which they count."""
-        if view.run.task.has_rounds:
-            # It lasts as long as the layout, so that its first members have the tile's last residue.
-            seats, count = view.state.membership.layout.seats, len(grid.committees)
-            served, committee = divmod(column, count)
-            ring = draws.shuffled(seats[committee::count], derive("attesters", encode(seats), committee))
-            # Each tile starts at another place of one ring, so that no member attests far more than another.
-            start = (served * grid.rows + row) % len(ring)
-            drawn = (peer for peer in ring[start:] + ring[:start] if peer in grid.voters)
-            self.line = [peer for peer in drawn if peer != self._owner] or [self._owner]
-        else:
-            order = draws.shuffled(self._committee, derive("attesters", beacon, row, column))
-            self.line = [peer for peer in order if peer != self._owner] or [self._owner]
 
     def suffice(self, signers: Collection[PeerId]) -> bool:
         """`signers` are of the line. The slice rests on a majority of the committee, so a tile may too."""

@@ -39,7 +39,7 @@ def is_lean(view: View, statement: Statement) -> bool:
             return _fits(statement.result, members)
         case Plan(columns=columns):
             rows = max(map(len, columns), default=0)
-            return rows <= view.grid.rows and len(statement.slow) <= view.grid.columns // 8 + 1
+            return rows <= view.parts and len(statement.slow) <= view.grid.columns // 8 + 1
     return True
 
 

@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.numeric import trees
 from swarmgrad.numeric.codec import Codec
@@ -38,3 +40,10 @@ def opens(codec: Codec, sender: PeerId, given: Input, packed: Buffer) -> bool:
         return True
     top = trees.top_of(codec.leaves(given.column, [packed]), span.start, codec.shape.pieces, given.path)
     return top is not None and derive("root", GradientSpec.of(sender, given).name, top) == given.root
+
+
+def is_input(codec: Codec, author: PeerId, word: Input, column: int, path: bytes, packed: Buffer) -> bool:
+    """Whether anybody's bytes are the only ones that the root in an author's `word` allows for a column."""
+    key = GradientSpec.of(author, word).rounding_key
+    plain = len(packed) == codec.size("input") and codec.is_plain(column, packed, key)
+    return plain and opens(codec, author, replace(word, column=column, path=path), packed)

@@ -5,7 +5,7 @@ from functools import partial
 
 from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import Invalid
-from swarmgrad.numeric.codec import Clipped, Codec
+from swarmgrad.numeric.codec import Clipped, Codec, Stage
 from swarmgrad.protocol.rules.parts import carries
 from swarmgrad.protocol.rules.parts.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.parts.grid import BUNDLE_GRADIENTS
@@ -29,6 +29,9 @@ from swarmgrad.protocol.types.statements import (
     tile_seed,
 )
 
+MOST_INPUT_GRADIENTS = 12
+"""The inputs to one slice are never more than so many whole gradients, which bounds a trial's download."""
+
 
 def outcome_of(clipped: Clipped) -> Outcome:
     residue = None if clipped.residue is None else digest(clipped.residue)
@@ -50,7 +53,7 @@ def _recipe(accusation: Accusation) -> Recipe:
     recipe, claim = accusation.recipe, read_as(accusation.statement, Claim)
     if recipe is None or (recipe.digest, recipe.height) != (claim.result.recipe, claim.height):
         raise Invalid("not the recipe that the accused signed")
-    require(len(recipe.tiles) == len(recipe.weights), "a recipe with the wrong number of weights")
+    require(len(recipe.weights) in (0, len(recipe.tiles)), "a recipe with the wrong number of weights")
     return recipe
 
 
@@ -80,9 +83,9 @@ def check_form(view: View, accusation: Accusation) -> tuple[PeerId, ...]:
             "a stranger's input",
         )
     if isinstance(subject, Recipe):
-        require(
-            len(subject.tiles) * subject.columns <= len(view.state.membership.members), "an impossible slice"
-        )
+        members = len(subject.tiles) * (subject.columns if subject.weights else 1)
+        require(members <= len(view.state.membership.members), "an impossible slice")
+        require(subject.weights or members <= MOST_INPUT_GRADIENTS * subject.columns, "an impossible slice")
         needed = set(exhibits(view, accusation))
         require(len(needed) == len(dict(needed)), "one exhibit of two sizes")
     require(bounds.is_lean(view, read(signed)), "an oversized statement")
@@ -112,7 +115,11 @@ def exhibits(view: View, accusation: Accusation) -> list[tuple[bytes, int]]:
         return [(subject.bundle, bundle_size(codec, subject))]
     recipe = _recipe(accusation)
     carried = [(recipe.carry, codec.size("remainder"))] if recipe.carry else []
-    return [(tile, codec.size("tile")) for tile in recipe.tiles] + carried
+    return [(tile, codec.size(_parts_of(recipe))) for tile in recipe.tiles] + carried
+
+
+def _parts_of(recipe: Recipe) -> Stage:
+    return "tile" if recipe.weights else "input"
 
 
 def bundle_size(codec: Codec, tile: Tile) -> int:
@@ -194,6 +201,13 @@ def recipe_for(view: View, tiles: Sequence[Tile], *, afresh: bool) -> Recipe:
     )
 
 
+def recipe_of_inputs(view: View, column: int, digests: tuple[bytes, ...], *, afresh: bool) -> Recipe:
+    """The same where few train."""
+    carry = None if afresh else view.state.training.carries.of_slice(column)
+    place = view.opened, column, view.grid.columns
+    return Recipe(*place, view.reaches[column], digests, (), view.divisor(len(digests)), carry)
+
+
 def combine_tiles(view: View, recipe: Recipe, blobs: Sequence[Blob]) -> Clipped:
     """`blobs` are the recipe's parts."""
     parts = [blob.data for blob in blobs]
@@ -201,12 +215,13 @@ def combine_tiles(view: View, recipe: Recipe, blobs: Sequence[Blob]) -> Clipped:
     return view.codec(recipe.columns).slice(
         recipe.column,
         parts,
-        recipe.weights,
+        recipe.weights or (1,) * len(parts),
         recipe.radius,
         recipe.digest,
         carry,
         keep=keep,
         divisor=recipe.divisor,
+        parts=_parts_of(recipe),
     )
 
 

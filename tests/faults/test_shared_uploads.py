@@ -1,0 +1,120 @@
+"""The exchange without tiles, where few train: inputs and slices come from whoever holds them."""
+
+from collections import Counter
+
+import pytest
+from msgspec import structs
+
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.records import simulated_records
+from swarmgrad.lab.shift import shifts
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.training import confirmations
+from swarmgrad.protocol.step.planner import Planner
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.messages import Piece
+from swarmgrad.protocol.types.statements import DRAW_BYTES, Tile
+
+HOSTILE = 1, 2, 3
+
+
+def swarm_of(peers=20, attack="", **options):
+    hostile = range(1, 1 + peers * 15 // 100) if attack else ()
+    rules = {"few_train": True} | options.pop("rules", {})
+    return WatchedSwarm(peers, hostile=hostile, attack=attack, rules=rules, **options)
+
+
+def left_out(swarm):
+    works = simulated_records(swarm).works()
+    return {peer for view, work in works for peer in view.authors if work.share_of(peer) != 1}
+
+
+def test_a_trainer_shares_its_upload_and_quick_uplinks_take_more():
+    swarm = swarm_of(options={"floats": 4096}, delay=0.02)
+    for host in swarm.hosts:
+        host.profile.upload_bytes_per_second = 20_000 if host.number % 2 else 100_000
+    swarm.advance(4)
+    pieces, tiles = swarm.sent(Piece), swarm.sent(Tile)
+    swarm.advance(6)
+    by_speed = Counter(host.number % 2 for host, *_ in pieces)
+    needed = {(piece.height, piece.word.signer, piece.column, *send.to) for _, send, piece in pieces}
+    assert by_speed[0] > 3 * by_speed[1] > 0 and not tiles
+    assert sum(host.number == piece.word.signer for host, _, piece in pieces) < len(pieces) / 3
+    assert len(pieces) < 1.05 * len(needed)
+
+
+@pytest.mark.parametrize("attack", ["renege", "trickle", "false-pieces", "hog", "lurk", "selective"])
+def test_hostile_sources_keep_no_honest_gradient_out(attack):
+    swarm = swarm_of(attack=attack)
+    swarm.advance(12, swarm.hosts[4:], seconds=30)
+    assert left_out(swarm) <= set(HOSTILE) and not any(block.redraw for block in swarm.checker.blocks)
+
+
+@pytest.mark.parametrize("attack", ["", "renege"])
+def test_members_with_no_link_to_a_line_get_its_inputs(attack):
+    swarm = swarm_of(40, attack, hidden=range(8, 40))
+    swarm.advance(4, swarm.hosts[7:])
+    assert not any(block.redraw for block in swarm.checker.blocks)
+    assert attack or not left_out(swarm)
+
+
+def test_inputs_spread_along_rows_and_columns_beyond_a_mesh():
+    swarm = swarm_of(60, rules={"mesh_peers": 4})
+    swarm.advance(4, swarm.hosts)
+    assert not left_out(swarm) and min(len(host.links) for host in swarm.hosts) < 50
+
+
+def test_a_root_without_inputs_is_tried_although_its_author_hides_it_from_the_line():
+    swarm = swarm_of(attack="tease")
+    swarm.advance(25)
+    assert swarm.checker.view.state.trials.convicted.keys() == set(HOSTILE)
+    assert left_out(swarm) <= set(HOSTILE)
+
+
+@pytest.mark.usefixtures("no_second_chance")
+def test_a_wrong_slice_is_tried_on_the_inputs():
+    swarm = swarm_of(attack="bad-slice")
+    swarm.advance(12)
+    assert swarm.checker.view.state.membership.banned == set(HOSTILE)
+
+
+def test_the_records_have_every_input_and_no_slice_shifts_beyond_its_radius():
+    swarm = swarm_of(attack="withhold", archive=True)
+    swarm.advance(5, swarm.hosts)
+    for record in list(simulated_records(swarm).steps())[:4]:
+        for part in record.slices:
+            assert [given.peer for given in part.inputs] == bitmap.unpack(part.result.contributors)
+        assert all(shift.distance == 0 for shift in shifts(record, ()))
+        assert all(shift.distance <= shift.radius for shift in shifts(record, HOSTILE))
+
+
+def test_a_leader_that_leaves_a_gradient_out_only_delays_its_batches(monkeypatch):
+    swarm, plan = swarm_of(), Planner.plan
+    view = swarm.checker.view
+    victim = min(view.authors)
+    with monkeypatch.context() as picky:
+        picky.setattr(Planner, "plan", lambda me: (columns := plan(me)) and tuple(c[1:] for c in columns))
+        swarm.advance(1, swarm.hosts)
+    assert left_out(swarm) == {victim}
+    swarm.advance(60)
+    draws = [
+        v.dues.batch(victim).draw for v, work in simulated_records(swarm).works() if work.share_of(victim)
+    ]
+    assert [draw[:DRAW_BYTES] for draw in draws].count(view.state.training.draw) == 1
+
+
+def test_no_step_may_hold_a_part_of_a_gradient():
+    swarm = swarm_of()
+    view = swarm.checker.view
+    swarm.advance(1)
+    block = swarm.checker.blocks[0]
+    first, *others = block.work.slices
+    _, *rest = sorted(confirmations.unpack(block.work.roots).items())
+    inputs = ledger.digest(b"".join(root for _, root in rest))
+    thinner = structs.replace(
+        first, contributors=bitmap.pack(dict(rest)), inputs=inputs, lengths=first.lengths[2:]
+    )
+    forged = structs.replace(block, work=structs.replace(block.work, slices=(thinner, *others)))
+    with pytest.raises(Invalid, match="counts only in part"):
+        ledger.extend(view, ledger.sealed(view, forged))
