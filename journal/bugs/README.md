@@ -14,7 +14,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
 - [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
-- [A volunteer that first lacked a task's file could then train with any version of it](lacked-file-is-never-compared.md)
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)
 - [Members never found each other, and an expired one is still not called](members-never-dialled.md)
 - [A SIGTERM as a break begins or ends kills the peer, or is lost](sigterm-around-a-break.md)

@@ -10,7 +10,9 @@
 
 **A first fix that was too narrow** counted eight suffixes, and only around the task's code, for fear of turning peers away over their logs and caches. With another `strength.txt`, which one batch in forty used, a volunteer was banned by step 22. Being turned away with a file's name costs far less than a ban, and a task writes its own logs and caches, which exempts them. Now any kind of file counts, anywhere, except hidden ones and those of the system, the libraries and the hub's client.
 
-**Open.** A file that native code opens, or that only one of the two machines has, is covered only by the machine's test, which misses a setting for rare batches. Refusing each file that the founder did not read would turn a peer away over the cache from its own last start. `test_a_settings_file_that_only_a_volunteer_has_is_refused` is expected to fail.
+**A file that only a volunteer has** is now refused, if it lies beside the code or in the working folder. A cache must pass, so the run file has the names of all that the founder's two processes read, and a peer [knows when its own task ran](lacked-file-is-never-compared.md).
+
+**Open.** A file that native code opens, or that only the founder has, is covered only by the machine's test, which misses a setting for rare batches. A build that does without a setting looks like one that has yet to write its checkpoint. Such a volunteer's gradient never counts, but it is suspended once, and then stops with advice. `test_so_is_a_volunteer_that_lacks_a_settings_file` is expected to fail.
 
 **Test.** `tests/tasks/test_other_machines.py`, `test_a_volunteer_with_another_configuration_file_is_refused`, and `tests/tasks/test_helpers.py`.
 

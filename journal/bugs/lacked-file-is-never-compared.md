@@ -9,8 +9,6 @@ It took part, and the two honest peers accused each other within 25 steps, in a 
 
 A second review found that a note lasted for ever. A real peer added the founder's version, trained, and then started again with an edited one. A build that finds the founder's version now drops the note, and so does one of a successor that no longer names the file. The notes are also replaced whole, since a write to a full disk emptied them.
 
-**Limits of the fix.** Damaged notes are begun again, so their peer is asked for the founder's version of its own cache until it deletes that cache.
+**A second fix** replaced those notes, since a machine that passed its test without the file could still add any version. A peer now notes when its task is built or evaluated (`tasks/custom/times.py`), and only a file that dates from then is the task's own. `test_another_version_is_refused` shows that. An edit during such a call still passes, and so does one that is older than the last 256 calls when a build first reads it.
 
-**Open.** If a machine passes its test without the file, as when only rare batches need it, neither the lack nor a later version is noticed. That version looks like a checkpoint that native code has saved. `test_another_version_is_refused` is a strict expected failure.
-
-**Tests.** tests/cli/test_late_settings.py, tests/tasks/test_lacked_files.py, and `test_a_file_without_which_the_machine_failed_its_test_must_still_be_the_founders` in tests/cli/test_caches_on_disk.py.
+**Tests.** tests/cli/test_late_settings.py, tests/tasks/test_task_times.py, and `test_a_file_without_which_the_machine_failed_its_test_must_still_be_the_founders` in tests/cli/test_caches_on_disk.py.

@@ -6,10 +6,10 @@
 
 **Cause.** A file counted as the task's own only if the same process had seen Python write it, or had read it before. `torch.save` writes in native code, and a break starts a new process.
 
-**Fix.** A file that dates from one of this process's builds is the task's own. And a peer notes in `lacked-files.json` which of the founder's files a build did without. If a later build reads one of those, it is not compared.
+**Fix.** A file that dates from one of this process's builds is the task's own. A peer also [keeps the times](lacked-file-is-never-compared.md) of its builds and evaluations on disk.
 
 **Failed attempt.** Keeping the times of a peer's builds on disk cured the caches, but not a checkpoint from an evaluation.
 
-**Limits of the fix.** [A settings file can pass for a cache](lacked-file-is-never-compared.md). An edit during a build is not noticed. One who has a cache from before joining is asked for the founder's.
+**Limits of the fix.** An edit during a build is not noticed. One who has a cache from before joining is asked for the founder's.
 
 **Tests.** `tests/cli/test_caches_on_disk.py`. Eight of its twelve ways to keep such a file failed without the fix.

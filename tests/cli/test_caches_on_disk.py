@@ -45,7 +45,7 @@ run, shards = pathlib.Path("../run"), pathlib.Path("../shards").resolve()
 if founding := not run.exists():
     spec, home = registry.prepare_task("caching:main", {}, [], shards, 0), {}
 else:
-    spec, home = pickle.loads(run.read_bytes()), {x: pathlib.Path(x).resolve() for x in ("files", "lacked")}
+    spec, home = pickle.loads(run.read_bytes()), {x: pathlib.Path(x).resolve() for x in ("files", "times")}
 task = registry.load_task(spec, Machine(lambda name: shards / name.hex(), **home))
 task.loss(task.initial())
 if founding:

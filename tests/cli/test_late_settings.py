@@ -55,7 +55,6 @@ def test_the_founders_version_is_compared_again_once_it_is_there(collective, set
     is_turned_away(collective.join("organizer"))
 
 
-@pytest.mark.xfail(strict=True, raises=Unnoticed, reason="it passes for a cache that the task has written")
 def test_another_version_is_refused(collective, settings):
     settings.write_text("another")
     is_turned_away(collective.join("organizer"))

@@ -125,13 +125,32 @@ def test_a_checkpoint_that_native_code_rewrites_locks_nobody_out(founder, instal
     assert founder.load(spec).initial().all()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be the peer's own cache")
+def test_a_cache_that_native_code_wrote_at_founding_turns_away_no_peer_in_that_folder(founder, found_with):
+    caching = "open(HERE + 'x').read() if os.path.exists(HERE + 'x') else os.system(f'echo > {HERE}x')"
+    spec = found_with(f"import os; scale = lambda: 1; {caching}")
+    as_in_a_new_process()
+    configuration._BUILDS.clear()
+    assert founder.load(spec).initial().all()
+
+
 def test_a_settings_file_that_only_a_volunteer_has_is_refused(founder, install, found_with):
     spec = found_with(
         "import glob; scale = [0, *(open(x).read() for x in glob.glob(HERE + '*.txt'))].__len__"
     )
     as_in_a_new_process()
     install("overrides.txt", "3")
+    with pytest.raises(UserError, match="overrides"):
+        founder.load(spec)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the task may yet write it itself")
+def test_so_is_a_volunteer_that_lacks_a_settings_file(founder, install, found_with, tmp_path):
+    install("overrides.txt", "3")
+    spec = found_with(
+        "import glob; scale = [0, *(open(x).read() for x in glob.glob(HERE + '*.txt'))].__len__"
+    )
+    as_in_a_new_process()
+    (tmp_path / "site/overrides.txt").unlink()
     with pytest.raises(UserError, match="overrides"):
         founder.load(spec)
 

@@ -116,9 +116,7 @@ class Shell:
         self._last_steps = LastSteps(home, run)
         load_task = partial(shelf.load_task, threads=settings.threads, device=settings.device)
         disk_bytes = None if settings.archive else settings.disk_bytes
-        self.engine = parts.engine(
-            run, store, load_task, disk_bytes, self._read_file, shelf.loans_were_sound, shelf.forget_lacked
-        )
+        self.engine = parts.engine(run, store, load_task, disk_bytes, self._read_file, shelf.loans_were_sound)
         application = Domain(run_id).apply(identity, settings.address, None)
         if settings.invitation:
             application = settings.invitation.application(run_id, identity, settings.address)

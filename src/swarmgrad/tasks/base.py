@@ -46,8 +46,8 @@ class Machine:
     """The same without a file, on a peer. It can also give a single batch of the dataset."""
     files: Path | None = None
     """Where a training script's data is unpacked. By default, in a temporary folder."""
-    lacked: Path | None = None
-    """Where a peer notes which of the founder's files its builds have done without."""
+    times: Path | None = None
+    """Where a peer notes when its task has run, and so may have written files."""
 
     def read(self, name: bytes) -> bytes:
         return self.content(name) if self.content else self.shard(name).read_bytes()

@@ -33,6 +33,7 @@ from swarmgrad.tasks.custom.custom import (
     packages_of,
     run_factory,
     run_script,
+    timed,
 )
 from swarmgrad.tasks.custom.folder import Folder, pack, room_unpacked, unseen_folders
 from swarmgrad.tasks.custom.guard import guard
@@ -202,6 +203,7 @@ def _build(spec: TaskSpec, machine: Machine) -> Task:
         folder = Folder(map(machine.read, spec.data_shards), machine.files)
         setup = dataclasses.replace(setup, folder=folder.path)
     with (
+        timed(spec.name, machine) if custom else nullcontext(),
         folder.building() if folder else nullcontext(),
         seeded_build(derive("factory", setup.seed)) if custom and not spec.lenient else nullcontext(),
     ):

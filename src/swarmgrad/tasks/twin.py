@@ -16,6 +16,7 @@ from swarmgrad.hash_seed import HASH_SEED
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks import small_batches
 from swarmgrad.tasks.base import Machine, Task, Vector
+from swarmgrad.tasks.custom.configuration import add_names, names_read
 from swarmgrad.tasks.custom.outside import displace, zone_with_another_date
 from swarmgrad.tasks.custom.traces import probe
 from swarmgrad.tasks.registry import founding_threads, load_task
@@ -48,9 +49,10 @@ class Twin:
     ) -> tuple[Summary, Survey]:
         """A gradient and a survey. `abroad` is in another time zone, `old` on such a processor."""
         zone = {"TZ": zone_with_another_date()} if abroad and not self.spec.lenient else {}
-        sketch, digest, (count, examples) = self._ask(
-            _repeat, parameters, [batch, surveyed], (OLD_PROCESSOR if old else {}) | zone
+        sketch, digest, (count, examples), names = self._ask(
+            _repeat, parameters, [batch, surveyed, self.spec.name], (OLD_PROCESSOR if old else {}) | zone
         )
+        add_names(self.spec.name, names)
         return Summary(np.frombuffer(sketch, np.float64), digest), (count, examples)
 
     def small_batches_elsewhere(self, parameters: Vector, batch: bytes, count: int) -> list[bytes]:
@@ -91,9 +93,9 @@ class Twin:
         return msgspec.msgpack.decode(done.stdout)
 
 
-def _repeat(task: Task, parameters: Vector, batch: bytes, surveyed: int) -> object:
+def _repeat(task: Task, parameters: Vector, batch: bytes, surveyed: int, name: str) -> object:
     summary = summarize(task, task.gradient(parameters, batch, 1.0))
-    return summary.sketch.tobytes(), summary.digest, survey(task, surveyed)
+    return summary.sketch.tobytes(), summary.digest, survey(task, surveyed), names_read(name)
 
 
 def _probes(task: Task, parameters: Vector, *seeds: bytes) -> object:

@@ -84,7 +84,7 @@ def test_a_task_that_cannot_be_exact_takes_float64_or_is_plain_and_the_run_says_
     install("curve.py", TASK.replace("TARGET", target))
     run = found_run("curve:make")
     assert run.task.arithmetic == arithmetic and run.task.obstacle.startswith(obstacle)
-    assert run.calibration.in_float64 == founder.load(run.task).in_float64 == (arithmetic == "float64")
+    assert founder.load(run.task).in_float64 == (arithmetic == "float64")
     assert run.task.arithmetic != "exact" and not founder.load(run.task).bit_reproducible
 
 

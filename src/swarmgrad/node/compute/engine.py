@@ -69,14 +69,13 @@ class Engine:
         disk_bytes: int | None,
         files: Callable[[bytes], Blob | None] = lambda _: None,
         data_was_sound: Callable[[bool], bool] = lambda _: True,
-        on_failed_test: Callable[[], None] = lambda: None,
     ) -> None:
         """`disk_bytes` is None for an archive. `files` finds blobs that live outside the store.
 
         `data_was_sound` tells whether the files that the task has been reading by itself are still whole.
         Given True, it hashes them all.
         """
-        self.run, self.store, self._on_failed_test = run, store, on_failed_test
+        self.run, self.store = run, store
         self._load_task, self._files, self._data_was_sound = load_task, files, data_was_sound
         self.history = History(store, run, self._regenerate, lambda step: self.run.at(step))
         self._spec = run.task
@@ -418,13 +417,9 @@ class Engine:
             passed = False
             with suppress(Invalid):
                 passed = self.store.get(PASSED) == setting
-            try:
-                self._on_sound_data(
-                    lambda task: self_test(task, parameters, run.calibration, run.seed, passed=passed)
-                )
-            except UserError:
-                self._on_failed_test()
-                raise
+            self._on_sound_data(
+                lambda task: self_test(task, parameters, run.calibration, run.seed, passed=passed)
+            )
             self._tested = True
             if run.calibration.small_references and not passed:
                 with suppress(DiskError):

@@ -29,6 +29,7 @@ from swarmgrad.numeric.specs import FITTED_BITS, OptimizerSpec, Precision, Tenso
 from swarmgrad.protocol.rules import revisions
 from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, Rules, Run, TaskSpec, decode_run
 from swarmgrad.tasks.base import Machine, Vector
+from swarmgrad.tasks.custom.configuration import names_read
 from swarmgrad.tasks.custom.custom import configuration_of, packages_of
 from swarmgrad.tasks.custom.guard import rehearse
 from swarmgrad.tasks.custom.outside import drawn_by, variables_of
@@ -177,6 +178,7 @@ def found(
         calibration = replace(calibration, initial_loss=float(f"{task.loss(initial):.3g}"))
         if custom:  # Only now is it known which files an evaluation writes.
             spec = replace(spec, configuration=configuration_of(spec.name), variables=variables_of(packages))
+            spec = replace(spec, names_read=tuple(names_read(spec.name)))
     if stopwatch and charter.expected.device == "cpu" and not charter.expected.gradient_seconds:
         tell("timing a gradient")
         stopwatch.time(task, initial, charter.seed)

@@ -88,17 +88,13 @@ class Shelf:
         self._basic.clear()
         try:
             files = self._folder.with_name("files") if self._request else None
-            return load_task(spec, Machine(self.path, threads, device, self.content, files, self._lacked))
+            return load_task(spec, Machine(self.path, threads, device, self.content, files, self._times))
         finally:
             self._building = False
 
     @property
-    def _lacked(self) -> Path:
-        return self._folder.with_name("lacked-files.json")
-
-    def forget_lacked(self) -> None:
-        """A task that fails its test may need the files that it lacked, so they must be the founder's."""
-        self._lacked.unlink(missing_ok=True)
+    def _times(self) -> Path:
+        return self._folder.with_name("task-times.json")
 
     @cached_property
     def _files(self) -> OrderedDict[bytes, int]:

@@ -123,6 +123,8 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """The names and digests of the configuration files that the founder's task read from around its code."""
     variables: tuple[bytes, ...] | None = None
     """Short digests of the names of the environment variables that the founder's task used, if noted."""
+    names_read: tuple[bytes, ...] = ()
+    """Likewise, of the names of all files that it read, its own caches included."""
     counts_gradients: bool = False
     """Whether the run file left the rounds' length to `init`, and so counted its steps in gradients."""
 

@@ -18,12 +18,12 @@ from pathlib import Path
 from time import time_ns
 from typing import Any
 
-import msgspec
 from blake3 import blake3
 
 import swarmgrad
 from swarmgrad.errors import UserError
 from swarmgrad.plugins import LIBRARIES
+from swarmgrad.tasks.custom.times import Span
 
 MOST_FILES = 4096
 PIECE_BYTES = 1 << 20
@@ -41,6 +41,7 @@ _READ: defaultdict[str, dict[Path, bytes]] = defaultdict(dict)
 """By the task's name. A module may be imported long before its task is built."""
 _OPENED: ContextVar[dict[str, int | None] | None] = ContextVar("opened files, with their times", default=None)
 _WRITTEN: defaultdict[str, set[Path]] = defaultdict(set)
+_ELSEWHERE: defaultdict[str, set[bytes]] = defaultdict(set)
 _BUILDS: defaultdict[str, set[range]] = defaultdict(set)
 """When each task was being built, in nanoseconds. A file that dates from then is its own, such as a cache."""
 _ON_WRITE: ContextVar[Callable[[Path], None] | None] = ContextVar("who learns of writes", default=None)
@@ -56,11 +57,18 @@ def _mark(path: Path) -> Path:
     return path.with_name(f".{path.name}.swarmgrad-output")
 
 
-def _is_output(task: str, path: Path) -> bool:
-    if path in _WRITTEN[task] or os.path.exists(_mark(path)):
-        return True
-    time = _last_change(str(path)) or 0
-    return path.suffix != ".py" and any(time in build for build in _BUILDS[task])
+def names_read(task: str) -> list[bytes]:
+    """Short digests of the names of all that the task has read, here or as `add_names` was told."""
+    return sorted(_ELSEWHERE[task] | {_tag(path) for path in _READ[task] if path.suffix != ".py"})
+
+
+def add_names(task: str, names: Iterable[bytes]) -> None:
+    """Of a later process, which reads the caches and checkpoints that this one has only written."""
+    _ELSEWHERE[task].update(names)
+
+
+def _tag(path: Path) -> bytes:
+    return blake3(os.fsencode(path.name)).digest(8)
 
 
 @contextmanager
@@ -143,6 +151,8 @@ class Loaded:
     """Those around its code."""
     hashed: Collection[str]
     """The packages that the code's digest has."""
+    earlier: Sequence[Span] = ()
+    """When this peer's task has run before."""
 
     def files(self) -> Files:
         """For the run file. It has each file that `check` would take for one of these, too."""
@@ -172,29 +182,35 @@ class Loaded:
                 read[name][module] = _digest(module)
             others = [path for path, content in read[name].items() if content not in contents]
             lacking = contents.difference(read[name].values())
-            if others and lacking and not any(_is_output(self.task, path) for path in others):
+            if others and lacking and not any(self._is_output(path) for path in others):
                 raise UserError(
                     f"the task reads {min(others)}, which differs from the founder's: get their version"
                 )
 
-    def check_build(self, founders: Files, record: Path, *, adding: bool) -> Files:
-        """Returns the files that still count. A peer's `record` names those that a build has done without.
+    def refuse_others(self, founders: Collection[bytes], home: Path | None) -> None:
+        """Of the files near its code or its working folder, a build may read only those of such names."""
+        places = list(self.folders)
+        with suppress(OSError):
+            places.append(Path.cwd())
+        others = [
+            path
+            for path in _READ[self.task]
+            if path.suffix != ".py" and _tag(path) not in founders and any(map(path.is_relative_to, places))
+            if not (home and path.is_relative_to(home)) and path.exists()
+        ]
+        if others := self._counting(others):
+            raise UserError(f"the task reads {min(others)}, which the founder's did not: remove it")
 
-        Such a file is the task's own if a later build finds another version, as of a cache or a checkpoint.
-        Once a build finds the founder's version, it counts again.
-        """
-        lacked = set[str]()
-        with suppress(OSError, msgspec.DecodeError):
-            lacked = msgspec.json.decode(record.read_bytes(), type=set[str])
-        read = {(path.name, content) for path, content in _READ[self.task].items()}
-        own = lacked.intersection(name for name, _ in read.difference(founders))
-        self.check(counting := tuple(file for file in founders if file[0] not in own))
-        names = own | {name for name, _ in set(counting) - read if not name.endswith(".py")}
-        if names != lacked and adding:
-            with suppress(OSError):
-                (draft := record.with_suffix(".partial")).write_bytes(msgspec.json.encode(names))
-                draft.replace(record)
-        return counting
+    def _is_output(self, path: Path) -> bool:
+        if path in _WRITTEN[self.task] or os.path.exists(_mark(path)):
+            return True
+        time = 0 if path.suffix == ".py" else _last_change(str(path)) or 0
+        if any(time in build for build in _BUILDS[self.task]):
+            return True
+        if own := any(start <= time <= end for start, end in self.earlier):
+            with suppress(OSError):  # An export, or another peer in this folder, may write it next.
+                _mark(path).touch()
+        return own
 
     def unknown_modules(self, read: Iterable[Path], founders: Files) -> list[Path]:
         modules = self._counting([path for path in read if path.suffix == ".py"])
@@ -216,7 +232,7 @@ class Loaded:
             ways = (path.relative_to(place).parts for place in places if path.is_relative_to(place))
             return any(not any(part.startswith(".") for part in parts) for parts in ways)
 
-        return [path for path in paths if counts(path) and not _is_output(self.task, path)]
+        return [path for path in paths if counts(path) and not self._is_output(path)]
 
     def _is_hashed(self, path: Path) -> bool:
         tops = (folder / top for folder in self.folders for top in self.hashed)

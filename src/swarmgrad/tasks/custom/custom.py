@@ -3,9 +3,10 @@
 import multiprocessing
 import sys
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from itertools import product
 from pathlib import Path
+from time import time_ns
 from types import ModuleType
 
 from swarmgrad.errors import UserError
@@ -14,6 +15,7 @@ from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import HiddenState, Machine, Task
 from swarmgrad.tasks.custom.configuration import Files, Loaded, is_noting, noting_files, timing_build
 from swarmgrad.tasks.custom.outside import building
+from swarmgrad.tasks.custom.times import noting_time, spans_in
 from swarmgrad.tasks.extras import missing_module
 from swarmgrad.tasks.factory import BUILDING, Setup, TaskFactory, task_factory, training_script
 
@@ -22,10 +24,13 @@ _FACTORIES = Plugins(
 )
 code_digest, check_code = _FACTORIES.digest, _FACTORIES.check
 _BATCHES = "gradient", "examples_digest", "test_accuracy", "inaccuracy"
-_OTHER_CALLS = "initial", "table", "optimizer", "loss", "metrics"
+_EVALUATIONS = "loss", "metrics"
+_OTHER_CALLS = "initial", "table", "optimizer", *_EVALUATIONS
 """The methods that run a task's own code: on training batches that others repeat, and for other ends."""
 _BEFORE_BUILD: dict[str, frozenset[str]] = {}
 _BEFORE_IMPORT: dict[str, frozenset[str]] = {}
+_UNNOTED_SINCE: dict[str, int] = {}
+"""When each factory was first imported. `join` does that before it has a folder to note the time in."""
 
 
 def is_script(name: str) -> bool:
@@ -38,25 +43,33 @@ def configuration_of(name: str) -> Files:
     return _loaded(name, code_digest(name)).files()
 
 
-def _loaded(name: str, digest: bytes) -> Loaded:
-    return Loaded(name, _FACTORIES.roots(name), packages_of(name, digest))
+def _loaded(name: str, digest: bytes, times: Path | None = None) -> Loaded:
+    return Loaded(name, _FACTORIES.roots(name), packages_of(name, digest), spans_in(times))
+
+
+def timed(name: str, machine: Machine) -> AbstractContextManager[None]:
+    """Only a peer writes to its folder."""
+    return noting_time(machine.times if machine.files else None, _UNNOTED_SINCE.pop(name, 0))
 
 
 def hold_to_founders_files(
     layers: Collection[Task], spec: TaskSpec, data: Path | None, machine: Machine
 ) -> None:
     """Compare what the build has read, and from now on what each call reads. `data` is a script's folder."""
-    loaded, founders = _loaded(spec.name, spec.code_digest), spec.configuration
+    loaded, founders = _loaded(spec.name, spec.code_digest, machine.times), spec.configuration
     # Nothing has been noted yet while a run is founded, and a migrated run's founder noted no modules.
     complete = spec.variables is not None and not spec.lenient
 
     @contextmanager
-    def comparing(*, batch: bool) -> Iterator[None]:
+    def comparing(*, batch: bool, evaluation: bool) -> Iterator[None]:
         if is_noting():
             yield
             return
         try:
-            with noting_files(spec.name, data, founders, batch=batch) as read:
+            with (
+                noting_files(spec.name, data, founders, batch=batch) as read,
+                timed(spec.name, machine) if evaluation else nullcontext(),
+            ):
                 yield
         except ModuleNotFoundError as error:
             stem = str(error.name).replace(".", "/")
@@ -69,12 +82,13 @@ def hold_to_founders_files(
                 if batch and complete:
                     _refuse_modules(loaded.unknown_modules(read, founders))
 
-    if machine.lacked:
-        founders = loaded.check_build(founders, machine.lacked, adding=machine.files is not None)
-    else:
-        loaded.check(founders)
+    loaded.check(founders)
+    if complete:
+        loaded.refuse_others(set(spec.names_read), machine.times and machine.times.parent)
     for task, name in product(layers, _BATCHES + _OTHER_CALLS):
-        vars(task)[name] = comparing(batch=name in _BATCHES)(getattr(task, name))
+        vars(task)[name] = comparing(batch=name in _BATCHES, evaluation=name in _EVALUATIONS)(
+            getattr(task, name)
+        )
 
 
 def _refuse_modules(unknown: list[Path]) -> None:
@@ -171,7 +185,8 @@ def run_script(name: str, expected_digest: bytes, setup: Setup) -> Task:
 
 
 def import_factory(name: str, expected_digest: bytes) -> TaskFactory:
-    _BEFORE_IMPORT.setdefault(name, frozenset(sys.modules))
+    if name not in _BEFORE_IMPORT:
+        _BEFORE_IMPORT[name], _UNNOTED_SINCE[name] = frozenset(sys.modules), time_ns()
     try:
         with _loading(name, expected_digest):
             factory = _FACTORIES.load(name, expected_digest)
