@@ -138,6 +138,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Pruning](pruning.md) | What does a peer keep, so that a run can last for months? | current |
 | [Pack files](pack-files.md) | How are tensors saved? | changed in part |
 | **Commands** | | |
+| [Credit](credit.md) | How can checks earn credit, when blocks do not hold them? | current |
 | [Sign-up, crowds and watchers](sign-up.md) | How do strangers get in without the organizer's key, and how many at once? | current |
 | [The roll](roll.md) | Of whom are the hostile 15%, and why did 10,000 schedules miss that? | changed in part |
 | [Leaving](leaving.md) | How does a leave take seconds, and when must it pause the run? | changed in part |

@@ -473,6 +473,7 @@ These await a second reader.
 | `test_comings_and_goings.py`: only one of two waiting members contributes | Both do. Neither votes, and the dead one still loses its place | [The rule has changed](sign-up.md#places-without-a-vote) |
 | `test_ledger.py`: probation is capped | At 24 for 8 seats, where it was 1 | The same |
 | `lab/promises.py`: no gradient counts unchecked | The only voter's own root counts as checked from the step that confirms it, and not only from one that uses it | Such a gradient came late at step 12, and fell due at step 16, when there were two voters |
+| `test_pledges.py`: a leader drops a pledge | Its block without roots also credits no checks | Voters now refuse [credit](credit.md) for which the block has no root |
 
 ## Attestations in one message
 

@@ -1,5 +1,6 @@
 """A public run with real peers: the example's sign-up page, and watchers."""
 
+import json
 import re
 import subprocess
 import sys
@@ -47,6 +48,23 @@ def test_people_sign_up_on_the_example_page_until_its_key_is_revoked(collective)
         finally:
             page.kill()
     assert len(organizer.events("joined")) == 2
+
+
+def test_status_shows_a_teams_credit_and_where_the_time_went(collective):
+    collective.found(steps=60, min_peers=3)
+    lines = dict(zip("ab", collective.invite(2), strict=True))
+    peers = [
+        collective.join(name, line, "--name", name, "--team", "Night Owls") for name, line in lines.items()
+    ]
+    assert [peer.wait() for peer in (collective.join("organizer"), *peers)] == [0, 0, 0]
+    seen = json.loads(collective.succeed("status", peers[0].home, "--json"))
+    (team,), mine = seen["teams"], seen["peers"][seen["me"]]
+    assert (team["name"], team["members"]) == ("Night Owls", 2)
+    assert team["checked"] == sum(row["checked"] for row in seen["peers"][1:])
+    assert 0 < mine["checked"] <= len(peers[0].events("checked"))
+    assert min(seen["time_shares"].values()) > 0 and sum(seen["time_shares"].values()) == pytest.approx(1)
+    told = collective.succeed("status", peers[0].home)
+    assert "% checking" in told and "a (Night Owls)" in told
 
 
 def test_outsiders_watch_verify_and_export(collective):

@@ -48,6 +48,18 @@ def test_a_low_share_comes_with_its_cause(seconds, settings, benched, advice):
     assert advice in work_of([0] * 8, seconds).summary(1, settings, benched=benched).advice
 
 
+def test_the_shares_of_time_are_those_of_the_present_process():
+    work = OwnWork()
+    for seconds in 100, 10:
+        work.observe({"event": "started"})
+        work.observe({"event": "resumed", "step": 0})
+        assert work.time_shares() is None
+        for step in 1, 2, 3:
+            spent = {"training_seconds": 0.7 * step, "checking_seconds": 7.8 * step}
+            work.observe({"event": "applied", "step": step, "time": seconds * step, **spent})
+    assert str(work.time_shares()) == "7% training, 78% checking, 15% waiting"
+
+
 def test_the_leaderboard_adds_up_the_ledger(recording, home, capsys):
     store = recording.simulation.hosts[0].store
     works = [decode_block(decode_commit(record).block).work for record in store.records(1, 1000)]
@@ -55,7 +67,7 @@ def test_the_leaderboard_adds_up_the_ledger(recording, home, capsys):
         assert row.batches == pytest.approx(sum(work.share_of(row.peer) for work in works if work))
     assert main(["status", str(home.path)]) == 0
     told = capsys.readouterr().out
-    assert told.split("\n")[1].startswith("Your work") and "Batches in audited steps" in told
+    assert told.split("\n")[1].startswith("Your work") and "Batches trained" in told
     assert "figures are old" in told and f"swarmgrad verify {home.path}" in told and "against peer 17" in told
 
 

@@ -283,7 +283,9 @@ def test_the_hostile_and_one_failing_machine_cannot_refute_an_author(swarm):
 
 def test_a_leader_cannot_drop_a_pledge_by_leaving_its_gradient_out(swarm):
     voter, block = Voter(swarm), swarm.blocks[3]
-    block = replace(block, work=replace(block.work, roots=replace(block.work.roots, authors=b"", roots=b"")))
+    block = replace(
+        block, work=replace(block.work, roots=replace(block.work.roots, authors=b"", roots=b""), checks=())
+    )
     for author in set(range(40)) - {AUTHOR}:
         voter.hear(author, voter.reports.pledge(author), 3)
     assert not voter.proofs.uphold(block)

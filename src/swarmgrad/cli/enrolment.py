@@ -153,7 +153,7 @@ def _follow(home: Home, data: bytes, run: Run, settings: Settings, at_step: int 
 
 def _with_options(settings: Settings, arguments: Namespace) -> Settings:
     given: dict[str, Any] = {
-        name: getattr(arguments, name) for name in ("threads", "device", "archive", "ask", "name")
+        name: getattr(arguments, name) for name in ("threads", "device", "archive", "ask", "name", "team")
     }
     changes = {name: value for name, value in given.items() if value is not None}
     if arguments.upload_mbit is not None:
@@ -164,8 +164,9 @@ def _with_options(settings: Settings, arguments: Namespace) -> Settings:
         changes["monthly_upload_bytes"] = ceil(arguments.monthly_upload_gb * 1e9)
     if arguments.yield_above is not None:
         changes["yield_percent"] = arguments.yield_above
-    if len(arguments.name or "") > MAX_NAME or not (arguments.name or "").isprintable():
-        raise UserError(f"give a --name of up to {MAX_NAME} printable characters")
+    for option in "name", "team":
+        if len(label := given[option] or "") > MAX_NAME or not label.isprintable():
+            raise UserError(f"give a --{option} of up to {MAX_NAME} printable characters")
     if arguments.behind_nat and (arguments.address or arguments.listen):
         raise UserError("a peer behind NAT has no address: leave out --behind-nat, or --address and --listen")
     chosen = arguments.behind_nat or arguments.address or arguments.listen

@@ -46,6 +46,7 @@ def configure(parser: ArgumentParser) -> None:
         help="take a break while other programs use more of the CPU, such as 25 (default: 0, for never)",
     )
     add("--name", help="what the leaderboard calls you, in every member's ledger")
+    add("--team", metavar="NAME", help="add your credit to that team's on the leaderboard")
     add("--ask", action=BooleanOptionalAction, help="consent to no amendment until you `amend --accept` it")
     add("--archive", action=BooleanOptionalAction, help="keep all data, steps and evidence, without a limit")
     add("--steps", type=between(1, 1 << 40), metavar="K", help="leave once step K is committed")

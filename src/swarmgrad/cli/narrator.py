@@ -166,8 +166,8 @@ class Narrator:
     def progress(self, ctx: Context) -> str:
         state, parts = ctx.view.state, []
         step = self._applied[-1]["step"] if self._applied else state.training.step
-        if mine := self._contribution(ctx):
-            parts.append(f"{mine.used:.0%} of your work used")
+        if spent := self._work.time_shares():
+            parts.append(f"training {spent.training:.0%} and checking {spent.checking:.0%} of the time")
         if self._loss is not None:
             # A large model is measured rarely, and would seem to have stopped learning.
             when = f" at step {self._loss_step:,}" if self._loss_step < step else ""

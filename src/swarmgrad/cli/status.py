@@ -12,7 +12,7 @@ import msgspec
 
 from swarmgrad.cli.options import add_folder
 from swarmgrad.node.home import Home
-from swarmgrad.node.overview.report import Ban, Overview, PeerRow
+from swarmgrad.node.overview.report import Ban, Overview, PeerRow, Team
 from swarmgrad.node.overview.watcher import Watcher
 from swarmgrad.terminal import duration, inert
 
@@ -40,6 +40,7 @@ def render(overview: Overview, home: Path) -> str:
         list(_amendments(overview)),
         list(_peer_table(overview)),
         list(_leaderboard(overview)),
+        list(_teams(overview)),
         [
             f"Open case {case.case[:16]}: {case.charge}, against peer {case.accused[0]}, "
             f"by peer {case.accuser} at block {case.opened}"
@@ -58,6 +59,8 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
         yield "Your work", f"{mine.used:.0%} used in its last {mine.steps} steps{pace}"
         if mine.advice:
             yield "", f"That is low, because {mine.advice}."
+    if overview.time_shares:
+        yield "Your time", str(overview.time_shares)
     who = "This peer" if overview.me is None else f"Peer {overview.me}"
     reason = overview.reason and f" ({overview.reason})"
     process = ", not running" if not overview.running and overview.condition != "stopped" else ""
@@ -129,17 +132,32 @@ def _peer_table(overview: Overview) -> Iterator[str]:
         yield f"and {len(overview.peers) - LISTED_PEERS:,} more, which --json lists"
 
 
+def _credit_titles(overview: Overview) -> str:
+    unit = "Tokens" if overview.batch_tokens else "Batches"
+    return f"{unit + ' trained':>19}{'and checked':>19}"
+
+
+def _credit(row: PeerRow | Team, overview: Overview) -> str:
+    return "".join(f"{each * (overview.batch_tokens or 1):>19,.0f}" for each in (row.batches, row.checked))
+
+
 def _leaderboard(overview: Overview) -> Iterator[str]:
-    ranked = sorted(
-        (row for row in overview.peers if row.batches and row.standing != "banned"),
-        key=lambda row: -row.batches,
-    )
-    if ranked:
-        yield f"Rank   Peer   {'Tokens' if overview.batch_tokens else 'Batches':>15} in audited steps"
+    givers = (row for row in overview.peers if (row.batches or row.checked) and row.standing != "banned")
+    if ranked := sorted(givers, key=lambda row: -row.batches - row.checked):
+        yield f"Rank   Peer   {_credit_titles(overview)}"
     for rank, row in enumerate(ranked, 1):
         if rank <= LEADERS or row.peer == overview.me:
-            amount = row.batches * (overview.batch_tokens or 1)
-            yield f"{rank:<7}{_number(row, overview):<7}{amount:>15,.0f}  {row.name}".rstrip()
+            name = f"{row.name} ({row.team})".strip() if row.team else row.name
+            yield f"{rank:<7}{_number(row, overview):<7}{_credit(row, overview)}  {name}".rstrip()
+
+
+def _teams(overview: Overview) -> Iterator[str]:
+    mine = "" if overview.me is None else overview.peers[overview.me].team
+    if overview.teams:
+        yield f"Rank   Members{_credit_titles(overview)}  Team"
+    for rank, team in enumerate(overview.teams, 1):
+        if rank <= LEADERS or team.name == mine:
+            yield f"{rank:<7}{team.members:<7}{_credit(team, overview)}  {team.name}"
 
 
 def _number(row: PeerRow, overview: Overview) -> str:

@@ -75,6 +75,7 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     yield_percent: Annotated[float, Meta(ge=0, le=100)] = 0
     """It takes a break while other programs use more of the processors. 0 is never."""
     name: Name = ""
+    team: Name = ""
     """For the leaderboard."""
     watching: bool = False
     """The peer follows the run without a seat."""

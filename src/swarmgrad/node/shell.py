@@ -26,6 +26,7 @@ from swarmgrad.node.bookmark import Bookmark
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.evaluation import Evaluate, Evaluator
 from swarmgrad.node.compute.history import later_addresses
+from swarmgrad.node.compute.timesheet import Timesheet
 from swarmgrad.node.compute.workers import Workers
 from swarmgrad.node.events import Event, EventLog, recent_events
 from swarmgrad.node.home import Home
@@ -133,6 +134,7 @@ class Shell:
             anchor=bearings.anchor,
             trust=bearings.trust,
             name=settings.name,
+            team=settings.team,
             leave_at=leave_at,
             stay=stay,
             watching=settings.watching,
@@ -145,6 +147,7 @@ class Shell:
         self.peer = parts.peer(options, memory)
         upload = settings.upload_mbit * 125_000 if settings.upload_mbit else None
         self.transport = Transport(identity, run_id, self, upload, parts.shaper, self._met_twin)
+        self._timesheet = Timesheet()
         self._workers = Workers(self._perform, self._done, self._disk_failed, self.crash)
         self.evaluator = Evaluator(self.engine, self._workers, partial(self.note, "loss"))
         self._stopped: asyncio.Future[None] = self._loop.create_future()
@@ -293,6 +296,7 @@ class Shell:
             fields |= {
                 "cpu_seconds": time.process_time(),
                 "task_cpu_seconds": self.engine.task_cpu_seconds,
+                **self._timesheet.totals(),
                 "uploaded_bytes": self.transport.sent_bytes,
                 "fetched_data_bytes": self._shelf.fetched_bytes,
                 "memory_bytes": self._process.memory_info().rss,
@@ -330,7 +334,8 @@ class Shell:
 
     def _perform(self, job: Job[Any]) -> Any:
         try:
-            return self._attempt(job)
+            with self._timesheet.timing(job):
+                return self._attempt(job)
         except DiskError as error:
             if error.is_full:
                 self.engine.make_room()

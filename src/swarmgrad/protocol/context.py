@@ -82,6 +82,7 @@ class Options:
     trust: Trust | None = None
     """The roll that it names, for when that block is pruned."""
     name: str = ""
+    team: str = ""
     data_bytes: int | None = None
     """The room for training data, if it is limited."""
     leave_at: int | None = None

@@ -161,9 +161,9 @@ class Leader:
             entries, _ = ledger.select_entries(stage.view, [*filter(None, [ruling.refuted]), *self._entries])
             if ruling.roots is not None:
                 roots = confirmations.pack(ruling.roots)
-                self._propose(
-                    Work(stage.view.radii, slices, roots, registrar.saves_time, ruling.silent), entries
-                )
+                checks = self._cell.proofs.checks(ruling.roots)
+                work = Work(stage.view.radii, slices, roots, registrar.saves_time, ruling.silent, checks)
+                self._propose(work, entries)
             elif cases.justifies_veto(entries):
                 self._propose(None, entries)
         elif pledges := registrar.pledges(self._cell.referee.used):

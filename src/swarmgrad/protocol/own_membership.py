@@ -74,4 +74,5 @@ class OwnMembership:
             self.for_good,
             self.offering,
             self._ctx.options.name,
+            self._ctx.options.team,
         )

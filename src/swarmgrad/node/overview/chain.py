@@ -1,6 +1,7 @@
 """Follows a stored ledger, and describes the swarm that it implies."""
 
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable
 from contextlib import suppress
 from math import hypot
 
@@ -11,12 +12,12 @@ from swarmgrad.errors import Invalid
 from swarmgrad.node.compute.history import History, commits, latest_view, sound_blocks
 from swarmgrad.node.overview.bans import BanFinder
 from swarmgrad.node.overview.log import RECENT_STEPS
-from swarmgrad.node.overview.report import Audits, OpenCase, PeerRow, Radius, Standing
+from swarmgrad.node.overview.report import Audits, OpenCase, PeerRow, Radius, Standing, Team
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.braking import widening
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.parts import credit
 from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training import credit
 from swarmgrad.protocol.rules.trials.juries import votes_needed
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Work
@@ -32,12 +33,27 @@ class _Summary(Struct):
     shares: dict[PeerId, float]
     """Of the step's slices that took each peer's gradient."""
     audited: list[PeerId]
+    due: set[PeerId]
+    """Those who had a place, and were to train."""
 
 
-def _summarize(block: Block, work: Work) -> _Summary:
+def _summarize(block: Block, work: Work, due: Iterable[PeerId]) -> _Summary:
     used = Counter(peer for result in work.slices for peer in bitmap.unpack(result.contributors))
     shares = {peer: count / len(work.slices) for peer, count in used.items()}
-    return _Summary(block.step, hypot(*work.radii), shares, bitmap.unpack(work.roots.authors))
+    audited = bitmap.unpack(work.roots.authors)
+    return _Summary(block.step, hypot(*work.radii), shares, audited, {*due, *audited})
+
+
+def teams(peers: list[PeerRow]) -> list[Team]:
+    members = defaultdict[str, list[PeerRow]](list)
+    for row in peers:
+        if row.team and row.standing != "banned":
+            members[row.team].append(row)
+    found = (
+        Team(name, len(rows), sum(row.batches for row in rows), sum(row.checked for row in rows))
+        for name, rows in members.items()
+    )
+    return sorted(found, key=lambda team: -team.batches - team.checked)
 
 
 class Chain:
@@ -48,6 +64,8 @@ class Chain:
         """The size of the jury that banned each peer, where the replay saw it."""
         self.votes_needed: dict[int, int] = {}
         self._recent: deque[_Summary] = deque(maxlen=RECENT_STEPS)
+        self._due: dict[int, set[PeerId]] = {}
+        """For the recent steps that the replay saw."""
 
     def refresh(self, store: Store) -> None:
         before = self.view.state.height
@@ -60,12 +78,19 @@ class Chain:
                 # The peer does not need an old block that has gone bad, and fetches it again.
                 view = latest_view(store, self.view)
         start = max(before + 1, self._first_recent(store, view))
-        self._recent += [
-            _summarize(b, b.work) for b in sound_blocks(store, start, view.state.height) if b.work
-        ]
+        parent = None
+        for block in sound_blocks(store, start, view.state.height):
+            if block.work:
+                due = self._due.get(block.step) or self._voters_after(parent or block)
+                self._recent.append(_summarize(block, block.work, due))
+            parent = block
         self.view = view
         with suppress(Invalid):
             self.bans.refresh(store, view)
+
+    def _voters_after(self, block: Block) -> Iterable[PeerId]:
+        """After a jump, only the seals tell who was due."""
+        return bitmap.unpack(block.seal.voters) if block.seal and not self.view.few_train else ()
 
     @staticmethod
     def _first_recent(store: Store, view: View) -> int:
@@ -80,6 +105,9 @@ class Chain:
         for commit in commits(store, view.height):
             previous, view = view, ledger.extend(view, commit.block)
             previous.successors.clear()
+            if (step := view.state.training.step) > previous.state.training.step:
+                self._due[step] = previous.grid.place.keys() - previous.dues.idle
+                self._due.pop(step - RECENT_STEPS, None)
             for news in view.news:
                 if news.event == "banned" and news.case:
                     self.juries[news.peer] = len(news.case.panels[-1])
@@ -113,13 +141,13 @@ class Chain:
     def peers(self) -> list[PeerRow]:
         state, recent = self.view.state, self._recent
         batches = credit.batches(state.training.credit, len(state.membership.members)).tolist()
+        checked = credit.batches(state.training.checked, len(batches)).tolist()
         audited = Counter(peer for summary in recent for peer in summary.audited)
-        used = [0.0] * len(state.membership.members)
-        steps: dict[int, int] = {}
-        for age, summary in enumerate(reversed(recent), 1):
+        due, used = Counter(peer for summary in recent for peer in summary.due), [0.0] * len(batches)
+        for summary in recent:
             for peer, share in summary.shares.items():
                 if peer < len(used):
-                    used[peer], steps[peer] = used[peer] + share, age
+                    used[peer] += share
         roles = {role: state.suspended(role) for role in state.trials.suspensions}
         return [
             PeerRow(
@@ -133,20 +161,15 @@ class Chain:
                     for role in roles
                     if peer in roles[role]
                 },
-                used[peer] / self._steps_due(peer, used[peer], batches[peer], steps.get(peer, 0))
-                if recent
-                else None,
+                min(used[peer] / due[peer], 1) if due[peer] else None,
                 audited[peer],
                 batches[peer],
                 state.membership.names.get(peer, ""),
+                checked[peer],
+                state.membership.teams.get(peer, ""),
             )
             for peer in map(PeerId, range(len(state.membership.members)))
         ]
-
-    def _steps_due(self, peer: PeerId, used: float, batches: float, since_first: int) -> int:
-        """The recent steps that count for a peer: for a newcomer, only those since its first."""
-        is_new = peer >= len(self.view.run.founders) and 0 < batches <= used + 1e-6
-        return since_first if is_new else len(self._recent)
 
     def cases(self) -> list[OpenCase]:
         return [

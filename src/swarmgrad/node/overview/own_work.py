@@ -4,10 +4,12 @@ from collections import deque
 from statistics import fmean, median
 
 from swarmgrad.node.events import Event
-from swarmgrad.node.overview.report import Contribution
+from swarmgrad.node.overview.report import Contribution, Shares
 from swarmgrad.node.settings import Settings
 
 STEPS = 20
+TIMED_STEPS = 100
+"""Where few train, a member is drawn only now and then."""
 LEAST_STEPS = 5
 """An audit or a restart costs anybody a step or two, so fewer say nothing."""
 LOW_SHARE = 0.5
@@ -22,6 +24,8 @@ class OwnWork:
         self._shares: deque[float] = deque(maxlen=STEPS)
         self._seconds: deque[float] = deque(maxlen=STEPS)
         self._excused: deque[int] = deque(maxlen=STEPS)
+        self._spent: deque[tuple[float, float, float]] = deque(maxlen=TIMED_STEPS + 1)
+        """At each step: the time, and the seconds so far of training and of checking."""
         self._since: int | None = None
         self._obstacle = ""
         """Why it has computed no gradient since its last one, if it has said."""
@@ -30,6 +34,7 @@ class OwnWork:
         match event["event"]:
             case "started":
                 self._since = None
+                self._spent.clear()
             case "resumed":
                 self._since = int(event["step"])
                 self._shares.clear()
@@ -41,8 +46,18 @@ class OwnWork:
                 self._obstacle = ""
                 self._seconds.append(float(event["seconds"]))
             case "applied" | "replayed" if self._since is not None and event["step"] > self._since:
+                if "training_seconds" in event:
+                    spent = float(event["training_seconds"]), float(event["checking_seconds"])
+                    self._spent.append((float(event["time"]), *spent))
                 if event.get("share") is not None and event["step"] not in self._excused:
                     self._shares.append(float(event["share"]))
+
+    def time_shares(self) -> Shares | None:
+        if not self._spent or self._spent[-1][0] <= self._spent[0][0]:
+            return None
+        whole, training, checking = (b - a for a, b in zip(self._spent[0], self._spent[-1], strict=True))
+        whole = max(whole, training + checking)
+        return Shares(training / whole, checking / whole, 1 - (training + checking) / whole)
 
     def summary(
         self, step_seconds: float | None, settings: Settings, *, benched: bool

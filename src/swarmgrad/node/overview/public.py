@@ -9,7 +9,7 @@ _FIELDS = """
     name run_id ledger_id floats about batch_tokens running condition time last_commit_time
     step steps height loss losses metrics step_seconds seconds_left batches_a_second phases recent_steps
     radius audits rows columns quorum roll hostile fewest_voters dialable dialable_wanted invitations_left
-    gradients cases missing
+    gradients cases missing teams
 """
 _NEWS = "joined", "promoted", "left", "evicted", "expired", "readmitted", "accused", "suspended", "banned"
 

@@ -24,6 +24,28 @@ class Step(Struct, frozen=True):
     """The run stood still during it, so its time says nothing of the pace."""
 
 
+class Shares(Struct, frozen=True):
+    """Of this machine's time in its recent steps. They add up to 1."""
+
+    training: float
+    checking: float
+    """Repeating others' gradients, for their lines or as a juror."""
+    waiting: float
+    """All the rest, which includes the exchange and the optimizer."""
+
+    def __str__(self) -> str:
+        return f"{self.training:.0%} training, {self.checking:.0%} checking, {self.waiting:.0%} waiting"
+
+
+class Team(Struct, frozen=True):
+    """With all the credit of its present members."""
+
+    name: str
+    members: int
+    batches: float
+    checked: float
+
+
 class Contribution(Struct, frozen=True):
     """This machine's recent work."""
 
@@ -72,6 +94,9 @@ class PeerRow(Struct, frozen=True):
     """Its batches in all committed steps."""
     name: str = ""
     """Its own choice, so it may be anything and need not be unique."""
+    checked: float = 0.0
+    """Others' batches that it has repeated for those steps."""
+    team: str = ""
 
 
 class Audits(Struct, frozen=True):
@@ -146,6 +171,7 @@ class Overview(Struct, frozen=True, kw_only=True):
     """In a whole batch, for a task on text."""
     me: int | None
     contribution: Contribution | None
+    time_shares: Shares | None = None
     running: bool
     condition: Condition
     reason: str
@@ -190,6 +216,8 @@ class Overview(Struct, frozen=True, kw_only=True):
     invitations_left: int
     """How many more members the organizer can admit."""
     peers: list[PeerRow]
+    teams: list[Team] = []
+    """Those that have given most come first."""
     cases: list[OpenCase]
     bans: list[Ban]
     happenings: list[Happening]

@@ -13,7 +13,7 @@ from swarmgrad.node.amending.answers import read_answers
 from swarmgrad.node.amending.consent import objection
 from swarmgrad.node.amending.notices import PAUSED, news_of_rules, notices
 from swarmgrad.node.home import Home
-from swarmgrad.node.overview.chain import Chain
+from swarmgrad.node.overview.chain import Chain, teams
 from swarmgrad.node.overview.log import Log
 from swarmgrad.node.overview.report import IF_ENDED, Ban, Condition, Overview
 from swarmgrad.node.overview.timing import PHASES
@@ -45,11 +45,6 @@ def find_process(home: Home) -> _Process | None:
         return None
     except (OSError, ValueError, OverflowError, psutil.Error):
         return None
-
-
-def batch_tokens(task: TaskSpec) -> int | None:
-    batch, context = task.options.get("batch"), task.options.get("context")
-    return batch * context if isinstance(batch, int) and isinstance(context, int) else None
 
 
 def _about(task: TaskSpec) -> str:
@@ -184,9 +179,10 @@ class Watcher:
             about=_about(view.run.task),
             floats=view.run.calibration.floats,
             libraries=view.run.libraries,
-            batch_tokens=batch_tokens(view.run.task),
+            batch_tokens=view.run.task.batch_tokens,
             me=me,
             contribution=log.own_work.summary(usual, self._settings, benched=me in view.benched),
+            time_shares=log.own_work.time_shares(),
             running=process is not None,
             condition=condition,
             reason=reason,
@@ -217,7 +213,8 @@ class Watcher:
             dialable=len(view.dialable & view.grid.voters - view.state.membership.away),
             dialable_wanted=view.hostile + committee_count(voters, voters, view.hostile),
             invitations_left=view.run.invitations - len(view.state.membership.invitations),
-            peers=chain.peers(),
+            peers=(peers := chain.peers()),
+            teams=teams(peers),
             cases=chain.cases(),
             bans=[self._with_trial(ban) for ban in chain.bans.found.values()],
             happenings=list(log.happenings),

@@ -6,8 +6,9 @@ from typing import Any
 import msgspec
 
 from swarmgrad.plugins import helpers_in
-from swarmgrad.protocol.rules.state.state import Trials
-from swarmgrad.protocol.types.run import Run, name_peers
+from swarmgrad.protocol.rules.state.state import Training, Trials
+from swarmgrad.protocol.rules.training import credit
+from swarmgrad.protocol.types.run import Run, TaskSpec, name_peers
 
 _LOOSENESS = {
     "radius_floor": "the least clipping radius",
@@ -66,6 +67,27 @@ def changed_marks(new: Run, own: Trials) -> Iterator[str]:
         convicted = {peer for peer, _ in own.convicted.items() ^ set(origin.convicted)}
         if peers := convicted | (own.marks.keys() ^ set(origin.marked)):
             yield f"its record of convictions differs from this peer's for {name_peers(peers)}"
+
+
+def inherited_credit(old: TaskSpec, new: TaskSpec, training: Training) -> list[bytes]:
+    """For training and for checking. It counts batches, which a successor may give another size."""
+    factor = old.batch_tokens / new.batch_tokens if old.batch_tokens and new.batch_tokens else 1
+    return [credit.scaled(earned, factor) for earned in (training.credit, training.checked)]
+
+
+def changed_credit(old: Run, new: Run, own: Training) -> Iterator[str]:
+    """A member that is behind knows only that training never loses credit."""
+    if (origin := new.origin) and own.step <= new.start:
+        size = max(len(new.founders), len(own.credit) // 8, len(own.checked) // 8)
+        trained, checked = (credit.batches(each, size) for each in inherited_credit(old.task, new.task, own))
+        given = [
+            credit.batches(credit.inherited(each, size), size) for each in (origin.credit, origin.checked)
+        ]
+        differs = (
+            (given[0] != trained) | (given[1] != checked) if own.step == new.start else given[0] < trained
+        )
+        if peers := differs.nonzero()[0].tolist():
+            yield f"its credit differs from this peer's ledger for {name_peers(peers)}"
 
 
 def changed_roll(new: Run, members: int, banned: int) -> Iterator[str]:

@@ -19,7 +19,14 @@ from swarmgrad.node.storage.files import write_durably
 from swarmgrad.node.storage.rescue import rescue_if_damaged
 from swarmgrad.node.storage.shelf import Shelf, is_right
 from swarmgrad.node.storage.store import DATABASE
-from swarmgrad.node.succession.changes import changed_marks, changed_roll, changed_settings, starting_point
+from swarmgrad.node.succession.changes import (
+    changed_credit,
+    changed_marks,
+    changed_roll,
+    changed_settings,
+    inherited_credit,
+    starting_point,
+)
 from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, predecessor
 from swarmgrad.node.succession.last_steps import catch_up
 from swarmgrad.node.succession.room import make_room
@@ -131,6 +138,7 @@ def _origin(
         - {me}
     )
     same = run.keeps_data(charter.task, charter.seed)
+    trained, checked = inherited_credit(run.task, charter.task, state.training)
     return Origin(
         reader.run_id,
         step,
@@ -147,7 +155,10 @@ def _origin(
         probation=tuple(sorted(item for item in state.membership.probation.items() if item[0] != me)),
         ancestors=tuple(run.origin.lineage.items()) if run.origin else (),
         admitted=run.admitted + len(state.membership.invitations),
-        credit=state.training.credit,
+        credit=trained,
+        checked=checked,
+        names=tuple(sorted(state.membership.names.items())),
+        teams=tuple(sorted(state.membership.teams.items())),
         marked=tuple(sorted(state.trials.marks)),
         convicted=tuple(sorted(state.trials.convicted.items())),
     )
@@ -221,6 +232,7 @@ def follow(
     told = [starting_point(run, checked=bool(model)), *changed_settings(reader.run, run)]
     told += changed_roll(run, len(state.membership.members), len(state.membership.banned))
     told += changed_marks(run, state.trials)
+    told += changed_credit(reader.run, run, state.training)
     told += given_up(left_at, saved)
     if is_source := home.run().is_source(home.identity().key):
         told.append("this peer's copy of all the earlier data may be pruned once the new run has trained")

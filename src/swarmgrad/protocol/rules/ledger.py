@@ -10,7 +10,7 @@ from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import amending, revisions
 from swarmgrad.protocol.rules.membership import admission, membership, resting, shortage
-from swarmgrad.protocol.rules.parts import credit, forfeits, radius
+from swarmgrad.protocol.rules.parts import forfeits, radius
 from swarmgrad.protocol.rules.parts.carries import Carries
 from swarmgrad.protocol.rules.parts.debts import LANES, NOTHING_OWED
 from swarmgrad.protocol.rules.parts.exchange import Cast
@@ -28,7 +28,7 @@ from swarmgrad.protocol.rules.state.state import (
     Trials,
 )
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import confirmations, dealings, efforts, pledging, silence
+from swarmgrad.protocol.rules.training import confirmations, credit, dealings, efforts, pledging, silence
 from swarmgrad.protocol.rules.trials import cases, fitness
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.amendments import amended
@@ -95,12 +95,15 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
             hashed_step=run.start - 1,
             checkpoint=(run.start, run.checkpoint),
             credit=credit.inherited(origin.credit, founders),
+            checked=credit.inherited(origin.checked, founders),
             dealt=origin.dealt,
             returned=batches.inherited(run, origin.unused),
         ),
         membership=Membership(
             members=list(run.founders),
             seen=[0] * founders,
+            names={peer: name for peer, name in origin.names if 0 <= peer < founders},
+            teams={peer: team for peer, team in origin.teams if 0 <= peer < founders},
             away={*origin.absent, *origin.former},
             banned=set(origin.banned),
             probation=dict(origin.probation),
@@ -298,8 +301,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
             state.training.step, state.training.step - view.run.start, view.dues, work, view.benched
         )
         resting.note_deliveries(view, state, work)
-    before, members = view.state.training, len(view.state.membership.members)
-    state.training.credit = credit.after(before.credit, members, work, before.efforts)
+    credit.earn(view, state, work)
     pledging.conclude(view, state, 1 if work.pledging else -1)
     dealings.renew(view, state)
     silence.note(view, state, work, roots)

@@ -4,14 +4,15 @@ A step's certificate needs a majority of every committee, so it proves that each
 Refutations are rare, and every voter reads them all.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import islice
 
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.net.quota import Quota
-from swarmgrad.protocol.rules.training import confirmations, gradients
+from swarmgrad.protocol.rules.training import confirmations, credit, gradients
 from swarmgrad.protocol.step.reports import Reports
-from swarmgrad.protocol.types.blocks import Block, Refuted, Signed
+from swarmgrad.protocol.types.blocks import Block, Checks, Refuted, Signed, Work
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, Proof, read_as
 
@@ -31,6 +32,10 @@ def _refuted(block: Block) -> Iterator[tuple[PeerId, bytes, PeerId]]:
             yield spec.peer, given.root, accusation.statement.signer
 
 
+def _credited(work: Work, committee: int) -> dict[PeerId, int]:
+    return credit.unpack_checks(work.checks[committee]) if committee < len(work.checks) else {}
+
+
 def _in_parts(reports: Iterable[Signed]) -> Iterator[tuple[Signed, ...]]:
     part, size = list[Signed](), 0
     for signed in dict.fromkeys(reports):
@@ -46,6 +51,9 @@ class Proofs:
     def __init__(self, stage: Stage, reports: Reports) -> None:
         self._stage, self._reports = stage, reports
         self._kept: dict[Signed, Proof] = {}
+        self._relied_on: dict[tuple[PeerId, bytes], list[Signed]] = {}
+        """The reports that my last proposal credits. Later ones may make a shorter proof."""
+        self._upheld: Block | None = None
         self._room = Quota(PART_BYTES + BYTES_PER_AUTHOR * len(stage.grid.place))
 
     def _committee_of(self, peer: PeerId) -> int:
@@ -63,20 +71,48 @@ class Proofs:
                     ):
                         yield committee, author, root
 
+    def _earned(self, author: PeerId, root: bytes, signers: Iterable[PeerId]) -> dict[PeerId, int]:
+        """Only near the front of a line, or allies could all sign for one computation."""
+        ways = self._reports.ways(author, root)
+        drawn = {peer for way in ways for peer in islice(way.lines.line(author), way.lines.reach)}
+        checkers = drawn.intersection(signers, self._stage.grid.voters)
+        return dict.fromkeys(checkers, self._reports.spec(author).eighths)
+
+    def checks(self, roots: Mapping[PeerId, bytes]) -> tuple[Checks, ...]:
+        """For my proposal: those on which its roots rest."""
+        lines, earned = self._stage.view.lines, [Counter[PeerId]() for _ in self._stage.grid.committees]
+        for author, root in roots.items():
+            self._relied_on[author, root] = proof = self._reports.proof(author, root)
+            signers = (report.signer for report in proof)
+            earned[lines.committee(author, len(earned))].update(self._earned(author, root, signers))
+        return tuple(map(credit.pack_checks, earned))
+
+    def _backs_credit(self, work: Work, committee: int) -> bool:
+        lines, count, seen = self._stage.view.lines, len(self._stage.grid.committees), Counter[PeerId]()
+        for author, root in confirmations.unpack(work.roots).items():
+            if lines.committee(author, count) == committee:
+                seen.update(self._earned(author, root, self._reports.backers(author, root)))
+        return all(eighths <= seen[checker] for checker, eighths in _credited(work, committee).items())
+
     def uphold(self, block: Block) -> bool:
         """Whether I have seen the checks behind all that I must vouch for in a valid block."""
         reports, mine = self._reports, self._committee_of(self._stage.ctx.me)
-        own = ((author, root) for _, author, root in self._claims(block, mine))
-        return all(reports.confirms(*claim) for claim in own) and all(
-            reports.refutes(*told) for told in _refuted(block)
-        )
+        if block is not self._upheld:
+            own = ((author, root) for _, author, root in self._claims(block, mine))
+            if (
+                all(reports.confirms(*claim) for claim in own)
+                and all(reports.refutes(*told) for told in _refuted(block))
+                and (not block.work or self._backs_credit(block.work, mine))
+            ):
+                self._upheld = block
+        return block is self._upheld
 
     def send(self, block: Block) -> None:
         """Call before I propose it, and again if the votes are overdue."""
         stage, ctx, reports = self._stage, self._stage.ctx, self._reports
         needed = defaultdict[int | None, list[Signed]](list)
         for committee, author, root in self._claims(block):
-            needed[committee] += reports.proof(author, root)
+            needed[committee] += self._relied_on.get((author, root)) or reports.proof(author, root)
         for author, root, _ in _refuted(block):
             needed[None] += reports.disproof(author, root)
         for audience, signed in needed.items():

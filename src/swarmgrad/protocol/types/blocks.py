@@ -130,6 +130,14 @@ class Roots(Record, frozen=True):
     roots: Annotated[bytes, Meta(max_length=DIGEST_BYTES * MAX_AUTHORS)] = b""
 
 
+class Checks(Record, frozen=True):
+    """Who has confirmed the gradients of one committee's arc."""
+
+    checkers: Bitmap
+    eighths: Annotated[tuple[Annotated[int, Meta(ge=1, le=1 << 30)], ...], Meta(max_length=MAX_AUTHORS)]
+    """Of a batch, for each of them in the order of their numbers."""
+
+
 class Work(Record, frozen=True):
     """One training step."""
 
@@ -142,6 +150,8 @@ class Work(Record, frozen=True):
     """Its leader finds that pledges would save time."""
     silent: Bitmap = b""
     """Where few train or lines are late, those who owed the leader a result and gave none."""
+    checks: Annotated[tuple[Checks, ...], Meta(max_length=MAX_COLUMNS)] = ()
+    """By committee. They earn credit, and decide nothing."""
 
     @property
     def digests(self) -> tuple[bytes, ...]:

@@ -133,6 +133,12 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
         return self.local_steps > 1
 
     @property
+    def batch_tokens(self) -> int | None:
+        """For a task on text."""
+        batch, context = self.options.get("batch"), self.options.get("context")
+        return batch * context if isinstance(batch, int) and isinstance(context, int) else None
+
+    @property
     def batch_bytes(self) -> int:
         """What a member must fetch to compute, or to repeat, one contribution."""
         return self.dataset.batch_bytes if self.dataset else 0
@@ -235,6 +241,10 @@ class Origin(Struct, frozen=True, forbid_unknown_fields=True):
     """Members whose next conviction is a ban."""
     convicted: tuple[tuple[PeerId, tuple[int, int, int]], ...] = ()
     """As in the ledger's state, where it limits the bans for a task that fails honest members."""
+    checked: bytes = b""
+    """Like `credit`, for checks."""
+    names: tuple[tuple[PeerId, Name], ...] = ()
+    teams: tuple[tuple[PeerId, Name], ...] = ()
 
     @property
     def lineage(self) -> dict[bytes, int]:

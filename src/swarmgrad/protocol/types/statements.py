@@ -364,6 +364,7 @@ class Presence(Statement, frozen=True):
     """I offer to own tiles, even without an address."""
     name: Name = ""
     """What the leaderboard calls me."""
+    team: Name = ""
 
 
 class Invitations(Statement, frozen=True):

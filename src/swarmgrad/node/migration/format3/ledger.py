@@ -25,6 +25,7 @@ from swarmgrad.node.migration.format3.records import (
     marked,
     require,
 )
+from swarmgrad.node.migration.tally import Tally
 
 PAGE = 256
 NOTICE_BLOCKS, ROSTER_BLOCKS, PROBATION_AUDITS = 2, 14, 3
@@ -68,6 +69,7 @@ class Ledger:
         self._away: set[int] = set()
         self.probation: dict[int, int] = {}
         self._accusations: dict[bytes, tuple[int, records.Accusation]] = {}
+        self.tally, self._efforts = Tally(), dict[int, int]()
         self._roster: Seating | None = None
         self._next: Seating | None = None
 
@@ -87,6 +89,8 @@ class Ledger:
             self.manifests[len(self.steps)] = block.checkpoint
         if block.work:
             self._check(records.AUDITED, commit.audit)
+            slices = [result.contributors for result in block.work.slices]
+            self.tally.add(slices, self._efforts, (note.signer for note in block.work.audits))
         for peer in marked(block.parent_certificate.signers) if block.parent_certificate else ():
             self._seen[peer] = self.height
         for entry in block.entries:
@@ -127,6 +131,8 @@ class Ledger:
             case records.Accusation():
                 name = digest(b"statement" + peer.to_bytes(8) + signed.nonce + signed.body)
                 self._accusations[name] = peer, statement
+            case records.Effort():
+                self._efforts[peer] = statement.effort
             case records.Presence():
                 self._seen[peer] = self.height
                 self.members[peer] = replace(self.members[peer], address=statement.address)

@@ -138,7 +138,7 @@ class Presence(Statement, frozen=True):
 
 
 class Effort(Statement, frozen=True):
-    pass
+    effort: int
 
 
 class Manifest(Record, frozen=True):

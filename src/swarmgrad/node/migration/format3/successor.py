@@ -207,6 +207,9 @@ def _found(old: Folder, charter: Charter, state: State, shards: Path) -> Run:
     banned, former = (tuple(map(PeerId, sorted(peers))) for peers in (ledger.banned, untried))
     away = tuple(map(PeerId, latest_first(absent - untried, ledger.last_seated, ())))
     probation = tuple((peer, ledger.probation[peer]) for peer in former)
-    origin = Origin(ledger.run_id, state.step, banned, away, former, probation=probation)
+    trained, checked = ledger.tally.packed(len(ledger.members), old.run.task.get("local_steps", 1))
+    origin = Origin(
+        ledger.run_id, state.step, banned, away, former, probation=probation, credit=trained, checked=checked
+    )
     inheritance = Inheritance(origin, state.parameters, [state.moments], old.run.inviter, by_each_member=True)
     return found(charter, shards, _members(ledger), inheritance)[0]

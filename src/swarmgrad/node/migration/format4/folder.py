@@ -18,6 +18,7 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.migration.damage import stop_at_damage
 from swarmgrad.node.migration.format3.records import Commit, decode
 from swarmgrad.node.migration.format4 import ledger, records
+from swarmgrad.node.migration.tally import Tally
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
@@ -72,10 +73,14 @@ class Folder(Reader):
         self.history = _History(self.store, self.run, lambda: regenerate(self.task, self.run))
         self.state = ledger.genesis(decode(bytes(blob.data), records.Run), self.run_id)
         self.at_last_step, self.radii, verifier = self.state, tuple[float, ...](), Verifier()
+        self.tally = Tally()
         for commit in _commits(self.store, 1, PAGE):
+            efforts = self.state.efforts
             block, self.state = ledger.accept(self.state, commit, self.run_id, verifier)
             if block.work:
                 self.at_last_step, self.radii = self.state, block.work.radii
+                slices = [result.contributors for result in block.work.slices]
+                self.tally.add(slices, efforts, (note.signer for note in block.work.audits))
 
     def model(self, step: int) -> Model | None:
         """The last one up to that step which the packs reach, checked against its hash if it has one yet."""

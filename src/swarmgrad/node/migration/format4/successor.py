@@ -138,9 +138,10 @@ class Format4(OldRun):
         unused = batches.pack([last.returned, hands.kept(last), *last.hands.values()])
         probation = tuple((PeerId(peer), audits) for peer, audits in sorted(state.probation.items()))
         ancestors = tuple(earlier.lineage.items()) if (earlier := self._old.run.origin) else ()
+        trained, checked = self._old.tally.packed(len(state.members), self._old.run.task.local_steps)
         return Origin(
             self._old.run_id, step, banned, absent, former, last.dealt, unused,
-            self._old.run.data_since, probation, ancestors, self._admitted(),
+            self._old.run.data_since, probation, ancestors, self._admitted(), trained, checked=checked,
         )  # fmt: skip
 
     def _calibration(self, model: Model) -> Calibration:

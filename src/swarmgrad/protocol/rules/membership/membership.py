@@ -104,8 +104,9 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
     state.membership.seen[peer] = state.height
     state.membership.members[peer] = Member(member.key, member.bls_key, member.bls_proof, presence.address)
     (state.membership.offering.add if presence.offering else state.membership.offering.discard)(peer)
-    if presence.name or peer in state.membership.names:
-        state.membership.names[peer] = presence.name
+    for labels, label in (state.membership.names, presence.name), (state.membership.teams, presence.team):
+        if label or peer in labels:
+            labels[peer] = label
     state.membership.unanswered.discard(peer)
     if not moves:
         return []
@@ -121,8 +122,9 @@ def changes_terms(state: State, peer: PeerId, presence: Presence) -> bool:
         state.membership.members[peer].address,
         peer in state.membership.offering,
         state.membership.names.get(peer, ""),
+        state.membership.teams.get(peer, ""),
     )
-    return (presence.address, presence.offering, presence.name) != recorded
+    return (presence.address, presence.offering, presence.name, presence.team) != recorded
 
 
 def changes_standing(state: State, peer: PeerId, presence: Presence) -> bool:

@@ -159,6 +159,7 @@ class Membership(_Part, kw_only=True):
     """Members that offer to own tiles although they may have no address."""
     names: dict[PeerId, str] = {}
     """What members have chosen to be called."""
+    teams: dict[PeerId, str] = {}
     away: set[PeerId] = set()
     """Members that have given up their seats or lost them."""
     away_since: dict[PeerId, int] = {}
@@ -257,7 +258,8 @@ class Training(_Part, kw_only=True):
     turnout: float = 0.0
     """How many inputs a slice has lately had."""
     credit: bytes = b""
-    """The work that each member has done. No rule reads it."""
+    checked: bytes = b""
+    """The batches that each member has trained on, and those that it has checked. No rule reads them."""
 
     hands: dict[PeerId, bytes] = {}
     """The numbers of the dataset's batches that each member has been dealt and has not used."""

@@ -6,9 +6,10 @@ Members compute their work once, so one wrong result may be a fault. A marked me
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import Case, LedgerEvent, Mark, State
 from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training import credit, gradients
 from swarmgrad.protocol.rules.trials import fitness
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Recipe, Tile
+from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Recipe, Tile, read_as
 
 SUSPENSION_STEPS = 4
 """It is short, since it puts off a liar's ban by as long."""
@@ -30,6 +31,8 @@ def convict(
     if is_covered(state, peer, deed):
         return []
     by_task = case.charge is Charge.GRADIENT
+    if by_task and gradients.disputed(read_as(case.accusation, Accusation))[0].peer != peer:
+        credit.forfeit_checks(state, peer)
     fitness.note_conviction(state, peer)
     if peer in state.trials.marks and not (by_task and fitness.too_many_convicted(view.run.rules, state)):
         return ban(state, peer, grounds, case)
@@ -43,4 +46,5 @@ def ban(state: State, peer: PeerId, reason: str, case: Case | None) -> list[Ledg
         return []
     state.trials.marks.pop(peer, None)
     roll.ban(state, peer)
+    credit.forfeit_checks(state, peer)
     return [LedgerEvent("banned", peer, reason, case)]

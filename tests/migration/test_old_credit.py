@@ -1,0 +1,20 @@
+"""Credit survives a migration."""
+
+from contextlib import closing
+
+import pytest
+
+from swarmgrad.node.events import recent_events
+from swarmgrad.node.home import Home
+from swarmgrad.node.migration.procedure import migrate
+from swarmgrad.node.overview.watcher import Watcher
+
+
+@pytest.mark.parametrize(("release", "name"), [(3, "custom"), (4, "custom"), (5, "custom"), (5, "rounds")])
+def test_the_leaderboard_has_the_gradients_that_the_old_release_logged(released, name):
+    home = Home(released / name / "peers" / "0")
+    logged = sum(e["gradients"] for e in recent_events(home.events_file) if e["event"] == "applied")
+    migrate(home)
+    with closing(Watcher(home)) as watcher:
+        rows = watcher.look().peers
+    assert sum(row.batches for row in rows) == pytest.approx(logged * home.run().task.local_steps) != 0

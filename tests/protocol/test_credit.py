@@ -1,0 +1,100 @@
+"""Credit is for work that was done, in training and in checking."""
+
+from collections import Counter
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.lab.simulator.fakes import FakeVerifier
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.succession.changes import changed_credit
+from swarmgrad.node.succession.continuation import _origin
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.training import credit
+from swarmgrad.protocol.step.proofs import Proofs
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.statements import Input
+
+
+def earned(state):
+    size = len(state.membership.members)
+    return [credit.batches(each, size).tolist() for each in (state.training.credit, state.training.checked)]
+
+
+def checks_done(swarm):
+    return Counter(who for _, who, note in swarm.notes if note.event == "checked")
+
+
+@pytest.mark.parametrize("length", [1, 4])
+def test_checks_earn_as_much_as_the_gradients_that_they_repeat(length):
+    swarm = WatchedSwarm(14, gradient=1, options={"floats": 300, "local_steps": length})
+    swarm.advance(6)
+    (trained, checked), done = earned(swarm.checker.view.state), checks_done(swarm)
+    gradients = sum(bitmap.count(block.work.roots.authors) for block in swarm.checker.blocks if block.work)
+    assert sum(trained) == pytest.approx(gradients * length, rel=0.05)
+    assert sum(checked) == 2 * gradients * length
+    assert all(amount <= done[peer] * length for peer, amount in enumerate(checked))
+
+
+def test_a_slice_earns_by_the_batch_that_its_author_signed_for():
+    swarm = WatchedSwarm(7, gradient=1)
+    slow = swarm.hosts[6]
+    slow.peer.ctx.sign = sign = Mock(wraps=slow.peer.ctx.sign)
+    for slow.profile.gradient_seconds in 1, 4, 1:
+        swarm.advance(25, seconds=600)
+    signed = (call.args[0] for call in sign.call_args_list)
+    efforts = {(given.height, given.column): given.effort for given in signed if isinstance(given, Input)}
+    used = [
+        efforts[block.height, column] / 8 / len(block.work.slices)
+        for block in swarm.checker.blocks
+        for column, result in enumerate(block.work.slices if block.work else ())
+        if bitmap.contains(result.contributors, 6)
+    ]
+    assert len(set(used)) > 1 and earned(swarm.checker.view.state)[0][6] == pytest.approx(sum(used))
+
+
+@pytest.mark.parametrize("forgery", ["one more", "twice", "stranger"])
+def test_a_leader_cannot_credit_a_check_that_nobody_has_signed(monkeypatch, forgery):
+    honest, forged = Proofs.checks, []
+
+    def checks(self, roots):
+        true, other = honest(self, roots)
+        if self._stage.ctx.me != 3:
+            return true, other
+        eighths = Counter(credit.unpack_checks(true)) + Counter({3 if forgery == "one more" else 99: 8})
+        forged.append((true, other, true) if forgery == "twice" else (credit.pack_checks(eighths), other))
+        return forged[-1]
+
+    monkeypatch.setattr(Proofs, "checks", checks)
+    swarm = WatchedSwarm(7)
+    swarm.checker.hostile = frozenset({3})
+    swarm.advance(16)
+    committed = [block.work.checks for block in swarm.checker.blocks if block.work]
+    assert forged and not set(forged) & set(committed)
+
+
+def test_a_checker_that_copies_loses_what_its_checks_have_earned():
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack="echo")
+    assert swarm.run_until(lambda: swarm.checker.view.state.trials.marks, 300)
+    state = swarm.checker.view.state
+    assert [earned(state)[1][peer] <= 2 for peer in (min(state.trials.marks), 0)] == [True, False]
+
+
+def test_a_successor_keeps_tokens_and_teams_and_a_follower_is_told_of_forged_credit():
+    swarm = WatchedSwarm(3)
+    swarm.advance(4)
+    old = swarm.checker.view.state.draft()
+    old.membership.names[2], old.membership.teams[2] = "Ada", "Owls"
+    before, after = (
+        replace(swarm.run, task=replace(swarm.run.task, options={"batch": batch, "context": 16}))
+        for batch in (4, 8)
+    )
+    origin = _origin(SimpleNamespace(run=before, run_id=swarm.run_id), old, old.training.step, after, 0, ())
+    new = ledger.genesis(after := replace(after, origin=origin), bytes(32), FakeVerifier()).state
+    assert earned(new) == [[amount / 2 for amount in each] for each in earned(old)] == [[2] * 3] * 2
+    assert (new.membership.names, new.membership.teams) == ({2: "Ada"}, {2: "Owls"})
+    assert not list(changed_credit(before, after, old.training))
+    forged = replace(after, origin=replace(origin, checked=origin.checked[:16]))
+    assert "peer 2" in next(changed_credit(before, forged, old.training))
