@@ -1,6 +1,7 @@
 """How much held-out loss does each precision cost, against the plain mean in fp32 on the same batches?
 
     python benchmarks/precision.py TEXT --peers 16 --bits 444 344 --seeds 3 --jobs 8
+    python benchmarks/precision.py TEXT --peers 99 --bits 444 444x11
 
 The peers are simulated in one process for each run. They use the real codec, optimizer and `text` task.
 """
@@ -32,7 +33,7 @@ from swarmgrad.tasks.founding.calibrate import calibrate
 from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
 
 LAYOUT_STEPS = 48
-COLUMNS = {8: 2, 16: 2, 32: 4, 64: 4}
+COLUMNS = {6: 2, 8: 2, 16: 2, 32: 4, 64: 4, 99: 15}
 
 
 @dataclass(frozen=True)
@@ -43,6 +44,11 @@ class Case:
     seed: int
     peers: int
     bits: str
+
+    @property
+    def each(self) -> int:
+        """A trainer's batches."""
+        return int(self.bits[4:] or 1)
 
     def batches(self, step: int) -> list[bytes]:
         return [derive("batch", self.seed, step, peer) for peer in range(self.peers)]
@@ -80,12 +86,13 @@ def train_in_fp32(task: Task, spec: OptimizerSpec, batches: Iterable[list[bytes]
 def train_in_swarm(case: Case, task: Task, spec: OptimizerSpec) -> Vector:
     initial = task.initial().copy()
     model = Model(spec, len(initial), initial)
-    codec = Codec(len(initial), COLUMNS[case.peers], Precision(*map(int, case.bits)))
+    codec = Codec(len(initial), COLUMNS[case.peers], Precision(*map(int, case.bits[:3])))
     calibration = calibrate(task, case.seed)
     radii = radius.first(calibration, b"")
     for step in range(case.steps):
         vectors = gradients(task, model.parameters, case.batches(step))
-        radii = swarm_step(model, codec, calibration, radii, vectors, step)
+        vectors = [np.mean(vectors[at : at + case.each], 0) for at in range(0, case.peers, case.each)]
+        radii = swarm_step(model, codec, calibration, radii, vectors, step, case.each)
     return model.parameters
 
 
@@ -96,6 +103,7 @@ def swarm_step(
     radii: radius.Radii,
     vectors: list[Vector],
     step: int,
+    batches: int = 1,
 ) -> radius.Radii:
     """Apply the aggregate of each peer's vector, and return the next step's radii."""
     inputs = [codec.encode(vector, derive("input", step, peer)) for peer, vector in enumerate(vectors)]
@@ -104,7 +112,7 @@ def swarm_step(
     made = [exchange(codec, j, inputs, gauge.reach, sampled, step) for j, gauge in enumerate(radii.gauges)]
     published = [widening(model.spec) * gauge.radius for gauge in radii.gauges]
     model.apply(codec, [data for data, _ in made], published)
-    return radius.follow(radii, calibration, sampled, [result for _, result in made], b"%d" % step)
+    return radius.follow(radii, calibration, sampled, [result for _, result in made], b"%d" % step, batches)
 
 
 def exchange(
@@ -128,7 +136,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("text")
     parser.add_argument("--peers", type=int, nargs="+", default=[16], choices=COLUMNS)
-    parser.add_argument("--bits", nargs="+", default=["444"], help="input, tile and slice bits")
+    parser.add_argument(
+        "--bits", nargs="+", default=["444"], help="of input, tile and slice, x a trainer's batches"
+    )
     parser.add_argument("--options", default="{}", help="the text task's options, as JSON")
     parser.add_argument("--steps", type=int, default=300)
     parser.add_argument("--seeds", type=int, default=3)
