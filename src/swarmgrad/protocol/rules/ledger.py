@@ -12,7 +12,7 @@ from swarmgrad.protocol.rules import amending, revisions
 from swarmgrad.protocol.rules.membership import admission, membership, resting, shortage
 from swarmgrad.protocol.rules.parts import forfeits, radius
 from swarmgrad.protocol.rules.parts.carries import Carries
-from swarmgrad.protocol.rules.parts.debts import LANES, NOTHING_OWED
+from swarmgrad.protocol.rules.parts.debts import LANES, Lane
 from swarmgrad.protocol.rules.parts.exchange import Cast
 from swarmgrad.protocol.rules.parts.grid import Layout
 from swarmgrad.protocol.rules.state import batches, clock, roll
@@ -290,6 +290,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
         state.training.step - view.run.start, TURNOUT_STEPS
     )
     settled, waived = view.dues.settle(work, state_hash, view.effort, state.training.waivers, roots)
+    settled = batches.hand_on(state.training.lanes[0], settled, view.picks, few_train=view.few_train)
     state.training.lanes, state.training.draw = (
         (*state.training.lanes[1:], settled),
         state.beacon[:DRAW_BYTES],
@@ -318,8 +319,9 @@ def redraw_renews_draw(view: View) -> bool:
 def _make_way(view: View, state: State) -> None:
     """At a redraw. What is owed may be why no step is possible, as after a general crash."""
     batches.take_back(state)
-    state.training.lanes = NOTHING_OWED
+    state.training.lanes = tuple(Lane(left=lane.left) for lane in state.training.lanes)
     if redraw_renews_draw(view):
+        batches.take_back_leftovers(state)
         state.training.draw = state.beacon[:DRAW_BYTES]
 
 

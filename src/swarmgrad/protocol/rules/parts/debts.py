@@ -41,7 +41,7 @@ def onward(computed: int, due: int) -> int:
 
 
 def endings(draw: bytes) -> list[bytes]:
-    """One for each batch that a draw names. A lone batch has an empty one, unless there is a dataset."""
+    """One for each batch that a draw names. If all train and there is no dataset, it is empty."""
     starts = range(DRAW_BYTES, len(draw), BATCH_NUMBER_BYTES)
     return [draw[start : start + BATCH_NUMBER_BYTES] for start in starts] or [b""]
 
@@ -81,13 +81,15 @@ class Lane(Struct, frozen=True):
     """For each member and column, the unused slice of a gradient that was used in part."""
     missed: dict[PeerId, Source] = {}
     """For each kept batch, the gradient that its member has computed from it, if that is confirmed."""
+    left: tuple[tuple[bytes, int], ...] = ()
+    """The ending of each batch that trainers have left unused, and how often. The next trainers take it."""
 
     def deferring(self, peer: PeerId) -> "Lane":
         """The member owes the slices of that gradient, and no longer its batch."""
         kept, missed = self.kept.copy(), self.missed.copy()
         columns = set(range(self.columns)).difference(kept.pop(peer).displaced)
         owed = self.debts.get(peer, {}) | dict.fromkeys(sorted(columns), missed.pop(peer))
-        return Lane(self.columns, kept, self.debts | {peer: owed}, missed)
+        return Lane(self.columns, kept, self.debts | {peer: owed}, missed, self.left)
 
     def recut(self) -> "Lane":
         """Slices cut for another number of columns fit no tile, so only whole batches stay due."""
@@ -239,7 +241,6 @@ class Dues:
         doublings = forfeits.excess(waivers, self.members)
         for peer in sorted((missed.keys() | kept.keys() | debts.keys()) & self.members - self.idle):
             unused, batch, factor = missed.get(peer, set()), self.batch(peer), 1 << doublings.get(peer, 0)
-            factor *= len(endings(batch.draw))  # Its member's turns to train are so much rarer.
             owed = {column: debt for column, debt in debts.pop(peer, {}).items() if column in unused}
             void = peer not in roots and peer in self.repeats  # Its old debts stay as they are.
             fresh = set() if void else unused.difference(batch.displaced)

@@ -21,14 +21,16 @@ class Terms(Struct, frozen=True):
 
 
 class Pick(NamedTuple):
-    """A batch of the dataset that has been drawn for a member."""
+    """A batch that has been drawn for a member."""
 
     holder: PeerId | None
-    """None if the hands have too few batches for the step, and this one is from the next epoch."""
+    """None if it was left over, or is made up, or is from the next epoch since the hands have too few."""
     place: int
-    """In the holder's hand."""
+    """In the holder's hand, or among those left over."""
     number: bytes
     """As a draw ends with it."""
+    misses: int = 0
+    """How many trainers have left it unused."""
 
 
 class Cast(Struct, frozen=True):

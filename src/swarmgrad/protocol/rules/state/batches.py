@@ -11,17 +11,20 @@ An epoch is dealt only once the one before has been drawn. Until then, an empty 
 """
 
 import zlib
-from collections.abc import Iterable
-from itertools import count, islice
+from collections.abc import Callable, Iterable
+from functools import partial
+from itertools import count, islice, product
 from math import gcd
 
 import numpy as np
+from msgspec.structs import replace
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules.parts.debts import LANES, Dues, endings
+from swarmgrad.protocol.rules.parts.debts import LANES, Dues, Lane, endings
 from swarmgrad.protocol.rules.parts.exchange import Pick
+from swarmgrad.protocol.rules.parts.lines import draw_ring
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, Dataset, PeerId, Run
 
@@ -33,6 +36,8 @@ BUFFER_BYTES = 1 << 28
 """The largest shuffle buffer, whatever the run's rules ask for."""
 MAX_UNUSED_BYTES = 1 << 28
 """The most that the numbers of a successor's inherited batches may take."""
+ATTEMPTS = 4
+"""A batch that so many trainers in a row have left unused is waived, since it may be one that fails."""
 _NUMBER = np.dtype(">u4")
 """Hands are packed, since each block copies a thousand batches' numbers for each member."""
 
@@ -76,8 +81,21 @@ def in_buffer(run: Run, state: State, peer: PeerId) -> list[int]:
 
 def draw(run: Run, state: State, dues: Dues, each: int = 1) -> Picks:
     """So many batches for `each` member that needs new ones for the coming step."""
-    if (dataset := run.task.dataset) is None:
-        return {}
+    training = state.training
+    earlier = training.cast.picks if training.cast else {}
+    taken = _left_over(earlier)
+    left = (Pick(None, at, *old) for at, old in enumerate(training.lanes[0].left) if at not in taken)
+    new = _from_hands(run, run.task.dataset, state, earlier) if run.task.dataset else partial(_made_up, state)
+    needy = [peer for peer in dues.members - dues.idle if dues.batch(peer).step > training.step]
+    picks = {peer: earlier.get(peer, ()) for peer in draw_ring(needy, training.draw)}
+    # Taking turns parts the batches that were left over together, of which one may have no gradient.
+    for turn, peer in product(range(each), picks):
+        if peer not in earlier:
+            picks[peer] += (next(left, None) or new(peer, turn),)
+    return picks
+
+
+def _from_hands(run: Run, dataset: Dataset, state: State, earlier: Picks) -> Callable[[PeerId, int], Pick]:
     size, width = buffer_size(run, dataset, state.training.step), _NUMBER.itemsize
     most = size + _in_rounds(run, NOTICE_BATCHES)
     reach = {
@@ -86,9 +104,8 @@ def draw(run: Run, state: State, dues: Dues, each: int = 1) -> Picks:
     holders, supply = list(reach), sum(reach.values())
     following = dict(zip(holders, holders[1:] + holders[:1], strict=True))
     spares = (number for turn in count(state.training.dealt) for number in _shard_in_turn(run, dataset, turn))
-    earlier = state.training.cast.picks if state.training.cast else {}
     taken = set(_held(earlier))
-    unused_spares = islice(spares, sum(map(len, earlier.values())) - len(taken), None)
+    unused_spares = islice(spares, _spares(earlier), None)
 
     def pick(peer: PeerId, turn: int) -> Pick:
         if len(taken) == supply:
@@ -105,17 +122,21 @@ def draw(run: Run, state: State, dues: Dues, each: int = 1) -> Picks:
         number = state.training.hands[holder][place * width : (place + 1) * width]
         return Pick(holder, place, number.rjust(BATCH_NUMBER_BYTES, b"\0"))
 
-    return {
-        peer: earlier.get(peer) or tuple(pick(peer, turn) for turn in range(each))
-        for peer in sorted(state.training.hands.keys() & dues.members - dues.idle)
-        if dues.batch(peer).step > state.training.step
-    }
+    return pick
 
 
-def made_up(state: State, peer: PeerId, each: int) -> bytes:
-    """Endings for several batches of a task without a dataset."""
-    ends = (derive("ending", state.training.draw, peer, turn) for turn in range(each))
-    return b"".join(end[:BATCH_NUMBER_BYTES] for end in ends)
+def _made_up(state: State, peer: PeerId, turn: int) -> Pick:
+    """No number of a dataset has its first bit set."""
+    lot = derive("ending", state.training.draw, peer, turn)
+    return Pick(None, 0, bytes([lot[0] | 0x80]) + lot[1:BATCH_NUMBER_BYTES])
+
+
+def _left_over(picks: Picks) -> set[int]:
+    return {pick.place for each in picks.values() for pick in each if pick.misses}
+
+
+def _spares(picks: Picks) -> int:
+    return sum(pick.holder is None and not pick.misses for each in picks.values() for pick in each)
 
 
 def _held(picks: Picks) -> list[tuple[PeerId, int]]:
@@ -129,10 +150,19 @@ def strike_off(run: Run, state: State, picks: Picks) -> None:
     for holder, place in sorted(held, reverse=True):
         hand, at = state.training.hands[holder], place * width
         state.training.hands[holder] = hand[:at] + hand[at + width :]
-    spares = (sum(map(len, picks.values())) - len(held)) * width
+    spares = _spares(picks) * width
     while run.task.dataset and len(coming) < spares:
         coming += _next_shard(run, run.task.dataset, state)
     state.training.returned += coming[spares:]
+
+
+def hand_on(before: Lane, settled: Lane, picks: Picks, *, few_train: bool) -> Lane:
+    """The lane after a step. A trainer's next turn is far off, so it keeps no batch that it has not used."""
+    taken, missing = _left_over(picks), sorted(picks.keys() & settled.kept.keys() if few_train else ())
+    waiting = (old for at, old in enumerate(before.left) if at not in taken)
+    missed = ((p.number, p.misses + 1) for peer in missing for p in picks[peer] if p.misses + 1 < ATTEMPTS)
+    kept = {peer: batch for peer, batch in settled.kept.items() if peer not in missing}
+    return replace(settled, kept=kept, missed={} if few_train else settled.missed, left=(*waiting, *missed))
 
 
 def take_back(state: State) -> None:
@@ -141,10 +171,19 @@ def take_back(state: State) -> None:
     state.training.returned += b"".join(end[-_NUMBER.itemsize :] for each in unused for end in endings(each))
 
 
+def take_back_leftovers(state: State) -> None:
+    """Only as the draw changes, since the step under way may hold some of them."""
+    training = state.training
+    left = (end for lane in training.lanes for end, _ in lane.left if training.hands)
+    training.returned += b"".join(end[-_NUMBER.itemsize :] for end in left)
+    training.lanes = tuple(replace(lane, left=()) for lane in training.lanes)
+
+
 def unused(state: State) -> bytes:
     """All that was dealt and not used, for a successor."""
     state = state.draft()
     take_back(state)
+    take_back_leftovers(state)
     return pack([state.training.returned, *state.training.hands.values()])
 
 

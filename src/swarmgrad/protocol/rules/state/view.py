@@ -29,8 +29,8 @@ from swarmgrad.protocol.rules.parts.lines import (
     trainer_count,
 )
 from swarmgrad.protocol.rules.parts.pledges import MAX_LOTS, LateLines
-from swarmgrad.protocol.rules.state import clock, roll
-from swarmgrad.protocol.rules.state.batches import Picks, draw, made_up
+from swarmgrad.protocol.rules.state import batches, clock, roll
+from swarmgrad.protocol.rules.state.batches import Picks
 from swarmgrad.protocol.rules.state.leaders import LIVELY_BLOCKS, LeaderOrder, leader_order
 from swarmgrad.protocol.rules.state.state import LedgerEvent, State
 from swarmgrad.protocol.types.amendments import amended
@@ -266,6 +266,8 @@ class View:
         if self.run.task.has_rounds or not self.run.rules.few_train:
             return self.run.task.has_rounds
         present = len(self.grid.voters - self.terms.unfit - self.terms.away)
+        if self.state.membership.redraws:
+            return False  # The draw has been renewed, perhaps since each trainer had a batch that fails.
         return present >= 2 * trainer_count(present, self.hostile, present, self.odds)
 
     @cached_property
@@ -380,12 +382,11 @@ class View:
 
     @cached_property
     def picks(self) -> Picks:
-        return draw(self.run, self.state, self._dues({}), self.batches) if self.state.training.hands else {}
+        numbered = self.state.training.hands or self.few_train
+        return batches.draw(self.run, self.state, self._dues({}), self.batches) if numbered else {}
 
     @cached_property
     def dues(self) -> Dues:
-        if self.batches > 1 and not self.state.training.hands:
-            return self._dues({peer: made_up(self.state, peer, self.batches) for peer in self.authors})
         return self._dues({peer: b"".join(p.number for p in each) for peer, each in self.picks.items()})
 
     def _dues(self, numbers: dict[PeerId, bytes]) -> Dues:

@@ -52,7 +52,9 @@ class GradientSpec(Struct, frozen=True, gc=False):
         """Each draws one batch, and whatever else is random in the task."""
         seed, seeds = derive("batch", self.draw, self.peer), []
         for number in endings(self.draw):
-            seeds.append(seed[: len(seed) - len(number)] + number)
+            # A made-up number is all that names its batch, whichever trainer takes it.
+            own = derive("made-up batch", number) if number[:1] > b"\0" else seed
+            seeds.append(own[: len(own) - len(number)] + number)
             seed = derive("further batch", seed)
         return seeds
 
