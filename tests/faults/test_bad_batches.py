@@ -71,6 +71,18 @@ def test_a_bad_batch_is_skipped_and_logged(spoil, fault, peers):
     assert_nobody_is_blamed(swarm)
 
 
+@pytest.mark.parametrize(("rarity", "used"), [(128, 0.8), (16, 0.4)])
+def test_bad_batches_stop_no_run_in_which_few_train(spoil, rarity, used):
+    swarm = WatchedSwarm(16, rules={"few_train": True})
+    swarm.advance(1, swarm.hosts)
+    spoil(one_in(rarity, swarm), FAULTS["ValueError"])
+    swarm.advance(60, swarm.hosts, seconds=600)
+    works = [block.work for block in swarm.checker.blocks if block.work]
+    assert sum(work.share_of(peer) for work in works for peer in range(16)) > used * 5 * len(works)
+    assert swarm.noted("skipped")
+    assert_nobody_is_blamed(swarm)
+
+
 def test_a_skipped_batch_is_neither_signed_nor_counted_and_its_peer_comes_back(spoil):
     swarm = WatchedSwarm(8)
     swarm.advance(2, swarm.hosts)

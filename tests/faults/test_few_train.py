@@ -59,6 +59,22 @@ def test_all_train_while_the_swarm_is_too_small_to_share_lines():
         assert 3 <= view.batches * sum(map(work.share_of, view.authors)) <= 6
 
 
+@pytest.mark.parametrize("local_steps", [1, 2])
+def test_a_batch_that_its_trainer_withholds_is_soon_used_by_another(local_steps):
+    options = {"floats": 64, "local_steps": local_steps}
+    swarm = swarm_of(14, hostile=[12, 13], attack="lurk", options=options)
+    swarm.advance(24)
+    drawn, used = {}, {}
+    for view, work in simulated_records(swarm).works():
+        for spec in (gradients.due(view, peer, b"") for peer in view.authors):
+            for seed in spec.batch_seeds:
+                assert seed not in used
+                drawn.setdefault(seed, spec.step)
+                used |= {seed: spec.step} if work.share_of(spec.peer) else {}
+    delays = {used[seed] - step for seed, step in drawn.items() if step <= 12}
+    assert {0, 4} <= delays <= {0, 4, 8, 12}
+
+
 @pytest.mark.parametrize("attack", ATTACKS)
 def test_an_attack_breaks_no_promise(attack):
     skirmish = Skirmish(attack, 14, 16, rules=Rules(few_train=True)).run()

@@ -303,8 +303,9 @@ class Leader:
             model.state_hash if model else None, model.checkpoint if model else None,
             work, redraw, entries, seconds, interlude, pledges, self._present.total(),
         )  # fmt: skip
+        sealed = ledger.sealed(stage.view, block, vouched=True)
         self._cell.proofs.send(block)
-        self._publish(ledger.sealed(stage.view, block, vouched=True), None)
+        self._publish(sealed, None)
 
     def _publish(self, block: bytes, justification: Certified | None) -> None:
         stage = self._stage

@@ -140,7 +140,7 @@ def _spares(picks: Picks) -> int:
 
 
 def _held(picks: Picks) -> list[tuple[PeerId, int]]:
-    return [(holder, place) for each in picks.values() for holder, place, _ in each if holder is not None]
+    return [(holder, place) for each in picks.values() for holder, place, *_ in each if holder is not None]
 
 
 def strike_off(run: Run, state: State, picks: Picks) -> None:
