@@ -20,13 +20,16 @@ from swarmgrad.lab.local.watch import Trace
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.node.compute.history import commits
+from swarmgrad.node.setup.choice import with_best_crews
+from swarmgrad.node.setup.forecast import Forecast
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.numeric.specs import Precision
+from swarmgrad.numeric.specs import Precision, TensorSpec
 from swarmgrad.protocol import peer
 from swarmgrad.protocol.effects import Effect, Note
 from swarmgrad.protocol.pace import Pace
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts.grid import column_count, committee_count
+from swarmgrad.protocol.types.run import Rules, TaskSpec
 
 SLICE_FLOATS = 256
 ENDLESS = 1_000_000
@@ -51,7 +54,7 @@ def simulate(plan: Plan, cores: float = 0) -> tuple[Report, Simulation]:
         simulation = Simulation(
             [_profile(plan, number) for number in range(plan.peers)], plan.seed, steps=steps,
             options={"floats": short.floats, "local_steps": min(local_steps, 2)}, scale=scale,
-            precision=precision, rules=plan.scenario.rules, cores=cores,
+            precision=precision, rules=_rules(plan, steps, precision), cores=cores,
         )  # fmt: skip
         Checker(simulation, frozenset(plan.attackers()))
         trace = Trace(plan.attackers())
@@ -66,6 +69,16 @@ def simulate(plan: Plan, cores: float = 0) -> tuple[Report, Simulation]:
     witness = max(simulation.hosts, key=lambda host: trace.applied[host.number])
     first = ledger.genesis(simulation.run, simulation.run_id, TrustingVerifier())
     return build_report(trace, replay(first, commits(witness.store)), {}, 0.0), simulation
+
+
+def _rules(plan: Plan, steps: int, precision: Precision) -> Rules:
+    """As founding would complete them."""
+    rules, expected = plan.scenario.rules, plan.expectation()
+    if rules.few_train is not None or not expected.peers:
+        return rules
+    tensors = [TensorSpec("parameters", (plan.floats,), "trained")]
+    forecast = Forecast(expected, "internet", rules, TaskSpec("synthetic"), tensors)
+    return with_best_crews(forecast, steps, precision).rules
 
 
 @contextmanager

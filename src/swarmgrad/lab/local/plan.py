@@ -2,7 +2,9 @@
 
 import argparse
 import hashlib
+from math import inf
 from pathlib import Path
+from statistics import median
 
 import msgspec
 from msgspec import Struct, structs
@@ -10,6 +12,7 @@ from msgspec import Struct, structs
 from swarmgrad.arguments import between
 from swarmgrad.errors import UserError
 from swarmgrad.lab.local.scenario import Attack, Scenario, read_scenario
+from swarmgrad.node.setup.forecast import Expectation
 from swarmgrad.tasks.sources import find_files
 
 FORMAT = 1
@@ -33,6 +36,17 @@ class Plan(Struct, frozen=True, kw_only=True):
         """They take the highest numbers among the founders, in the order given."""
         attacks = [attack for attack in (*self.scenario.attack, *self.attack) for _ in range(attack.count)]
         return dict(enumerate(attacks, self.peers - len(attacks)))
+
+    def expectation(self) -> Expectation:
+        """The scenario's `[expect]`, or else its middle peer, if that has a slow uplink."""
+        if given := self.scenario.expect:
+            return msgspec.structs.replace(given, peers=given.peers or self.peers)
+        traits = list(map(self.scenario.traits, range(self.peers)))
+        if (mbit := median(peer.upload_mbit or inf for peer in traits)) == inf:
+            return Expectation()
+        round_trip_ms = max(2 * median(peer.delay_ms for peer in traits), 1)
+        seconds = median(peer.gradient_seconds for peer in traits)
+        return Expectation(self.peers, mbit, round_trip_ms, gradient_seconds=seconds or None)
 
 
 def _attack(text: str) -> Attack:

@@ -27,7 +27,7 @@ from swarmgrad.node.marks import Marks
 from swarmgrad.node.migration.procedure import migrate_together
 from swarmgrad.node.settings import Contact, Pass, Settings
 from swarmgrad.node.setup.choice import with_best_rounds
-from swarmgrad.node.setup.forecast import Expectation, Forecast
+from swarmgrad.node.setup.forecast import Forecast
 from swarmgrad.node.setup.founding import Charter, found, settle
 from swarmgrad.node.setup.overrides import overridden
 from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
@@ -189,20 +189,17 @@ def _charter(plan: Plan, given: argparse.Namespace, shards: Path) -> Charter:
     task = prepare_task(plan.task, options, given.data or (), shards, plan.seed, say)
     steps = given.steps or script_steps(task) or plan.steps
     own = msgspec.convert(scenario.optimizer, OptimizerSpec)
-    rules, expected = structs.replace(scenario.rules, sources=_sources(plan)), Expectation()
-    if scenario.expect:
-        expected = structs.replace(scenario.expect, peers=scenario.expect.peers or plan.peers)
-        if not (
-            task.script_optimizer or LOCAL_STEPS in options or "name" in scenario.optimizer or rules.few_train
-        ):
-            chosen = with_best_rounds(Forecast(expected, "internet", rules, task, ()), shards, steps, say)
-            task, rules, expected = chosen.task, chosen.rules, chosen.expected
-            steps, own = _exchanges(task, steps), in_rounds(own, task.local_steps)
+    rules, expected = structs.replace(scenario.rules, sources=_sources(plan)), plan.expectation()
+    settled = task.script_optimizer or LOCAL_STEPS in options or "name" in scenario.optimizer
+    if scenario.expect and not settled and rules.few_train is None:
+        chosen = with_best_rounds(Forecast(expected, "internet", rules, task, ()), shards, steps, say)
+        task, rules, expected = chosen.task, chosen.rules, chosen.expected
+        steps, own = _exchanges(task, steps), in_rounds(own, task.local_steps)
     optimizer = overridden(default_optimizer(task, steps), own, scenario.optimizer)
     outer = default_outer(optimizer, task.local_steps, steps, script=bool(task.script_optimizer))
     return Charter(
         "local", plan.seed, steps, task, optimizer, scenario.precision, rules, outer, expected,
-        chooses_crews=bool(scenario.expect) and not rules.few_train,
+        chooses_crews=bool(expected.peers) and rules.few_train is None,
     )  # fmt: skip
 
 

@@ -89,7 +89,8 @@ class Referee:
         accusations = tuple(self._accuse(word, roots) for word in list(wrong.values())[:MAX_REFUTED])
         silent = silence.owing(self._stage.view, roots)
         if self._stage.view.few_train:
-            silent -= self._reports.checking.union(self._words())
+            failing = (a for a, told in self._reports.words.items() if told.get(b"") and a not in roots)
+            silent -= self._reports.checking.union(self._words(), failing)
         else:
             silent &= self._stand_ins.shirkers if silent else set()
         refuted = Refuted(accusations) if wrong else None

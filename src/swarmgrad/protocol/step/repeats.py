@@ -27,7 +27,7 @@ class Repeats:
         self.jobs: dict[GradientSpec, Scope] = {}
         self.on_change: Callable[[], None] = lambda: None
         self._failed: set[GradientSpec] = set()
-        self._draw = b""
+        self._draw = ctx.view.state.training.draw
         self._free_at = 0.0
         """When my last job ended."""
 

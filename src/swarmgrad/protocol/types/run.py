@@ -195,8 +195,8 @@ class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     """So long an absence takes a member, or an unused invitation, off the roll. 0 is never."""
     trainers: Annotated[int, Meta(ge=1, le=64)] = 32
     """The most members that train in one step of a run of rounds. The others recompute their rounds."""
-    few_train: bool = False
-    """In single steps, one member of each line trains for all of it. That saves bytes, and costs overlap."""
+    few_train: bool | None = None
+    """In single steps, one member of each line trains for all of it. None lets founding choose."""
     aggregation: str = CENTERED_CLIPPING
     """The robust rule: a built-in one, or `module:function`."""
     aggregation_digest: bytes = b""
