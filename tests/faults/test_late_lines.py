@@ -12,6 +12,7 @@ from swarmgrad.lab.schedules import PledgingSchedule
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules.parts.keepers import DEALING_STEPS
 from swarmgrad.protocol.rules.training import silence
+from swarmgrad.protocol.types.messages import Inspect
 from swarmgrad.protocol.types.statements import Call, Toss
 
 PEERS, HOSTILE = 34, range(29, 34)
@@ -62,6 +63,21 @@ def test_a_swarm_with_quick_gradients_on_slow_links_makes_no_pledges():
     swarm = Swarm(delay=0.3)
     swarm.advance(3)
     assert not any(block.pledges for block in swarm.checker.blocks)
+
+
+def test_tiles_wait_for_the_coin_but_not_for_ever():
+    swarm = Swarm()
+    swarm.advance(1)
+    pledged = []
+    tiles = swarm.sent(Inspect)
+    swarm.observers.append(lambda *_: tiles and pledged.append(bool(swarm.checker.view.pledged)))
+    swarm.advance(1)
+    assert pledged[0]
+    for peer in swarm.training.key.keepers[: swarm.training.key.needed + 1]:
+        swarm.crash(swarm.hosts[peer])
+    tossed = len(swarm.tosses)
+    swarm.advance(1)
+    assert len(swarm.tosses) == tossed
 
 
 def test_the_same_coin_comes_up_after_everybody_has_restarted():

@@ -16,7 +16,7 @@ from swarmgrad.numeric.specs import Precision, TensorSpec
 from swarmgrad.protocol.rules.parts.grid import most_hostile
 from swarmgrad.protocol.rules.parts.lines import turns
 from swarmgrad.protocol.rules.parts.pledges import Account
-from swarmgrad.protocol.step.registrar import PLEDGE_ROUND_TRIPS
+from swarmgrad.protocol.step.coin import PLEDGE_ROUND_TRIPS
 from swarmgrad.protocol.types.run import Rules, TaskSpec
 from swarmgrad.tasks.registry import is_from_scratch
 

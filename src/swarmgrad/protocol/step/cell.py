@@ -115,7 +115,7 @@ class Cell:
         self._attester = Attester(stage, court)
         self.complainant = Complainant(stage, self._tiled.values())
         tiles = stage.grid.tiles_owned(stage.ctx.me) if self._tiling else []
-        self._owned = {tile: TileOwner(stage, *tile, contributor.deposits) for tile in tiles}
+        self._owned = {tile: TileOwner(stage, *tile, contributor.deposits, self.coin) for tile in tiles}
         self.checker = Checker(stage, self._reports, repeats, court.health, self._roots_of, on_change)
         self._audition = Audition(stage, court.health)
         self.referee, self.proofs = Referee(stage, self._reports, on_change), Proofs(stage, self._reports)

@@ -5,6 +5,7 @@ Early lines confirm in any case, so a lost coin costs only time.
 """
 
 from collections import defaultdict
+from collections.abc import Callable
 from itertools import islice
 from typing import NamedTuple
 
@@ -17,6 +18,12 @@ from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import CoinPart, Toss
 
+PLEDGE_ROUND_TRIPS = 4
+"""The words, the block with its two votes, and the coin."""
+CHECKS, UPLOADS = 3, 6
+"""A late line has at least so many checks, and an exchange uploads about so many gradients' worth."""
+PATIENCE = 1.5
+"""In the usual times until a coin is known. Tiles give way to it for no longer."""
 TOSSERS = 3
 """So many of the coming leaders spread the coin, so that one who withholds it costs no round."""
 
@@ -34,6 +41,7 @@ class Coin:
         self.expected = stage.view.pledging or bool(self._lots)
         """Nobody then begins on an early line unless the leader calls for it."""
         self._fresh = not self._lots
+        self._held: list[Callable[[], None]] = []
         self.drawn: dict[int, Way] = {}
         """By lot, the late lines with the lead that confirms a pledged root."""
         self.drawn_at = 0.0
@@ -57,6 +65,24 @@ class Coin:
 
     def way(self, author: PeerId) -> Way | None:
         return next((way for lot, way in self.drawn.items() if author in self._lots[lot].words), None)
+
+    def give_way(self, work: Callable[[], None]) -> None:
+        """Tiles would hold up the votes on the pledges. They wait instead, where the checks outlast them.
+
+        That goes by the swarm's pace and not by my machine's, so that all owners decide alike.
+        """
+        stage, pace = self._stage, self._stage.ctx.pace
+        usual, block = pace.typical("coin", 0), PLEDGE_ROUND_TRIPS * stage.ctx.round_trip_seconds
+        ample = CHECKS * (usual - block) > block + UPLOADS * pace.typical("upload", 0)
+        if self.expected and self._fresh and ample and not self.drawn:
+            self._held.append(work)
+            stage.scope.after(max(PATIENCE * usual - stage.elapsed, 0), self._release)
+        else:
+            work()
+
+    def _release(self) -> None:
+        while self._held:
+            self._held.pop(0)()
 
     def _message(self, lot: int) -> bytes:
         return self._stage.view.domain.coin(self._lots[lot].height)
@@ -120,4 +146,6 @@ class Coin:
         self.drawn_at = self._stage.elapsed
         if self._fresh and lot == 0:
             self._stage.time("coin", self.drawn_at)
+        if self._held:
+            self._stage.scope.after(self._stage.ctx.round_trip_seconds / 2, self._release)
         self._stage.mark("coin")

@@ -4,13 +4,12 @@ from collections.abc import Callable, Set
 
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.rules.training import pledging
+from swarmgrad.protocol.step.coin import PLEDGE_ROUND_TRIPS
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, TIMER_SLACK_SECONDS
 from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Signed, encode
 from swarmgrad.protocol.types.run import PeerId
 
-PLEDGE_ROUND_TRIPS = 4
-"""The words, the block with its two votes, and the coin."""
 FEW = 4
 """A block that spares under one member in so many a check is worth it only if it is quicker than a check."""
 LAG = 0.75

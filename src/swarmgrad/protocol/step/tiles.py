@@ -10,6 +10,7 @@ from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile
 from swarmgrad.protocol.rules.parts import speeds
 from swarmgrad.protocol.rules.training import roots
 from swarmgrad.protocol.rules.training.attesters import Attesters
+from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.step.deposits import Deposits
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, Gather
 from swarmgrad.protocol.types.blocks import Signed
@@ -35,7 +36,7 @@ def _slack(stage: Stage, usual: float) -> float:
 
 
 class TileOwner:
-    def __init__(self, stage: Stage, row: int, column: int, deposits: Deposits) -> None:
+    def __init__(self, stage: Stage, row: int, column: int, deposits: Deposits, coin: Coin) -> None:
         self._stage, self._row, self._column = stage, row, column
         ctx, self._deposits = stage.ctx, deposits
         self._promised: set[PeerId] = set()
@@ -52,8 +53,9 @@ class TileOwner:
         if stage.view.inputs_are_scarce:
             likely = len(awaited & stage.view.likely_contributors)
             fewest = max(fewest, ceil(stage.view.share_of_inputs * likely))
+        clip, self._clipped = partial(coin.give_way, self._clip), False
         self.gather = Gather(
-            stage, map(self._duty, awaited), INPUT_LIMIT, self._clip, earliest=earliest, fewest=fewest
+            stage, map(self._duty, awaited), INPUT_LIMIT, clip, earliest=earliest, fewest=fewest
         )
         self._attesters = Attesters(stage.view, row, column)
         self._asked: dict[PeerId, float] = {}
@@ -99,7 +101,7 @@ class TileOwner:
             return
         if not roots.opens(stage.codec, signed.signer, given, blob.data):
             return
-        if self.gather.closed:
+        if self._clipped:
             self._deposits.keep(signed.signer, blob)
         elif signed.signer not in self._inputs:
             self._inputs[signed.signer] = signed, blob
@@ -128,6 +130,7 @@ class TileOwner:
     def _clip(self) -> None:
         stage, ctx, carry = self._stage, self._stage.ctx, self._carry
         stage.mark("inputs")
+        self._clipped = True
         if self._barred:
             return
         inputs = [self._inputs.pop(peer) for peer in sorted(self._inputs)]
