@@ -496,6 +496,7 @@ These await a second reader. [The tolerance is gone](one-check.md), and with it 
 | `test_flaky.py`, and the `inexact` design of the promises | In float64. The checker now holds attackers' inputs to the true bytes there too | Plain would repeat the exact case |
 | `test_fixed_hashes.py` and the self-test | Pinned anew with the unchanged kernels | Their transcript had the deleted `gaps` in it |
 | `test_radius.py`: a radius under three spreads | Among four peers it may be as long as the rare input | [That room](bugs/rare-classes-are-clipped.md) is the fix. The tests with liars and captured columns are unchanged |
+| `test_whole_runs.py`: a lagging average | 8 bits, as `init` gives a script, in place of the simulator's 4 | It failed with that room. At 4 bits the running statistics spike, [and more so now](bugs/rare-classes-are-clipped.md) |
 
 ## After rounds lost their tiles
 
