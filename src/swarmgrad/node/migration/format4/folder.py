@@ -4,6 +4,7 @@ This and `successor` are the bridge to today's types. The package's other module
 """
 
 from collections.abc import Iterator
+from functools import cached_property
 from pathlib import Path
 from typing import cast
 
@@ -19,12 +20,14 @@ from swarmgrad.node.migration.damage import stop_at_damage
 from swarmgrad.node.migration.format3.records import Commit, decode
 from swarmgrad.node.migration.format4 import ledger, records
 from swarmgrad.node.migration.tally import Tally
+from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.pieces import Shape
 from swarmgrad.protocol.types.blocks import Block
 from swarmgrad.protocol.types.run import Rules, Run
+from swarmgrad.tasks.base import Task
 
 
 def _commits(store: Store, start: int, page: int) -> Iterator[Commit]:
@@ -81,6 +84,11 @@ class Folder(Reader):
                 self.at_last_step, self.radii = self.state, block.work.radii
                 slices = [result.contributors for result in block.work.slices]
                 self.tally.add(slices, efforts, (note.signer for note in block.work.audits))
+
+    @cached_property
+    def task(self) -> Task:
+        """These formats had no amendments."""
+        return Shelf(self._shards).load_task(self.run.task)
 
     def model(self, step: int) -> Model | None:
         """The last one up to that step which the packs reach, checked against its hash if it has one yet."""
