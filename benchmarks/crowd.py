@@ -1,6 +1,6 @@
 """How soon a simulated crowd is at work, and what it costs the swarm if the crowd is hostile.
 
-python benchmarks/crowd.py 20 40 --door open --attack silent --hostile 1.0
+python benchmarks/crowd.py 20 40 --door open --attack swarmgrad.lab.attacks.network:Freeload --hostile 1
 """
 
 from argparse import ArgumentParser

@@ -29,12 +29,40 @@ No rule can seat three of 200 invited, since all three may be hostile. But the l
 That alone failed. Voters repeat a gradient before they know whether it comes, and every lie costs an exchange, so a hostile crowd cut the goodput to a quarter for as long as it liked. So those who lie or give nothing are *doubted*, and share the old tenth.
 We first meant to close the places for everybody after a wave of lies. That would have let a few keys idle an honest crowd.
 
+These are single seeds of `benchmarks/crowd.py`, with gradients of 0.25 s. Steps count from a newcomer's having the model until nine tenths are that far, and goodput is over the 40 steps after the crowd comes.
+
+| Members and newcomers | Steps to work, dda24482 | c62c0459 | Steps to a vote, dda24482 | c62c0459 | Goodput, dda24482 | c62c0459 |
+|---|---|---|---|---|---|---|
+| 20 and 40 invited | 7 | 2 | 6 | 6 | 35.9 | 30.6 |
+| the same, with 15% of them lying and 85% of the rest behind NAT | 7 | 2 | 6 | 5 | 24.0 | 24.3 |
+| 20 and 40 in an open run | over 40 | 2 | over 40 | 21 | 17.7 | 23.4 |
+| the same, with liars and NAT | over 40 | 2 | over 40 | 16 | 16.1 | 22.5 |
+| 1 and 14 in an open run, for 80 steps | 57 | 14 | 61 | 30 | 10.4 | 10.9 |
+| 1 and 3 of 200 invited | one works | 2 | never | never | 2.5 | 2.3 |
+| 20 and 60 liars, open (16.9 before they come) | | | | | 13.4 | 10.2, and 10.8 without doubt |
+| 20 and 60 that send nothing, open | | | | | not run | 9.8, and 4.5 without doubt |
+
 What it costs:
 
-- Honest inputs are no longer sure to be most of a slice while many wait for a vote. Every input is true, so what remains is [steering by choice](steering.md). That was not measured at such a share.
 - Members without a vote check nothing, so they add little speed until they are seated: steps get larger and longer.
-- Where few train, newcomers have only their share of the trainers' places.
+- Where few train, newcomers get a quarter of the trainers' places, and probation needs three turns. Nine tenths of an open run's 40 had trained after 26 steps, and 26 had votes after 40. The invited had votes, and so checks to make, after 6.
 - In an open run the voters may grow by a quarter in a layout, where it was a tenth. Neither pace stops somebody with many keys for longer than some dozens of steps.
+
+### Steering
+
+We guessed that debts would keep even a hostile majority of true gradients harmless. `journal/voteless_steering.py` showed otherwise, for six voters beside hostile members that wait with 200 invitations unused. The target for a shift is 0.04.
+
+| Hostile | Places for those who wait | Steps | Shift, `greedy` | `all` | Honest work used under `all` |
+|---|---|---|---|---|---|
+| 1 | one, as at dda24482 | 300 | 0.00 ± 0.01 | 0.002 ± 0.007 | 100% |
+| 18 | 18, as at c62c0459 | 300 | 0.059 ± 0.019 | 0.033 ± 0.008 | 53% |
+| 18 | five in turns of 16 steps, and others replace the doubted | 800 | 0.072 ± 0.007 | | |
+| 18 | five in turns of 64, and nobody is replaced | 800 | 0.070 ± 0.009 | 0.030 ± 0.008 | 86% |
+| 18 | the same in turns of 256, chosen | 1,600 | 0.027 ± 0.008 | 0.015 ± 0.003 | 83% |
+| 18 | five without turns | 1,600 | 0.027 ± 0.008 | 0.011 ± 0.003 | 81% |
+
+So turnover matters as much as the share. Most likely that is because debts age while their member has no place, and are waived on its return. A voter that comes and goes may gain the same, which was not tried.
+Probation keeps three places for each seat, since whoever holds most of those gets most of the votes soon after.
 
 ## Watchers
 

@@ -46,6 +46,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Rot in a task's files can reach a signed gradient](rot-reaches-a-gradient.md)
 - [BLS signing is not strictly constant in time](signing-time-varies.md)
 - [A slow majority sets the pace](slow-majority-sets-the-pace.md)
+- [Spare invitations keep newcomers idle](spare-invitations-idle-newcomers.md)
 - [Choices among true values still drag the model a little](steering-by-choice.md)
 - [A true accusation can expire, and its accuser pays](true-accusation-expires.md)
 - [An unused invitation reads the data and the model without joining](unused-invitation-reads-the-run.md)

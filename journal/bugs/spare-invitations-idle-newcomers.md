@@ -8,6 +8,6 @@
 
 **Fix.** Once the run has begun, waiting members get places without a vote, with the hostile counted over the planned roll. They now show that they are there, as others do, so that a dead one makes way.
 
-Those places first held only as many possible attackers as a tenth of the seats, so most of the waiting stayed idle. [Now all of them train](../sign-up.md#places-without-a-vote).
+**Limit.** Those who wait may all be hostile, so [only as many train at once](../sign-up.md#steering) as leave the honest a majority, or three. The others take turns. A sign-up key avoids unused invitations.
 
 **Test.** `test_a_newcomer_contributes_although_invitations_are_spare` in `tests/faults/test_comings_and_goings.py`, and `tests/protocol/test_sign_up.py`.

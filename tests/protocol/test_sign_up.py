@@ -148,7 +148,8 @@ def test_a_key_leaves_the_room_that_printed_invitations_need():
     assert swarm.run_until(lambda: late.stop, 30) and "used up" in late.stop.reason
 
 
-def test_more_newcomers_than_places_take_turns_while_200_invitations_are_unused():
+def test_more_newcomers_than_places_take_turns_while_200_invitations_are_unused(monkeypatch):
+    monkeypatch.setattr(membership, "TURN_STEPS", 16)
     swarm = running(1)
     swarm.feed(swarm.hosts[0], fx.Issued(200))
     swarm.advance(2)
@@ -158,6 +159,14 @@ def test_more_newcomers_than_places_take_turns_while_200_invitations_are_unused(
     works = [block.work for block in swarm.checker.blocks if block.work]
     assert all(sum(work.share_of(peer) for work in works) >= 5 for peer in range(1, 7))
     assert swarm.checker.view.grid.voters == {0}
+
+
+def test_the_first_of_many_invited_never_outnumber_the_voters():
+    swarm = running(6)
+    swarm.feed(swarm.hosts[0], fx.Issued(200))
+    swarm.advance(2)
+    swarm.advance(5, [swarm.join(Profile(1)) for _ in range(8)])
+    assert (len(members(swarm).waiting), len(members(swarm).layout.probationers)) == (8, 5)
 
 
 @pytest.mark.parametrize("door", ["invitation", "open"])

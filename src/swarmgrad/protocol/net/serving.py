@@ -95,7 +95,7 @@ class Server:
 
     @property
     def _is_idle(self) -> bool:
-        return self._ctx.view.state.training.step >= self._ctx.options.stop_at
+        return self._ctx.view.state.training.step >= self._ctx.last_step
 
     def _payer(self, peer: PeerId) -> PeerId:
         """Watchers may be any number, so they share one account."""

@@ -43,7 +43,9 @@ PROBATION_STEPS = 64
 """After so many steps without one, it makes way. A large swarm allows a little longer."""
 DOUBT_STEPS = 4
 """A contributor without a vote is doubted once so many of its gradients in a row are missing."""
-TURN_STEPS = 16
+FEWEST_WAITING = 3
+"""So many of those who wait for a seat train at once, even if they outnumber the voters."""
+TURN_STEPS = 256
 """Where more wait for a seat than there are places, they take turns of so many steps."""
 NO_ROOM_ON_PROBATION = "too many peers are on probation: try later"
 
@@ -230,42 +232,52 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
     if state.membership.layout_since == state.height:
         state.membership.layout_tries = state.tries
     if block.work:
-        _add_contributors(state)
+        _add_contributors(rules, state)
     if state.membership.next_layout is None:
         _prepare_layout(view, state, block)
     return [*news, *(LedgerEvent("evicted", peer) for peer in absent)]
 
 
-def _add_contributors(state: State) -> None:
+def _add_contributors(rules: Rules, state: State) -> None:
     """A member's gradients count at once. Only its vote must wait for a layout that nobody could steer."""
     layout = state.membership.layout
-    if (added := _contributors(state, layout.seats, layout.probationers)) != layout.probationers:
+    if (added := _contributors(rules, state, layout.seats, layout.probationers)) != layout.probationers:
         state.membership.layout = replace(layout, probationers=added)
 
 
-def _contributors(state: State, seats: Sequence[PeerId], kept: Sequence[PeerId] = ()) -> tuple[PeerId, ...]:
+def _whose_turn(rules: Rules, state: State, seats: int, waiting: list[PeerId]) -> list[PeerId]:
+    """The first of the invited may all be hostile, and a hostile majority steers with true gradients.
+
+    So do many that pass through a few places, which is why turns are long and nobody takes another's.
+    """
+    places = min(len(waiting), CONTRIBUTORS_PER_SEAT * seats)
+    if places and 2 * roll.planned_hostile(rules, state) >= seats + places:
+        places = max(FEWEST_WAITING, seats - 2 * roll.hostile(rules, state) - 1)
+    first = state.training.step // TURN_STEPS * places % len(waiting) if len(waiting) > places else 0
+    return [*waiting[first:], *waiting[:first]][:places]
+
+
+def _contributors(
+    rules: Rules, state: State, seats: Sequence[PeerId], kept: Sequence[PeerId] = ()
+) -> tuple[PeerId, ...]:
     """Who has a place without a vote, beginning with those who are `kept`.
 
-    Voters repeat their gradients, so all of them may be hostile. Probation goes first, since nothing else
-    ends it. The wait for a vote may have no end, so those who wait take turns.
+    Probation goes first, since nothing else ends it. The wait for a vote may have no end, so those who
+    wait take turns.
     """
     membership = state.membership
     if len(membership.members) == len(seats):
         return tuple(kept)
 
-    def choose(peers: list[PeerId], places: int) -> list[PeerId]:
-        waiting = [peer for peer in peers if peer in membership.waiting]
-        first = [peer for peer in peers if peer not in membership.waiting]
-        first.sort(key=lambda peer: peer not in membership.probation)
-        left = max(0, places - len(first))
-        turn = state.training.step // TURN_STEPS * left % len(waiting) if len(waiting) > left else 0
-        return [*first, *waiting[turn:], *waiting[:turn]][: max(0, places)]
-
-    placed, doubted = {*seats, *kept}, membership.doubted
-    others, places = [p for p in _active(state) if p not in placed], CONTRIBUTORS_PER_SEAT * len(seats)
-    added = [*kept, *choose([peer for peer in others if peer not in doubted], places - len(kept))]
-    spare = min(places - len(added), _tenth(seats) - len(doubted.keys() & kept))
-    return (*added, *choose([peer for peer in others if peer in doubted], spare))
+    others, doubted = sorted(set(_active(state)).difference(seats)), membership.doubted
+    turn = _whose_turn(rules, state, len(seats), [peer for peer in others if peer in membership.waiting])
+    free, placed = max(0, len(turn) - len(membership.waiting.intersection(kept))), set(kept)
+    due = [peer for peer in others if peer not in membership.waiting and peer not in placed]
+    due.sort(key=lambda peer: peer not in membership.probation)
+    due += [peer for peer in turn if peer not in placed][:free]
+    spare = max(0, _tenth(seats) - len(doubted.keys() & placed))
+    added = (*kept, *(p for p in due if p not in doubted), *[p for p in due if p in doubted][:spare])
+    return added[: max(len(kept), CONTRIBUTORS_PER_SEAT * len(seats))]
 
 
 def _call_roll(view: View, state: State, layout: Layout, block: Block) -> set[PeerId]:
@@ -409,7 +421,7 @@ def seating_is_outdated(rules: Rules, state: State) -> bool:
     voters, layout = _seating(rules, state).voters, state.membership.layout
     if set(voters) != set(layout.seats):
         return True
-    return set(_contributors(state, voters)) != set(layout.probationers)
+    return set(_contributors(rules, state, voters)) != set(layout.probationers)
 
 
 def needs_handover(rules: Rules, state: State) -> bool:
@@ -489,7 +501,7 @@ def _fill_floor(state: State, hostile: int, barred: set[PeerId]) -> list[PeerId]
 
 def _roster(rules: Rules, state: State) -> Roster:
     voters, hostile, _ = _seating(rules, state)
-    probationers = _contributors(state, voters)
+    probationers = _contributors(rules, state, voters)
     willing = preferred_owners(state, voters)
     dialable = tuple(peer for peer in willing if state.membership.members[peer].address)
     capturable = capture_odds(len(voters), committee_count(len(voters), len(voters), hostile), hostile) > 0
