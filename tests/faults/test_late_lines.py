@@ -13,7 +13,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules.parts.keepers import DEALING_STEPS
 from swarmgrad.protocol.rules.training import silence
 from swarmgrad.protocol.types.messages import Inspect
-from swarmgrad.protocol.types.statements import Call, Toss
+from swarmgrad.protocol.types.statements import Call, Checked, Input, Tile, Toss
 
 PEERS, HOSTILE = 34, range(29, 34)
 LATE_LEAD, EARLY_LEAD = 3, 5
@@ -140,7 +140,7 @@ def test_withheld_coins_and_words_bring_no_long_lines(attack):
 
 def test_those_who_pledge_and_check_nothing_lose_their_places_in_the_ring():
     swarm = Swarm(f"{coins.__name__}:Coast")
-    swarm.advance(1)
+    swarm.advance(2)
     calls = swarm.sent(Call)
     swarm.advance(3)
     assert silence.timed_out(swarm.checker.view.state) == set(HOSTILE) and not calls
@@ -179,6 +179,26 @@ def test_a_liar_that_plays_dead_after_the_coin_is_charged_and_accused(monkeypatc
     assert HOSTILE[0] in {note["peer"] for note in swarm.noted("accused")}
     assert swarm.checker.blocks[-1].work.share_of(HOSTILE[0]) == 0
     assert min(swarm.checks(3).values()) > LATE_LEAD
+
+
+class Encore(SignFlip):
+    """One lies. The others keep their lies for the exchange after the veto."""
+
+    def gradient(self, honest, scene):
+        return super().gradient(honest, scene) if scene.step == 3 else honest
+
+    def sends(self, send):
+        training, told = self.ctx.view.state.training, statement_in(send.message)
+        waiting = self.ctx.me != HOSTILE[0] and training.step == 2 and not training.pledges.account.failed
+        return [] if waiting and isinstance(told, Input | Checked | Tile) else [send]
+
+
+def test_nobody_brings_a_new_lie_to_the_exchange_after_a_veto(monkeypatch):
+    monkeypatch.setitem(attacks.BUILT_IN, "encore", Encore)
+    swarm = Swarm("encore")
+    swarm.advance(1)
+    assert [block.step for block in swarm.checker.blocks if not (block.work or block.interlude)] == [2]
+    assert not any(map(swarm.checker.blocks[-1].work.share_of, HOSTILE))
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -344,7 +344,7 @@ def _cast(view: View, state: State, block: Block) -> Cast:
     checkers = view.lines.regulars if view.hostile else frozenset()
     benched = earlier.benched if earlier and not block.redraw else frozenset()
     if cases.justifies_veto(block.entries) and not block.redraw:
-        benched = view.benched - view.terms.unfit
+        benched = view.benched - view.terms.unfit | pledging.latecomers(view, block)
     return Cast(view.first_beacon, authors, view.batches * view.few_train, checkers, efforts, picks, benched)
 
 

@@ -1,17 +1,16 @@
 """A leader's calls for more checkers, where those at the front of a line are overdue or disagree."""
 
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Set
-from itertools import chain, count, islice
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping, Set
+from itertools import islice
 from math import inf, sqrt
-from typing import NamedTuple
 
 from swarmgrad.protocol.consensus.pacemaker import BACKOFF
 from swarmgrad.protocol.consensus.stage import Stage
-from swarmgrad.protocol.rules.parts.lines import Standard
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, TIMER_SLACK_SECONDS
 from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.step.rota import Rota
+from swarmgrad.protocol.step.sharing import Need, share_out
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import MAX_CALLS, Call
 
@@ -21,45 +20,10 @@ SLOWER = 1.25
 """A check takes the slowest of a ring about so many times as long as the middle one."""
 LULL = 0.2
 """Reports have dried up once none has come for so many checks' times, times the root of their number."""
+QUEUE = 3
+"""A first call gives nobody more checks. The overdue may yet report, and the next call comes in time."""
 OVERDUE = 1.33
 """In checks' times, since a stand-in last got or finished one."""
-
-
-class Need(NamedTuple):
-    """What would settle one gradient."""
-
-    line: list[PeerId]
-    standard: Standard
-    engaged: Set[PeerId]
-    """Those who have signed the likely outcome, or are at work."""
-    free: Set[PeerId]
-    """The others that may be asked."""
-
-    def recruits(self, load: Counter[PeerId], most: float) -> list[PeerId] | None:
-        """None if those with under `most` checks to make are too few."""
-        front = self.standard.front(
-            self.line, lambda peer: peer in self.engaged or (peer in self.free and load[peer] < most)
-        )
-        return [p for p in front if p not in self.engaged] if self.standard.is_met(self.line, front) else None
-
-
-def share_out(needs: Mapping[PeerId, Need], busy: Counter[PeerId]) -> tuple[dict[PeerId, list[PeerId]], int]:
-    """The recruits for needs that can be met, and the checks that the busiest of them then has.
-
-    To pass over a busy member takes two more further back, but those would only be idle.
-    """
-    for most in count(1):
-        load, chosen = busy.copy(), {}
-        for author, need in needs.items():
-            if need.standard.is_certain:
-                need.line.sort(key=load.__getitem__)
-            if (recruits := need.recruits(load, most)) is None:
-                break
-            chosen[author] = recruits
-            load.update(recruits)
-        else:
-            return chosen, most
-    raise AssertionError
 
 
 class StandIns:
@@ -173,7 +137,8 @@ class StandIns:
             return
         if not (self._turn and reports.coin.drawn):
             self._turn = max(self._turn, min(ctx.gradient_seconds, ctx.step_seconds))
-        stand_ins = tuple((author, tuple(peers)) for author, peers in self._choose(unsettled).items())
+        shares = share_out(list(self._needs(unsettled)), QUEUE + self._calls if self._is_long else inf)
+        stand_ins = tuple((author, tuple(sorted(peers))) for author, peers in shares.items())
         rivals = tuple((a, rival) for a, root in unsettled.items() if (rival := reports.rival(a, root)))
         self._calls, self._latest = self._calls + 1, 0
         self._wait((1 + BACKOFF**self._calls / 3) * self._turn)
@@ -187,42 +152,32 @@ class StandIns:
         reports, found = self._reports, self._expected - self._reports.checking
         overdue = self._stage.ctx.now - OVERDUE * self._turn
         for author, root in unsettled.items():
-            found |= self._owing(author, self._fronts.get(author, ()))
-            called = self._owing(author, reports.called.get(author, ()))
-            found |= {peer for peer in called if reports.busy_since[peer] < overdue}
+            # A call ends the duties that it does not name.
+            asked = (reports.called if reports.busy_since else self._fronts).get(author, ())
+            found |= {p for p in self._owing(author, asked) if reports.busy_since.get(p, -inf) < overdue}
             if self._is_long:
                 doubted = reports.is_doubted(author, root)
                 found.update(reports.backers(author, root) if doubted else reports.dissenters(author, root))
         return found
 
-    def _choose(self, unsettled: Mapping[PeerId, bytes]) -> dict[PeerId, list[PeerId]]:
-        """As many as would settle each the way that most have gone so far."""
+    def _needs(self, unsettled: Mapping[PeerId, bytes]) -> Iterator[Need]:
+        """To settle each the way that most have gone so far."""
         reports, rota = self._reports, Rota(self._stage, self._reports.coin)
-        unreliable, needs, chosen = self._unreliable(unsettled), {}, {}
+        unreliable = self._unreliable(unsettled)
         for author, root in unsettled.items():
             side, (lines, standard) = reports.backers(author, root), reports.ways(author, root)[0]
-            if reports.is_doubted(author, root):
+            if doubted := reports.is_doubted(author, root):
                 side, standard = reports.dissenters(author, root), reports.doubting(lines)
-            line = list(islice(lines.line(author), None if standard.is_certain else 3 * lines.reach))
-            free = {peer for peer in self._owing(author, line) - unreliable if rota.counts_on(peer, author)}
-            asked = self._owing(author, reports.called.get(author, ()))
-            need = Need(line, standard, side.keys() | (asked & free), free)
-            if need.recruits(Counter(), inf) is None:
-                front = islice(lines.line(author), lines.reach * (1 + self._calls))
-                chosen[author] = sorted(asked | self._owing(author, front))
-            else:
-                needs[author], chosen[author] = need, sorted(asked)
-        recruits, most = share_out(needs, load := Counter(chain(*chosen.values())))
-        load.update(chain(*recruits.values()))
-        for author, need in needs.items():
-            chosen[author] += recruits[author]
-            if reports.is_doubted(author, unsettled[author]) or unreliable.intersection(chosen[author]):
-                # Each attacker that I ask undoes one check, which would take one call after another.
-                ample = need.standard._replace(
-                    lead=min(need.standard.lead * 4 // 3 + 1, need.standard.certain)
-                )
-                engaged = need.engaged | set(recruits[author])
-                spares = need._replace(standard=ample, engaged=engaged).recruits(load, most) or []
-                chosen[author] += spares
-                load.update(spares)
-        return chosen
+            reach = lines.reach * (1 + self._calls)
+            line = list(islice(lines.line(author), None if standard.is_certain else 2 * reach))
+            called = self._owing(author, reports.called.get(author, ()))
+            yield Need(
+                author,
+                line,
+                standard,
+                signed=side.keys(),
+                asked=called | self._owing(author, self._fronts.get(author, ())),
+                reliable={p for p in self._owing(author, line) - unreliable if rota.counts_on(p, author)},
+                last_resort=self._owing(author, line[:reach]),
+                contested=doubted or not unreliable.isdisjoint(called),
+            )

@@ -47,4 +47,4 @@ class Cast(Struct, frozen=True):
     efforts: dict[PeerId, int]
     picks: dict[PeerId, tuple[Pick, ...]]
     benched: frozenset[PeerId] = frozenset()
-    """Those who sat out before a veto. If it set a liar free, one veto could follow another."""
+    """Those who had no part in a vetoed exchange. A liar among them would bring another veto."""

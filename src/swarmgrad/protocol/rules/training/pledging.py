@@ -77,6 +77,12 @@ def _refuted(block: Block) -> Collection[int]:
     return {read_as(signed, Accusation).statement.signer for entry in entries for signed in entry.accusations}
 
 
+def latecomers(view: View, veto: Block) -> frozenset[PeerId]:
+    """They could bring new lies to the next exchange, which does without them if a quorum has pledged."""
+    standing = (view.pledged.keys() & view.authors).difference(_refuted(veto))
+    return view.authors.difference(view.pledged) if len(standing) >= view.quorum else frozenset()
+
+
 def conclude(view: View, state: State, opinion: int = 0) -> None:
     """Call at a new draw, once each pledge is confirmed or charged. `opinion` is that of a step's leader."""
     run, pledges = view.run, state.training.pledges
