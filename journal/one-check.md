@@ -25,7 +25,7 @@ Only the fourth was measured. We chose the same bytes for all, and the protocol 
 - *A grain.* Packing keeps a value's first digits however small it is, but its error does not shrink with it. Our first guess was that last digits tip levels, but every difference that we had seen was in a vanished value. So values are rounded to multiples of 2^-32, a fortieth of AdamW's epsilon.
 - *A judge that knows when it cannot be sure.* It also packs its gradient with every value a margin smaller, and a margin larger. Packing is monotonic, so if all three roots agree, every honest machine has that root. Otherwise it acquits. That needs no exhibit and no further gradient.
 
-A tag hashed 4,096 values whole, of which one would too often have differed. It now hashes 64 or more, without their last 13 bits.
+A tag hashed 4,096 values whole, of which one would too often have differed. It now hashes 64 or more, without their last 13 bits. At first one doubt covered the root and the tag, which would have acquitted every idle checker of a large model.
 
 ## Measured
 

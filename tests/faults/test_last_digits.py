@@ -19,14 +19,14 @@ def swarm_with(monkeypatch):
     monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
     usual = Engine.gradient
 
-    def run(change, steps, attack=None, *, wide=True, peers=7, **options):
+    def run(change, steps, attack=None, *, wide=True, peers=7, floats=FLOATS, **options):
         def changed(engine, parameters, spec):
             machine = [host.engine for host in skirmish.simulation.hosts].index(engine)
             return np.float32(change(usual(engine, parameters, spec).astype(float), machine, spec))
 
         monkeypatch.setattr(SyntheticTask, "in_float64", wide)
         monkeypatch.setattr(Engine, "gradient", changed)
-        skirmish = Skirmish(attack, peers, steps, task_options={"floats": FLOATS}, **options)
+        skirmish = Skirmish(attack, peers, steps, task_options={"floats": floats}, **options)
         return skirmish.run()
 
     return run
@@ -87,6 +87,14 @@ def test_an_accuser_that_picks_such_a_gradient_harms_no_honest_peer(swarm_with, 
 
     skirmish = swarm_with(on_its_author, 12, "cry-wolf", settings={"gross": gross})
     assert "accused" in events(skirmish) and skirmish.suspended.keys() <= skirmish.attackers
+
+
+def test_a_checker_that_copies_roots_is_banned_although_no_judge_is_sure_of_any_root(swarm_with):
+    def on_an_edge(gradient, *_):
+        gradient[1] = COARSEST_GRAIN / 2
+        return gradient
+
+    assert swarm_with(on_an_edge, 30, "echo", peers=14, floats=3 * FLOATS).banned.keys() == {12, 13}
 
 
 @pytest.mark.parametrize("wide", [True, False], ids=["float64", "plain"])

@@ -81,8 +81,11 @@ class Calculator:
         except NoGradient as error:
             return None if error.failure.by_machine else error.failure
         own = self.answer(last_digits.settled(self._run, computed), spec)
-        others = last_digits.extremes(self._run, computed)
-        return own._replace(close=any(self.answer(other, spec) != own for other in others))
+        others = [self.answer(other, spec) for other in last_digits.extremes(self._run, computed)]
+        return own._replace(
+            unsure_root=any(other.root != own.root for other in others),
+            unsure_secret=any(other.secret != own.secret for other in others),
+        )
 
     def repeat(
         self, parameters: Vector, spec: GradientSpec, columns: int = 0

@@ -20,8 +20,9 @@ class Answer(NamedTuple):
     """Empty if its batch has no gradient."""
     secret: bytes = b""
     """A digest of finer digits than anybody sends."""
-    close: bool = False
-    """An honest machine might have rounded to another answer, so none proves a lie. Only judges find out."""
+    unsure_root: bool = False
+    unsure_secret: bool = False
+    """An honest machine might have rounded to another, which then proves no lie. Only judges find out."""
 
     def tag(self, checker: PeerId) -> bytes:
         """Only a checker that has done the work can give its own, so none can copy another's result."""

@@ -49,7 +49,8 @@ def check(claim: Claim) -> Finding:
         return Finding.UNCOMPUTABLE
     else:
         echo = is_echo(accusation.statement, accusation.suspect, expected)
-        right = expected.close or (expected.root == gradients.disputed(accusation)[1].root and not echo)
+        true = expected.unsure_root or expected.root == gradients.disputed(accusation)[1].root
+        right = true and (expected.unsure_secret or not echo)
     return Finding.INNOCENT if right else Finding.GUILTY
 
 
