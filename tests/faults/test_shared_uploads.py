@@ -10,11 +10,12 @@ from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.shift import shifts
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.parts.debts import endings
 from swarmgrad.protocol.rules.training import confirmations
 from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Piece
-from swarmgrad.protocol.types.statements import DRAW_BYTES, Tile
+from swarmgrad.protocol.types.statements import Tile
 
 HOSTILE = 1, 2, 3
 
@@ -39,7 +40,7 @@ def test_a_trainer_shares_its_upload_and_quick_uplinks_take_more():
     swarm.advance(6)
     by_speed = Counter(host.number % 2 for host, *_ in pieces)
     needed = {(piece.height, piece.word.signer, piece.column, *send.to) for _, send, piece in pieces}
-    assert by_speed[0] > 3 * by_speed[1] > 0 and not tiles
+    assert by_speed[0] > 2 * by_speed[1] > 0 and not tiles
     assert sum(host.number == piece.word.signer for host, _, piece in pieces) < len(pieces) / 3
     assert len(pieces) < 1.05 * len(needed)
 
@@ -97,11 +98,11 @@ def test_a_leader_that_leaves_a_gradient_out_only_delays_its_batches(monkeypatch
         picky.setattr(Planner, "plan", lambda me: (columns := plan(me)) and tuple(c[1:] for c in columns))
         swarm.advance(1, swarm.hosts)
     assert left_out(swarm) == {victim}
-    swarm.advance(60)
-    draws = [
-        v.dues.batch(victim).draw for v, work in simulated_records(swarm).works() if work.share_of(victim)
-    ]
-    assert [draw[:DRAW_BYTES] for draw in draws].count(view.state.training.draw) == 1
+    swarm.advance(8, swarm.hosts)
+    works = simulated_records(swarm).works()
+    draws = (then.dues.batch(p).draw for then, work in works for p in then.authors if work.share_of(p))
+    used = Counter(ending for draw in draws for ending in endings(draw))
+    assert [used[ending] for ending in endings(view.dues.batch(victim).draw)] == [1] * view.batches
 
 
 def test_no_step_may_hold_a_part_of_a_gradient():

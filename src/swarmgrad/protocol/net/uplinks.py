@@ -40,7 +40,7 @@ class Uplinks:
     @property
     def usual(self) -> float:
         ctx = self._ctx
-        return self._usual or FIRST_SHARE * ctx.block_seconds / ctx.view.codec(1).size("input")
+        return self._usual or FIRST_SHARE * ctx.step_seconds / ctx.view.codec(1).size("input")
 
     @property
     def own(self) -> float:

@@ -87,7 +87,7 @@ class OrderedSlices:
         """Who has a slice that a proposal names, and how long the orders deserve."""
         stage, members = self._stage, self._stage.grid.column_members
         likely = self.buyer.best([*members[column], *members[stage.column]], OTHER_SOURCES)
-        return likely, stage.ctx.block_seconds
+        return likely, stage.ctx.step_seconds if stage.training else 0
 
     def close(self, digests: tuple[bytes, ...]) -> None:
         """`digests` are the committed slices, if any. Nobody takes orders for those any more."""

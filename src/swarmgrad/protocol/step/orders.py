@@ -12,6 +12,7 @@ from functools import partial
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.detector import Duty
 from swarmgrad.protocol.effects import expiry
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.serving import REPEATS
@@ -20,19 +21,26 @@ from swarmgrad.protocol.step.gather import JITTER_SECONDS
 from swarmgrad.protocol.types.messages import Item, Message, Order, Stock
 from swarmgrad.protocol.types.run import PeerId
 
-HORIZON = 0.5
+HORIZON = 0.3
 """An order may take this share of the time that the usual uplink would need for all that I lack."""
-FEWEST_BLOBS = 4
-"""It may always take as long as so many."""
+FEWEST_BLOBS = 2
+"""It may always take as long as so many, and a round trip."""
 GROWTH, MOST_GROWTH = 1.15, 8
 """Each refusal lengthens that time by a factor, since a cold connection makes every uplink look slow."""
+MOST_REFUSALS = 4
+"""So many of one source count as its silence."""
 SPARE_ORDERS = 64
 """The orders that one member may have waiting with me, besides three for each blob that it needs."""
 SHARER = 0.02
 """How likely I am at first to ask one who must itself download a blob, as against one who computes it."""
-SPARING = 2
+SPARING = 3
 """The dialable are spared by this power of what each must do for those who cannot punch."""
-ASKED = "order"
+DISTRUST = 16
+"""A source is so many times less likely to be asked for each recent exchange in which it has failed me."""
+
+
+def _supply(peer: PeerId) -> Duty:
+    return Duty(peer, "supply", telling=False)
 
 
 def round_trip(stage: Stage) -> float:
@@ -48,7 +56,8 @@ class Supplier:
         self._needs = len(stage.columns) * stage.view.parts + stage.grid.columns
         self._orders, self._copies = Quota(3 * self._needs + SPARE_ORDERS), Quota(REPEATS)
         self._served = Counter[PeerId]()
-        self._busy_until = 0.0
+        self._busy_since, self._busy_bytes = 0.0, 0
+        """Not a time, since I may learn how quick my uplink is only as it works."""
 
     def put(self, goods: Iterable[tuple[Item, Message, Blob]]) -> None:
         """The orders of different blobs take turns, so that each soon has a second holder."""
@@ -61,7 +70,8 @@ class Supplier:
             self._answer(peer, order)
 
     def on_order(self, peer: PeerId, order: Order) -> None:
-        if peer not in self._stage.grid.place:
+        grid, item = self._stage.grid, order.item
+        if peer not in grid.place or not (item.author is None or item.column in grid.columns_of(peer)):
             return
         self._uplinks.hear(peer, order.timed)
         if order.item in self._stock:
@@ -71,15 +81,18 @@ class Supplier:
             self._waiting[order.item][peer] = order
 
     def _answer(self, peer: PeerId, order: Order) -> None:
-        """Whoever has had its share of me is served only by an uplink that is nearly idle."""
+        """The more a member has had of me, the shorter my queue must be, so that no hog can fill it."""
         stage, ctx, (message, blob) = self._stage, self._stage.ctx, self._stock[order.item]
         if self._copies.is_spent((peer, order.item, ctx.linked.get(peer))):
             return
-        busy, own = max(self._busy_until - ctx.now, 0), self._uplinks.own * blob.size
-        shares = self._served[peer] // (2 + 2 * self._needs // max(len(ctx.links), 1))
-        longest = JITTER_SECONDS + self._needs * self._uplinks.usual * blob.size / 4**shares
-        if taken := not busy or busy + own <= min(order.seconds, longest):
-            self._busy_until = ctx.now + (busy := busy + own)
+        pace = self._uplinks.own
+        busy, own = max(self._busy_since + pace * self._busy_bytes - ctx.now, 0), pace * blob.size
+        if not busy:
+            self._busy_since, self._busy_bytes = ctx.now, 0
+        shares = self._served[peer] / max(self._needs / max(len(ctx.links), 1), 1 / 2)
+        longest = round_trip(stage) + own + self._needs * self._uplinks.usual * blob.size / (1 + shares) ** 3
+        if taken := (order.seconds > 0 and not busy) or busy + own <= min(order.seconds, longest):
+            busy, self._busy_bytes = busy + own, self._busy_bytes + blob.size
             self._served[peer] += 1
             self._copies.spend((peer, order.item, ctx.linked.get(peer)))
         if not taken or busy > JITTER_SECONDS / 4:
@@ -111,10 +124,12 @@ class _Want:
     blamed: set[PeerId] = field(default_factory=set)
     free_at: dict[PeerId, float] = field(default_factory=dict)
     """For each that has said that it holds the blob, when to ask it again."""
-    refusals: int = 0
+    refusals: Counter[PeerId] = field(default_factory=Counter)
     sweeps: int = 0
     attempt: int = 0
     deadline: float = 0.0
+    allowed: float = 0.0
+    """The seconds that my last order has allowed."""
 
 
 class Buyer:
@@ -143,18 +158,17 @@ class Buyer:
         if want := self._wants.pop(item, None):
             want.attempt, self._done[item] = -1, want
             self._uplinks.time(sender, blob)
-            self._ctx.detector.answered(sender, ASKED, late=sender in want.blamed)
+            self._pardon(want, sender)
             if want.source != sender:
                 self._withdraw(want)
 
     def on_stock(self, peer: PeerId, stock: Stock) -> None:
         ctx, want = self._ctx, self._wants.get(stock.item)
-        if (asked := want or self._done.get(stock.item)) and peer in asked.blamed - asked.free_at.keys():
-            asked.blamed.remove(peer)
-            ctx.detector.answered(peer, ASKED, late=True)
+        if (asked := want or self._done.get(stock.item)) and peer not in asked.free_at:
+            self._pardon(asked, peer)
         if want is None or not (peer in want.silent or (peer == want.source and not want.promised)):
             return
-        seconds = min(stock.seconds, 2 * self._horizon(want) + self._uplinks.of(peer) * want.size)
+        seconds = min(stock.seconds, max(want.allowed, 2 * self._uplinks.of(peer) * want.size))
         if peer != want.source:
             if peer in want.free_at:
                 return  # It has broken its word.
@@ -166,8 +180,10 @@ class Buyer:
             want.source, want.promised = peer, True
             self._wait(want, self._patience(want) + 1.25 * seconds * (1 if peer in ctx.links else 3))
         elif peer == want.source or want.source is None or (want.sweeps and not want.promised):
-            want.refusals += peer == want.source
-            want.source = None if peer == want.source else want.source
+            if peer == want.source:
+                want.source = None
+                want.refusals[peer] += 1
+                want.silent |= set() if want.refusals[peer] % MOST_REFUSALS else {peer}
             self._order(want)
 
     def awaits(self, item: Item, peer: PeerId) -> bool:
@@ -179,7 +195,12 @@ class Buyer:
         return max(want.deadline - self._ctx.now, 0) if want and want.promised else 0
 
     def blame(self, peer: PeerId) -> None:
-        self._ctx.detector.timed_out(peer, ASKED)
+        self._ctx.detector.blame(_supply(peer), self._ctx.exchanges)
+
+    def _pardon(self, want: _Want, peer: PeerId) -> None:
+        if peer in want.blamed:
+            want.blamed.remove(peer)
+            self._ctx.detector.clear(_supply(peer), self._ctx.exchanges)
 
     def best(self, peers: Iterable[PeerId], count: int) -> list[PeerId]:
         """A draw among the linked of these."""
@@ -193,8 +214,8 @@ class Buyer:
 
     def _horizon(self, want: _Want) -> float:
         blobs = max(HORIZON * len(self._wants), FEWEST_BLOBS)
-        growth = min(GROWTH ** min(want.refusals, 64), MOST_GROWTH)
-        return float(JITTER_SECONDS + growth * blobs * self._uplinks.usual * want.size)
+        growth = min(GROWTH ** min(want.refusals.total(), 64), MOST_GROWTH)
+        return float(round_trip(self._stage) + growth * blobs * self._uplinks.usual * want.size)
 
     def _patience(self, want: _Want) -> float:
         hops = 1 if want.source is None or want.source in self._ctx.links else 3
@@ -213,7 +234,7 @@ class Buyer:
             if source not in want.blamed and (source in want.free_at or source in want.makers):
                 want.blamed.add(source)
                 self.blame(source)
-            if want.proof and not want.promised:
+            if want.proof and source in want.makers and not want.promised:
                 self._ctx.send([source], want.proof, relay=True)
         self._order(want)
 
@@ -229,12 +250,15 @@ class Buyer:
         peers = [peer for peer in dict.fromkeys([*want.makers, *want.sharers]) if peer in ctx.links]
         if want.due and not (peers := [peer for peer in peers if peer not in want.silent]):
             peers = self._sweep(want)
+        horizon = self._horizon(want)
+        peers = [peer for peer in peers if self._uplinks.of(peer) * want.size <= horizon] or peers
         if not (free := [peer for peer in peers if want.free_at.get(peer, 0) <= ctx.now]):
             soonest = min((want.free_at[peer] - ctx.now for peer in peers), default=self._patience(want))
             return self._wait(want, soonest + JITTER_SECONDS / 4) if want.due else None
         want.source = source = ctx.random.choices(free, [self._weight(want, peer) for peer in free])[0]
         want.asked.add(source)
-        order = Order(self._stage.height, want.item, self._horizon(want), self._uplinks.timed.get(source, 0))
+        want.allowed = horizon
+        order = Order(self._stage.height, want.item, want.allowed, self._uplinks.timed.get(source, 0))
         ctx.send([source], order, relay=True)
         return self._wait(want, self._patience(want)) if want.due else None
 
@@ -258,9 +282,9 @@ class Buyer:
 
     def _merit(self, peer: PeerId) -> float:
         ctx, view = self._ctx, self._stage.view
-        weight = 1 / self._uplinks.of(peer) / 4.0 ** ctx.detector.silence(peer, ASKED)
+        weight = 1 / self._uplinks.of(peer) / DISTRUST ** min(ctx.detector.count(_supply(peer), 0), 3)
         if ctx.suspects(peer) or peer in view.state.training.excluded:
-            weight /= 16
+            weight /= DISTRUST
         if peer in view.dialable:
             weight /= (1 + max(len(view.grid.place) - len(view.willing), 0) / len(view.dialable)) ** SPARING
         return float(weight)
