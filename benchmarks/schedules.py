@@ -4,6 +4,7 @@
 `--pledges` takes swarms that are large enough for late lines.
 `--volunteers` mixes sleep, breaks and leaving for good with lost disks and restores.
 `--beats` does that within long steps.
+`--amendments` adds amendments, pauses and a rolling upgrade.
 `--show SEED` prints one schedule's faults and every peer's log.
 """
 
@@ -15,6 +16,7 @@ import traceback
 from collections import Counter
 from functools import partial
 
+from swarmgrad.lab.amendments import AmendingSchedule
 from swarmgrad.lab.lifetimes import Lifetime
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.schedules import FewSchedule, PledgingSchedule, RoundsSchedule, Schedule
@@ -67,6 +69,7 @@ def main() -> None:
     parser.add_argument("--pledges", dest="kind", action="store_const", const=PledgingSchedule)
     parser.add_argument("--volunteers", dest="kind", action="store_const", const=VolunteersSchedule)
     parser.add_argument("--beats", dest="kind", action="store_const", const=BeatsSchedule)
+    parser.add_argument("--amendments", dest="kind", action="store_const", const=AmendingSchedule)
     parser.add_argument("--show", type=int, metavar="SEED")
     parser.add_argument("--piece-bytes", type=int, default=stripes.CHUNK_BYTES, help="try 64")
     options = parser.parse_args()

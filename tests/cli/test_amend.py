@@ -3,10 +3,15 @@
 import json
 import random
 import signal
+from contextlib import closing
 
 import pytest
 
 from swarmgrad.node.amending.answers import MOTION
+from swarmgrad.node.amending.drafting import drafts, read_change
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.protocol.types.amendments import Change
 
 
 def status(collective, name="organizer"):
@@ -213,3 +218,30 @@ def test_a_script_gets_other_files_but_no_other_code(collective):
     amend(collective, "--end")
     assert [peer.wait() for peer in peers] == [0] * 3, organizer.output
     assert agree(peers)[member.step] in collective.succeed("export", member.home, script.with_name("m"))
+
+
+TEXT = '[task]\nname = "text"\nwidth = 64\nlayers = 2\n'
+HOMES = "[expect]\npeers = 40\nupload_mbit = 5\n"
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [
+        f"steps = 6400\n{TEXT}{HOMES}",
+        f"steps = 6400\n{TEXT}local_steps = 1\n{HOMES}",
+        f"steps = 6400\n{TEXT}[expect]\npeers = 400\n[rules]\nmax_invitations = 500\n",
+        f"epochs = 6400\n{TEXT}{HOMES}",
+        f'steps = 6400\n[task]\nname = "synthetic"\nfloats = 2000000\n{HOMES}',
+    ],
+    ids=["rounds", "single steps", "a crowd", "epochs", "synthetic"],
+)
+def test_the_file_means_what_it_meant_whatever_init_has_chosen(tmp_path, cli, tables):
+    pytest.importorskip("torch")
+    (file := tmp_path / "run.toml").write_text(f'name = "test"\n{tables}')
+    home = Home(tmp_path / "home")
+    cli("init", file, "--home", home.path, "--address", "127.0.0.1:1")
+    with closing(Reader(home)) as reader, drafts(home) as draft:
+        assert read_change(file, reader, draft, 0, print) == Change()
+        file.write_text(file.read_text().replace("6400", "12800"))
+        change = read_change(file, reader, draft, 0, print)
+    assert change.steps == pytest.approx(2 * home.run().steps, rel=0.25) and change.data is None

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
+from swarmgrad.lab.amendments import AmendingSchedule
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.records import simulated_records
@@ -129,6 +130,8 @@ def test_the_ledger_refuses_what_no_amendment_may_do():
     for rate in float("nan"), float("inf"), -1.0:
         assert "malformed" in refused(Change(optimizer=replace(rates, learning_rate=rate)))
     assert "malformed" in refused(encode([None, None, None, None, {"hostile_percent": 0}]))
+    points = tuple((step, 1) for step in range(20_000))  # As floats they would outgrow their field.
+    assert "encoding" in refused(Change(optimizer=replace(rates, schedule=points)))
     assert "no open amendment" in refusal(swarm, 1, Consent(height, bytes(32)))
     assert "no present pause" in refusal(swarm, 1, Resumption(height))
     assert "stale" in refusal(swarm, 1, Release(height - 1, 2, ""))
@@ -166,6 +169,14 @@ def test_a_run_ends_at_the_chosen_step():
     swarm.propose(at=9, then="end")
     assert swarm.run_until(lambda: all(host.peer.finished for host in swarm.hosts), 60)
     assert swarm.step == 9 and swarm.checker.view.run.optimizer == swarm.run.optimizer
+
+
+def test_what_has_no_quorum_by_the_last_step_lapses():
+    swarm = Simulation([Profile(consents=False) for _ in range(4)], steps=8)
+    swarm.checker = Checker(swarm)
+    swarm.wish(swarm.hosts[0], motion=Motion(1, encode(Change(steps=70))))
+    assert swarm.run_until(lambda: all(host.peer.finished for host in swarm.hosts), 120)
+    assert (record(swarm).count, record(swarm).pending) == (1, None)
 
 
 def test_a_pause_makes_no_blocks_outlasts_restarts_and_ends_with_a_new_draw():
@@ -301,6 +312,17 @@ def test_nobody_consents_to_data_that_cannot_be_had(streaming):
     swarm.wish(swarm.hosts[0], motion=Motion(1, encode(Change(data=invented)), at=15))
     assert swarm.run_until(lambda: swarm.checker.view.state.training.step == 40, 300)
     assert (record(swarm).count, record(swarm).enacted) == (1, 0)
+
+
+def test_no_dataset_can_fill_the_state_with_its_hands(streaming):
+    swarm, data = streaming()
+    vast = replace(data, dataset=replace(data.dataset, batches=1 << 31, shard_level=22))
+    assert "too large" in refusal(swarm, 0, Amendment(1, Motion(1, encode(Change(data=vast)))))
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_random_faults_among_amendments_and_upgrades(seed):
+    AmendingSchedule(seed).run()
 
 
 def test_new_rules_wait_for_enough_voters_and_stop_the_others_at_a_checkpoint(monkeypatch):

@@ -22,7 +22,7 @@ from swarmgrad.node.storage.files import lock_directory
 from swarmgrad.node.succession.swap import share_shards
 from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.amendments import MAX_CHANGE_BYTES, NO_CHANGE, Motion
+from swarmgrad.protocol.types.amendments import MAX_CHANGE_BYTES, NO_CHANGE, Motion, decode_change
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.terminal import confirm, say
 
@@ -127,7 +127,7 @@ def _propose(reader: Reader, arguments: Namespace) -> None:
     with drafts(home) as draft:
         taken = view.state.training.step if at is None else at
         change = read_change(arguments.file, reader, draft, taken, say)
-        motion = replace(motion, change=encode(change))
+        motion = replace(motion, change=encode(decode_change(encode(change))))  # Whole rates become floats.
         _check(view := reader.view(), motion)
         _confirm(view, motion, withdrawing=False)
         if change.data:

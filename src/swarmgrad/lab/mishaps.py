@@ -92,6 +92,9 @@ class Mishaps:
             self._sim.crash(host)
         self._restart(hosts, moved=True)
 
+    def restart(self, hosts: list[Host]) -> None:
+        self._restart(hosts)
+
     def crash(self) -> Remedy:
         return self._stop("crash", self._pick())
 

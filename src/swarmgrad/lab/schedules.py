@@ -83,10 +83,7 @@ class Schedule:
         self._random = random.Random(f"schedule {seed}")
         self.setting = setting = self._draw()
         profiles = [self._profile(number) for number in range(setting.peers)]
-        options = {"floats": 64, "local_steps": setting.local_steps}
-        self.simulation = Simulation(
-            profiles, seed, steps=setting.steps, rules=setting.rules, options=options
-        )
+        self.simulation = self._found(profiles, seed)
         self.healing_seconds = 0.0
         self._unwell: list[int] = []
         self.checker = Checker(self.simulation, setting.hostile)
@@ -94,6 +91,10 @@ class Schedule:
 
     def _draw(self) -> Setting:
         return _draw_setting(self._random)
+
+    def _found(self, profiles: list[Profile], seed: int) -> Simulation:
+        options = {"floats": 64, "local_steps": self.setting.local_steps}
+        return Simulation(profiles, seed, steps=self.setting.steps, rules=self.setting.rules, options=options)
 
     def _profile(self, number: int) -> Profile:
         setting, chance = self.setting, self._random

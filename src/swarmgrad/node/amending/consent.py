@@ -18,8 +18,8 @@ CORPUS_SHARDS = 2
 
 def excess(settings: Settings, old: Run, new: Run) -> str:
     """What the `new` settings ask of this volunteer beyond the `old`, if anything."""
-    if new.task.batch_bytes > old.task.batch_bytes:
-        return "its batches are larger, which takes more upload"
+    if new.task.batch_bytes != old.task.batch_bytes:
+        return "its batches have another size, which changes the upload"
     model = old.task.data_shards[:-CORPUS_SHARDS]
     if old.task.name == "hf" and new.task.data_shards[:-CORPUS_SHARDS] != model:
         return "it replaces files that may hold the model"

@@ -23,9 +23,9 @@ from swarmgrad.numeric.braking import with_brakes
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.types.amendments import Change, Data, Rates
 from swarmgrad.protocol.types.run import Run, TaskSpec
-from swarmgrad.tasks.founding.calibrate import proven_batches
+from swarmgrad.tasks.founding.calibrate import REFERENCE_FLOATS, proven_batches
 from swarmgrad.tasks.registry import BUILT_IN
-from swarmgrad.tasks.sketch import summarize
+from swarmgrad.tasks.sketch import matches, reference_of, summarize
 from swarmgrad.tasks.twin import Twin
 
 DRAFT = "amending"
@@ -82,6 +82,10 @@ def _as_founded(charter: Charter, run: Run) -> Run:
         optimizer = replace(optimizer, short_momentum=run.optimizer.short_momentum)
     bits = (own or old for own, old in zip(astuple(charter.precision), astuple(run.precision), strict=True))
     rules = replace(charter.rules, sources=run.rules.sources, aggregation_digest=run.rules.aggregation_digest)
+    if rules.few_train is None:
+        rules = replace(rules, few_train=run.rules.few_train)
+    if run.origin:  # A migration ends the wait for the first peers.
+        rules = replace(rules, min_peers=run.rules.min_peers, planned_peers=run.rules.planned_peers)
     settings = {"name": charter.name, "seed": charter.seed, "steps": charter.steps, "rules": rules}
     return replace(run, **settings, task=task, optimizer=optimizer, precision=Precision(*bits))
 
@@ -109,8 +113,9 @@ def _data(given: TaskSpec, reader: Reader, shards: Path) -> Data:
         gradient = task.gradient(parameters, batch, 1.0)
         if len(gradient) != len(parameters) or not is_finite(gradient):
             raise UserError("the run's model has no finite gradient on the new data: check the data")
-        own = summarize(task, gradient).digest
-        if custom and Twin(spec, shards, working_folder=here).repeat(parameters, batch, 0)[0].digest != own:
+        own = summarize(task, gradient)
+        afresh = Twin(spec, shards, working_folder=here).repeat(parameters, batch, 0)[0] if custom else own
+        if not matches(task, *(reference_of(each, REFERENCE_FLOATS) for each in (own, afresh))):
             raise UserError(
                 "a running peer and a new one would get different gradients from the new data: let the "
                 f"task keep nothing of its data outside its factory, {_SUCCESSOR}"
@@ -119,5 +124,6 @@ def _data(given: TaskSpec, reader: Reader, shards: Path) -> Data:
     files = {shards / name.hex() for name in spec.shard_names}
     sync_directory(shards, files)
     plain = room_for({shards / name.hex() for name in spec.shards}) if spec.dataset else old.plain_bytes
-    first_loss = max(run.calibration.initial_loss, loss)
-    return replace(data, data_bytes=room_for(files), plain_bytes=plain, first_loss=first_loss)
+    return replace(
+        data, data_bytes=room_for(files), plain_bytes=plain, first_loss=loss if math.isfinite(loss) else 0.0
+    )

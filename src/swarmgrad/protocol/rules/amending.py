@@ -44,6 +44,7 @@ def check(view: View, motion: Motion) -> None:
     record, step, run = view.state.amendments, view.state.training.step, proposed(view, motion)
     require(motion.number == record.count + 1, "another amendment has come in between")
     require(step < view.run.steps, f"the run has ended at step {step:,}")
+    require(encode(decode_change(motion.change)) == motion.change, "a change in an unusual encoding")
     sizes = [len(motion.change), *(len(edition.change) for edition in record.editions)]
     fits = len(sizes) <= MAX_EDITIONS and sum(sizes) <= MAX_EDITIONS_BYTES
     require(fits or motion.change == NO_CHANGE, "the ledger has no room for more amendments")
@@ -104,7 +105,7 @@ def review(view: View, state: State, *, stepped: bool, interlude: bool) -> None:
         record.pending = pending = replace(
             pending, at=soon if pending.at is None else pending.at, passed=True
         )
-    if pending and pending.at is not None and pending.at <= step and (stepped or resting):
+    if pending and (view.run.steps if pending.at is None else pending.at) <= step and (stepped or resting):
         record.pending, record.agreed = None, set()
         if pending.passed and pending.at == step:
             _enact(state, pending.motion)

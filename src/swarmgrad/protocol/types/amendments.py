@@ -10,7 +10,7 @@ from msgspec.structs import asdict, replace
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.specs import Amount, Fraction, Group, OptimizerSpec, Points
 from swarmgrad.protocol.types.blocks import Count, Digest, Record, parse, require
-from swarmgrad.protocol.types.run import Dataset, Run, TaskSpec
+from swarmgrad.protocol.types.run import MAX_SHARD_BYTES, Dataset, Run, TaskSpec
 
 MAX_CHANGE_BYTES = 1 << 17
 ChangeBytes = Annotated[bytes, Meta(max_length=MAX_CHANGE_BYTES)]
@@ -58,19 +58,25 @@ class Data(Record, frozen=True):
     data_bytes: Count
     plain_bytes: Count
     folder_bytes: Count
-    first_loss: float
+    first_loss: Annotated[float, Meta(ge=-1e300)]
     """On the new held-out data, for telling whether the run diverges."""
 
     def given_to(self, task: TaskSpec) -> TaskSpec:
         require(task.shards or task.dataset, "this task reads no data")
-        fixed = task.shards[len(task.data_shards) :]
+        if (dataset := self.dataset) and dataset.shard_level:
+            require(
+                dataset.batch_bytes << dataset.shard_level <= MAX_SHARD_BYTES, "shards that are too large"
+            )
+        own, fixed = task.data_shards[: self.kept] + self.shards, task.shards[len(task.data_shards) :]
+        # A script's files are unpacked outside the limit on shards, and all its shards but the last are full.
+        unpacked = max(self.folder_bytes, (len(own) - 1) * MAX_SHARD_BYTES, 1) if task.folder_bytes else 0
         return replace(
             task,
-            shards=task.data_shards[: self.kept] + self.shards + fixed,
+            shards=own + fixed,
             dataset=self.dataset,
             data_bytes=self.data_bytes,
             plain_bytes=self.plain_bytes,
-            folder_bytes=self.folder_bytes,
+            folder_bytes=unpacked,
         )
 
 
@@ -100,7 +106,7 @@ class Edition(Record, frozen=True):
     number: Count
     after: Count
     """The last step without it."""
-    change: ChangeBytes
+    change: bytes
 
 
 class Amended(Run, frozen=True, kw_only=True):
@@ -146,7 +152,7 @@ def with_edition(run: Run, edition: Edition) -> Amended:
         task = replace(task, local_optimizer=change.local_optimizer.given_to(task.local_optimizer))
     if change.data:
         task = change.data.given_to(task)
-        calibration = replace(calibration, initial_loss=change.data.first_loss)
+        calibration = replace(calibration, initial_loss=max(calibration.initial_loss, change.data.first_loss))
     optimizer = change.optimizer.given_to(run.optimizer) if change.optimizer else run.optimizer
     new: dict[str, Any] = {
         "steps": change.steps or run.steps,

@@ -1,0 +1,60 @@
+"""What a peer consents to by itself."""
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.node.amending.consent import excess, reshared
+from swarmgrad.node.settings import Settings
+from swarmgrad.node.setup.capacity import least_disk, with_disk_limit
+from swarmgrad.protocol.types.amendments import Change, Data, Edition, with_edition
+from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.run import ROOT_BYTES, Dataset
+
+DATASET = Dataset(bytes(ROOT_BYTES), 1000, 2048, 4)
+
+
+def shards(first, count):
+    return tuple(number.to_bytes(32) for number in range(first, first + count))
+
+
+def founded(**task):
+    run = Simulation([Profile()], steps=20).run
+    calibration = replace(run.calibration, floats=10_000_000, trainable=10_000_000)
+    return replace(run, task=replace(run.task, **task), calibration=calibration)
+
+
+def changed(run, **change):
+    return with_edition(run, Edition(1, 5, encode(Change(**change))))
+
+
+def test_a_longer_run_needs_consent_only_if_its_history_outgrows_the_limit():
+    run = founded()
+    longer, tight = changed(run, steps=10_000), least_disk(run, Settings())
+    assert "--disk-gb" in excess(with_disk_limit(Settings(), run, tight), run, longer)
+    assert not excess(with_disk_limit(Settings(), run), run, longer)
+
+
+def test_more_data_gets_a_larger_share_of_the_same_limit():
+    run = founded(dataset=DATASET, data_bytes=2_048_000)
+    more = changed(run, data=Data(0, (), replace(DATASET, batches=10**7), 2048 * 10**7, 0, 0, 1.0))
+    before = with_disk_limit(Settings(), run)
+    after = reshared(before, more)
+    assert not excess(before, run, more)
+    assert after.disk_limit == before.disk_limit and after.data_bytes > 100 * before.data_bytes
+
+
+def test_an_organizer_cannot_understate_a_scripts_files():
+    run = founded(shards=shards(0, 1), data_bytes=8192, folder_bytes=8192)
+    vast = changed(run, data=Data(0, shards(1, 2000), None, 8192, 0, 8192, 1.0))
+    assert "--disk-gb" in excess(with_disk_limit(Settings(), run), run, vast)
+
+
+@pytest.mark.parametrize(
+    ("kept", "batch_bytes", "reason"), [(3, 2048, ""), (2, 2048, "the model"), (3, 4096, "upload")]
+)
+def test_neither_a_pretrained_model_nor_the_size_of_a_batch_changes_unasked(kept, batch_bytes, reason):
+    run = founded(name="hf", shards=shards(0, 5), dataset=DATASET, data_bytes=10**7)
+    data = Data(kept, shards(9, 5 - kept), replace(DATASET, batch_bytes=batch_bytes), 10**7, 0, 0, 1.0)
+    said = excess(with_disk_limit(Settings(), run), run, changed(run, data=data))
+    assert reason in said and bool(said) == bool(reason)
