@@ -1,7 +1,6 @@
 """Writing invitations from a program, such as a sign-up page, that does not hold the organizer's key."""
 
 import os
-import time
 from contextlib import closing
 from pathlib import Path
 
@@ -12,10 +11,8 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute import bases
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.net.addresses import run_network
-from swarmgrad.node.setup.invitations import Invite, choose_contacts, new_secret, read_sign_up_key
+from swarmgrad.node.setup.invitations import Invite, blank_for, new_secret, read_sign_up_key
 from swarmgrad.protocol.rules.membership.admission import check_delegation
-from swarmgrad.protocol.rules.state.trust import trust_in
 from swarmgrad.protocol.rules.state.view import View
 
 __all__ = ["UserError", "invitation"]
@@ -32,15 +29,16 @@ def invitation(key: str, home: str | os.PathLike[str] | None = None) -> str:
     blank, delegation = made.blank, made.delegation
     if home is not None:
         view, blank = blank_invite(Home(Path(home).expanduser()))
-        if blank.run_id != made.blank.run_id:
+        earlier = next((each for each in view.run.passes if each.run_id == made.blank.run_id), None)
+        if blank.run_id != made.blank.run_id and not earlier:
             raise UserError(f"this sign-up key is for another run than the one in {home}: make a new key")
         try:
-            check_delegation(view, view.state, delegation)
+            check_delegation(view, view.state, delegation, earlier)
         except Invalid as error:
             raise UserError(f"{error}: ask the organizer for a new key") from error
-        if (blank.anchor or (0, b"")) < (made.blank.anchor or (0, b"")):
+        if not earlier and (blank.anchor or (0, b"")) < (made.blank.anchor or (0, b"")):
             blank = made.blank
-    secret = new_secret(Identity(made.seed), blank.run_id, delegation.issued)
+    secret = new_secret(Identity(made.seed), made.blank.run_id, delegation.issued)
     return str(replace(blank, secret=secret._replace(delegation=delegation)))
 
 
@@ -48,9 +46,4 @@ def blank_invite(home: Home) -> tuple[View, Invite]:
     """A folder's view of its run, and an invitation to that which has no pass yet."""
     with closing(Reader(home)) as reader:
         view, base = reader.view(), bases.latest(reader.store)
-    state, settings = view.state, home.settings()
-    if not (contacts := choose_contacts(state, home.identity().key, settings.address)):
-        raise UserError("no member can be dialled: start a peer with --address, and invite again")
-    anchor = (state.height, state.tip) if state.height else None
-    network, trust = run_network(settings, view.run), trust_in(view.run.rules, state, base)
-    return view, Invite(view.domain.run_id, network, contacts, None, anchor, trust, int(time.time()))
+    return view, blank_for(view, base, home.identity().key, home.settings())

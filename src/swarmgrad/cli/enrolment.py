@@ -13,11 +13,12 @@ from swarmgrad.node.breaks import parse_hours
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import repair
 from swarmgrad.node.inspect.offline import stored_view
+from swarmgrad.node.migration.automatic import migrate_if_safe
 from swarmgrad.node.migration.procedure import follow_migration, needs_migration
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
-from swarmgrad.node.setup.bootstrap import fetch_run
+from swarmgrad.node.setup.bootstrap import Superseded, fetch_run
 from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.setup.invitations import (
     Invite,
@@ -42,8 +43,19 @@ _PLACES = {"machine": "this machine", "private": "a private network", "internet"
 
 def enrol(arguments: Namespace) -> None:
     home: Home = arguments.home
+    invite = read_invite(" ".join(arguments.invite)) if arguments.invite else None
+    if home.run_file.exists() and home.settings_file.exists():
+        resuming = not invite or invite.run_id == home.run_blob().digest or continues(home, invite.run_id)
+        if resuming:
+            migrate_if_safe(home)
     with exclusive(home) if home.run_file.exists() else vacant(home):
-        _prepare(home, arguments)
+        try:
+            _prepare(home, arguments, invite)
+        except Superseded as news:
+            say("That run has a successor, to which its organizer has sent this peer.")
+            _prepare(
+                home, arguments, invite and replace(news.invite, secret=invite.secret, network=invite.network)
+            )
     if arguments.repair:
         repair(home, view.run if (view := stored_view(home)) else home.run())
         say("Checked every pack and data shard, and dropped whatever was damaged.")
@@ -54,10 +66,12 @@ def _has_too_small_a_share(home: Home, run: Run, settings: Settings) -> bool:
     return share is not None and share < capacity.data_needed(run)
 
 
-def _prepare(home: Home, arguments: Namespace) -> None:
-    invite = read_invite(" ".join(arguments.invite)) if arguments.invite else None
+def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
+    earlier_pass = None
     if invite and continues(home, invite.run_id):
-        invite = None  # The command that first joined goes on resuming, as a service needs it to.
+        # The command that first joined goes on resuming, as a service needs it to.
+        earlier_pass = invite.entry_pass
+        invite = None
     new = not home.run_file.exists()
     limited = arguments.archive is not None or arguments.disk_gb is not None
     if not home.settings_file.exists() and not limited and any(home.packs.glob("*")):
@@ -70,7 +84,7 @@ def _prepare(home: Home, arguments: Namespace) -> None:
         raise UserError(f"{home.path} is a member's folder: resume it with `join`, or choose another --home")
     if arguments.for_good and settings.watching:
         raise UserError("there is nothing to leave: this folder only watches the run")
-    settings = _with_options(settings, arguments)
+    settings = replace(_with_options(settings, arguments), invitation=settings.invitation or earlier_pass)
     resuming = invite and not new and invite.run_id == home.run_blob().digest
     if invite:
         settings = replace(

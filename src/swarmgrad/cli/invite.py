@@ -73,7 +73,10 @@ def run(arguments: Namespace) -> None:
         return _withdraw(home, arguments.withdraw)
     view, blank = blank_invite(home)
     secrets: Sequence[Secret | None] = [None]
-    if arguments.renew and continues(home, read_invite(" ".join(arguments.renew)).run_id):
+    old = read_invite(" ".join(arguments.renew)) if arguments.renew else None
+    if old and _is_inherited(view, old):
+        secrets = [old.secret]
+    elif old and continues(home, old.run_id):
         say("That invitation is for an earlier run, so this line works only for a member's key.", sys.stderr)
     elif arguments.renew:
         old = _read(home, view, arguments.renew)
@@ -121,9 +124,13 @@ def _how_to_revoke(key: bytes) -> str:
     return f"To take it back: swarmgrad invite --revoke {key.hex()[:ID_DIGITS]}"
 
 
+def _is_inherited(view: View, invite: Invite) -> bool:
+    return any(invite.run_id == earlier.run_id for earlier in view.run.passes)
+
+
 def _read(home: Home, view: View, words: Sequence[str]) -> Invite:
     invite = read_invite(" ".join(words))
-    if invite.run_id != view.domain.run_id:
+    if invite.run_id != view.domain.run_id and not _is_inherited(view, invite):
         raise UserError(f"that invitation is for another run than the one in {home.path}: check --home")
     return invite
 
@@ -215,11 +222,11 @@ def _named(home: Home, view: View, record: register.Register, words: Sequence[st
         made = invitations.read_sign_up_key(text)
         _read(home, view, [str(made.blank)])
         return made.delegation.key, False
-    if (secret := _read(home, view, words).secret) is None:
+    if (secret := (invite := _read(home, view, words)).secret) is None:
         raise UserError("an open run's string holds no pass, so there is nothing to withdraw")
     if (key := Identity(secret.seed).key) in view.state.membership.invitations and not secret.watching:
         raise UserError("that invitation has been used, and the organizer cannot remove a member")
-    return key, not (secret.watching or secret.delegation)
+    return key, not (secret.watching or secret.delegation or _is_inherited(view, invite))
 
 
 def _beyond(known: int) -> int:

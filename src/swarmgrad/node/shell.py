@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 import psutil
+from msgspec import structs
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Verifier
@@ -23,6 +24,7 @@ from swarmgrad.errors import DiskError, Invalid, describe
 from swarmgrad.node.amending import counsel
 from swarmgrad.node.amending.consent import reshared
 from swarmgrad.node.bookmark import Bookmark
+from swarmgrad.node.compute import bases
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.evaluation import Evaluate, Evaluator
 from swarmgrad.node.compute.history import later_addresses
@@ -36,11 +38,13 @@ from swarmgrad.node.net.addresses import split_address
 from swarmgrad.node.net.failures import LinkError
 from swarmgrad.node.net.transport import Lane, Shaper, Transport
 from swarmgrad.node.setup.capacity import data_limit, mapped_bytes
+from swarmgrad.node.setup.invitations import Invite, blank_for
 from swarmgrad.node.storage.files import disk_errors
 from swarmgrad.node.storage.scrubbing import Scrubber
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession.last_steps import LastSteps
+from swarmgrad.node.succession.signpost import Signpost
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.selftest import check_arithmetic
 from swarmgrad.protocol import effects as fx
@@ -50,7 +54,7 @@ from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.peer import Peer, RecoveredState
 from swarmgrad.protocol.rules.trials.evidence import largest_bundle
 from swarmgrad.protocol.types.blocks import encode
-from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, decode_message
+from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, Give, Want, decode_message
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.signing import Domain
 
@@ -146,7 +150,9 @@ class Shell:
         """The peer gets these just before it starts."""
         self.peer = parts.peer(options, memory)
         upload = settings.upload_mbit * 125_000 if settings.upload_mbit else None
-        self.transport = Transport(identity, run_id, self, upload, parts.shaper, self._met_twin)
+        self._signpost = Signpost(home, run, self._invite)
+        aliases = list(self._signpost.aliases)
+        self.transport = Transport(identity, run_id, self, upload, parts.shaper, self._met_twin, aliases)
         self._timesheet = Timesheet()
         self._workers = Workers(self._perform, self._done, self._disk_failed, self.crash)
         self.evaluator = Evaluator(self.engine, self._workers, partial(self.note, "loss"))
@@ -374,6 +380,11 @@ class Shell:
     def _request_shard(self, digest: bytes) -> None:
         self._loop.call_soon_threadsafe(self.feed, fx.Need(digest))
 
+    def _invite(self) -> Invite:
+        ctx = self.peer.ctx
+        settings = structs.replace(self.settings, address=ctx.options.address or self.settings.listen)
+        return blank_for(ctx.view, bases.latest(self.engine.store), ctx.options.identity.key, settings)
+
     def _read_file(self, digest: bytes) -> Blob | None:
         if digest == self._run_blob.digest:
             return self._run_blob
@@ -401,6 +412,7 @@ class Shell:
         self.feed(fx.LinkUp(self._ids[key], key, self.transport.is_incoming(key)))
 
     def link_down(self, key: bytes) -> None:
+        self._signpost.forget(key)
         if (peer := self._ids.get(key)) is not None:
             if peer < 0:
                 del self._ids[key], self._keys[peer]
@@ -424,6 +436,10 @@ class Shell:
             message = decode_message(header)
         except Invalid as error:
             return self._carry_out(fx.Disconnect(self._ids[key], str(error)))
+        if isinstance(message, Want) and message.digest in self._signpost.aliases:
+            if directions := self._signpost.answer(key, message.digest):
+                self.transport.send(key, encode(Give()), directions, Lane.BACKGROUND)
+            return None
         return self.feed(fx.Received(self._ids[key], message, blob))
 
     def limits(self, key: bytes) -> tuple[int, int]:

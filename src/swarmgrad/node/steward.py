@@ -9,6 +9,7 @@ from swarmgrad.node.amending.consent import reason_to_sit_out
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.events import Event, recent_events
 from swarmgrad.node.home import Home
+from swarmgrad.node.migration import automatic
 from swarmgrad.node.setup import register
 from swarmgrad.node.shell import Parts, Shell
 from swarmgrad.protocol import effects as fx
@@ -43,6 +44,8 @@ class Steward:
         self._breaks, self._break_reason, self._address = breaks, "", address
         self._reported_at = self._asked_at = time.monotonic()
         self._failure: UserError | None = None
+        self._considered = 0
+        """The last amendment that I have held against my owner's terms."""
 
     @property
     def left_for_a_break(self) -> bool:
@@ -65,11 +68,12 @@ class Steward:
             asked = [e["height"] for e in recent_events(self._home.events_file) if e.get("event") == "asking"]
             # Before the peer starts, or it would first ask for its seat back.
             self.shell.first_events.append(fx.Leave(for_good=True, requested_at=asked[-1] if asked else 0))
-        watching = asyncio.create_task(self._watch())
+        watching = [asyncio.create_task(each) for each in (self._watch(), self._look_for_the_others())]
         try:
             await self.shell.run()
         finally:
-            watching.cancel()
+            for task in watching:
+                task.cancel()
             if self._breaks:
                 self._breaks.save(self.shell.transport.sent_bytes)
         if self._failure:
@@ -95,11 +99,26 @@ class Steward:
         except Exception as error:
             self.shell.crash(error)
 
+    async def _look_for_the_others(self) -> None:
+        """While a migrated run has no block. Only a new start can move the folder to another."""
+        while not self._for_good and (search := automatic.search_from(self._home, self._ctx.view)):
+            await asyncio.sleep(automatic.RETRY_SECONDS)
+            if await search.better() and not self._ctx.view.state.height:
+                self._break_reason = "other members have migrated to another run"
+                self.shell.stop()
+
+    def _reason_in_amendments(self) -> str:
+        ctx, enacted = self._ctx, self._ctx.view.state.amendments.enacted
+        if enacted == self._considered:
+            return ""
+        self._considered = enacted
+        return reason_to_sit_out(self._home, self.shell.settings, ctx.options.identity.key, ctx.view)
+
     def _consider_a_break(self) -> None:
         if self._breaks and time.monotonic() > self._asked_at + BREAK_POLL_SECONDS:
             self._asked_at = time.monotonic()
-            self._break_reason = self._breaks.reason(self.shell.transport.sent_bytes) or reason_to_sit_out(
-                self._home, self.shell.settings, self._ctx.options.identity.key, self._ctx.view
+            self._break_reason = (
+                self._breaks.reason(self.shell.transport.sent_bytes) or self._reason_in_amendments()
             )
             if self._break_reason:
                 self.shell.feed(fx.Leave(reason=self._break_reason))

@@ -1,7 +1,7 @@
 """What a migration needs of a run of an earlier format."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from math import inf, isfinite
 
 from msgspec.structs import replace
@@ -12,7 +12,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.migration.damage import Damage
 from swarmgrad.node.succession.checks import Knowledge
-from swarmgrad.protocol.types.run import Rules, Run
+from swarmgrad.protocol.types.run import Member, Rules, Run
 from swarmgrad.tasks.base import Task, Vector
 
 
@@ -24,6 +24,10 @@ class OldRun(ABC):
     """The ledger's last step."""
     blocks: int
     has_rounds: bool
+    members: Sequence[Member]
+    """All but the banned."""
+    voters: set[bytes]
+    """The keys of those with seats after the last block."""
     damage: Damage | None
     """If there is some, all else that is known comes from the blocks before it."""
 
@@ -40,7 +44,7 @@ class OldRun(ABC):
 
     @abstractmethod
     def changes(self, successor: Run) -> Iterable[str]:
-        """Whatever `successor` changes that a migration would not, in words."""
+        """The settings that `successor` changes and a migration would not, in words."""
 
     @abstractmethod
     def prune(self, first_loss: float) -> None:
@@ -51,7 +55,7 @@ class OldRun(ABC):
 
 
 def rules_after(rules: Rules, step: int) -> Rules:
-    """Only a run's very first step waits for a number of peers, and unused invitations lapse."""
+    """Only a run's very first step waits for a number of peers."""
     return replace(rules, min_peers=1, planned_peers=1) if step else rules
 
 

@@ -15,7 +15,7 @@ from swarmgrad.node.migration.old_runs import ModelIsBehind, OldRun
 from swarmgrad.node.storage.files import sync_directory
 from swarmgrad.node.storage.rescue import rescue_if_damaged
 from swarmgrad.node.storage.store import DATABASE, EARLIER, file_bytes
-from swarmgrad.node.succession.changes import starting_point
+from swarmgrad.node.succession.changes import changed_roll, starting_point
 from swarmgrad.node.succession.checks import check_successor, given_up, predecessor
 from swarmgrad.node.succession.room import has_room
 from swarmgrad.node.succession.swap import exclusive, is_pending, swap
@@ -39,7 +39,7 @@ def _format(home: Home) -> int:
     return format_of(bytes(home.run_blob().data))
 
 
-def _open(folder: Home, home: Home) -> closing[OldRun]:
+def open_old(folder: Home, home: Home) -> closing[OldRun]:
     """The run in `folder`, with the data that `home` holds."""
     return closing(_READERS[_format(folder)](folder, home.shards))
 
@@ -70,7 +70,7 @@ def migrate(
         if follow and follow != home.run_blob().data:
             follow_migration(home, follow, consent, at_step)
         elif needs_migration(home):
-            with _open(home, max([home, *lenders], key=_data_bytes)) as old:
+            with open_old(home, max([home, *lenders], key=_data_bytes)) as old:
                 if old.damage:
                     raise ModelIsBehind(
                         f"block {old.damage.block:,} of the ledger in {home.path} is damaged: add "
@@ -79,7 +79,8 @@ def migrate(
                     )
                 run, first_checkpoint = old.successor(at_step)
             if at_step not in (None, run.start):
-                raise UserError(f"the migration would start after step {run.start}: leave out --at-step")
+                advice = "run `swarmgrad migrate`, and leave out --at-step"
+                raise UserError(f"the migration would start after step {run.start}: {advice}")
             for line in given_up(run.start, old.steps):
                 say(f"The loss has blown up, so {line}.")
             for line in _end_of_rounds(old, run):
@@ -101,7 +102,7 @@ def migrate(
 def _make_room(home: Home, successor: Run) -> None:
     """A run that is damaged, or that gives up steps, may still need its older ones."""
     if not has_room(file_bytes(home.path, "**/*") - _data_bytes(home), successor, home.settings()):
-        with _open(home, home) as old, suppress(UserError, Invalid):
+        with open_old(home, home) as old, suppress(UserError, Invalid):
             if not old.damage and successor.start >= old.steps:
                 old.prune(successor.calibration.initial_loss)
 
@@ -117,11 +118,12 @@ def follow_migration(home: Home, data: bytes, consent: Consent, at_step: int | N
     if not needs_migration(folder := predecessor(home, run)):
         raise UserError("that run is not a migration: follow it with `swarmgrad join` and its invitation")
     rescue_if_damaged(folder.path / DATABASE)
-    with _open(folder, home) as old:
+    with open_old(folder, home) as old:
         known, changes = old.knowledge(run), [*_end_of_rounds(old, run), *old.changes(run)]
         saved = max(old.damage.saved, last_logged_step(folder)) if old.damage else old.steps
         kept, run_id = saved if old.damage else known.step, folder.run_blob().digest
     check_successor(run, known._replace(step=kept, run_id=run_id), at_step)
+    changes += changed_roll(run, len(known.members), len(known.banned))
     changes += given_up(run.origin.lineage[run_id] if run.origin else 0, saved)
     consent([starting_point(run, checked=bool(known.checkpoint)), *changes])
     if folder == home:
@@ -171,5 +173,5 @@ def check_old_ledgers(home: Home) -> list[Checked]:
 def _old_runs(home: Home) -> Iterator[tuple[Home, OldRun]]:
     folders = [home, *(Home(path.parent) for path in home.path.glob(f"{EARLIER}/*/{home.run_file.name}"))]
     for folder in filter(needs_migration, folders):
-        with _open(folder, home) as old:
+        with open_old(folder, home) as old:
             yield folder, old

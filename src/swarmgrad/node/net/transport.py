@@ -84,6 +84,7 @@ class Transport:
         upload_bytes_per_s: float | None = None,
         shaper: Shaper | None = None,
         on_twin: Callable[[bytes], None] = lambda _: None,
+        aliases: Sequence[bytes] = (),
     ) -> None:
         """`on_twin` gets the key of a peer that has dropped us for another process with our key."""
         self._on_twin, self._room = on_twin, open_file_limit() // STRANGERS_SHARE
@@ -96,7 +97,7 @@ class Transport:
         self._links: dict[bytes, Link] = {}
         self._crowd = Crowd(self._links, lambda key: key in self._wanted, handler.is_member, handler.limits)
         self._hub = Hub(
-            Credentials(identity, run_id),
+            Credentials(identity, run_id, aliases),
             self._uplink,
             uninitialised(SCRATCH_BYTES),
             self._greeted,

@@ -3,20 +3,48 @@
 import asyncio
 import secrets
 from collections.abc import Sequence
+from contextlib import suppress
+from typing import Any
 
-from swarmgrad.crypto.hashing import Blob
+import msgspec
+
+from swarmgrad.crypto.hashing import Blob, derive, digest
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.errors import UserError
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.net.addresses import split_address
 from swarmgrad.node.net.backoff import SEARCHING_S
 from swarmgrad.node.net.failures import Cause, LinkError
 from swarmgrad.node.net.transport import Transport
 from swarmgrad.node.settings import Contact
-from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.node.setup.invitations import Invite
+from swarmgrad.protocol.types.blocks import Record, encode, parse
 from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, Want
+from swarmgrad.protocol.types.run import FORMAT, format_of, inviter_of
 
 MAX_RUN_BYTES = 16 << 20
 PATIENCE_SECONDS = 20.0
+INQUIRY_SECONDS = 1.0
+"""Contacts that have not sent a run file by then are asked whether they are in a successor."""
+
+
+class Directions(Record, frozen=True):
+    """From a successor's peer, to somebody who knows an earlier run."""
+
+    earlier: bytes
+    """That run's file, if the peer has it."""
+    invite: Invite
+
+
+class Superseded(Exception):
+    """The run's organizer has gone on to a successor, and this is its invitation without a pass."""
+
+    def __init__(self, invite: Invite) -> None:
+        self.invite = invite
+
+
+def successor_id(run_id: bytes) -> bytes:
+    """What to call a run's successors by. Peers that are still in that run must get no link to them."""
+    return derive("successor", run_id)
 
 
 class _Caller:
@@ -26,6 +54,7 @@ class _Caller:
         self.transport = Transport(identity or Identity(secrets.token_bytes(32)), run_id, self)
         self.answer: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
         self.failures: dict[bytes, LinkError] = {}
+        self.sender = b""
 
     def link_up(self, key: bytes) -> None:
         self.failures[key] = LinkError(Cause.BROKEN_RULE, "it does not send the run file")
@@ -45,6 +74,7 @@ class _Caller:
 
     def received(self, key: bytes, header: bytes, blob: Blob | None) -> None:
         if blob and blob.digest == self._run_id and not self.answer.done():
+            self.sender = key
             self.answer.set_result(bytes(blob.data))
 
     def limits(self, key: bytes) -> tuple[int, int]:
@@ -54,14 +84,61 @@ class _Caller:
         return True
 
 
+class _Inquirer(_Caller):
+    """Asks each contact for directions. It has its `answer` once all have given some, or failed."""
+
+    def __init__(self, run_id: bytes) -> None:
+        super().__init__(successor_id(run_id), ())
+        self._earlier, self._open = run_id, set[bytes]()
+        self.directions: dict[bytes, Directions] = {}
+        self.organizers: asyncio.Future[Invite] = asyncio.get_running_loop().create_future()
+
+    def begin(self, contacts: Sequence[Contact]) -> None:
+        self._open = {contact.key for contact in contacts} - self.directions.keys()
+        self.transport.want({contact.key: contact.address for contact in contacts})
+        self._close(b"")
+
+    def _close(self, key: bytes) -> None:
+        self._open.discard(key)
+        if not (self._open or self.answer.done()):
+            self.answer.set_result(None)
+
+    def dial_failed(self, key: bytes, reason: LinkError) -> None:
+        self._close(key)
+
+    def received(self, key: bytes, header: bytes, blob: Blob | None) -> None:
+        if blob:
+            with suppress(Invalid, UserError):
+                self.directions[key] = told = parse(msgspec.msgpack.Decoder(Directions), bytes(blob.data))
+                genuine = digest(told.earlier) == self._earlier and inviter_of(told.earlier) == key
+                if genuine and not self.organizers.done():
+                    self.organizers.set_result(told.invite)
+            self._close(key)
+
+
+async def ask_for_directions(run_id: bytes, contacts: Sequence[Contact]) -> dict[bytes, Directions]:
+    """By key, from those contacts that are in a successor of the run."""
+    inquirer = _Inquirer(run_id)
+    try:
+        inquirer.begin(contacts)
+        await asyncio.wait([inquirer.answer], timeout=PATIENCE_SECONDS / 2)
+    finally:
+        await inquirer.transport.close()
+    return inquirer.directions
+
+
 async def fetch_run(
     run_id: bytes,
     contacts: Sequence[Contact],
     post: tuple[Identity, str] | None = None,
     seconds: float = PATIENCE_SECONDS,
 ) -> bytes:
-    """A member that has lost all but its key waits at its `post` too, since it may be the only contact."""
-    callers = [caller := _Caller(run_id, contacts)]
+    """A member that has lost all but its key waits at its `post` too, since it may be the only contact.
+
+    It raises `Superseded` only on the organizer's word, since any other contact might invent a successor.
+    """
+    callers, inquirer = [caller := _Caller(run_id, contacts)], _Inquirer(run_id)
+    inquiry = asyncio.get_running_loop().call_later(INQUIRY_SECONDS, inquirer.begin, contacts)
     try:
         if post:
             callers.append(_Caller(run_id, (), post[0]))
@@ -70,11 +147,25 @@ async def fetch_run(
             seconds += SEARCHING_S
         caller.transport.want({contact.key: contact.address for contact in contacts})
         answers = [each.answer for each in callers]
-        done, _ = await asyncio.wait(answers, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
+        news: list[asyncio.Future[Any]] = [*answers, inquirer.organizers]
+        await asyncio.wait(news, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
+        data = next(filter(None, (answer.result() for answer in answers if answer.done())), None)
+        if data and (organizer := inviter_of(data)) != caller.sender:
+            # The sender may have stayed behind in a run that the others have left.
+            inquirer.begin([contact for contact in contacts if contact.key == organizer])
+            await asyncio.wait([inquirer.answer], timeout=2 * INQUIRY_SECONDS)
     finally:
-        for each in callers:
+        inquiry.cancel()
+        for each in *callers, inquirer:
             await each.transport.close()
-    if data := next(filter(None, (answer.result() for answer in done)), None):
+    if inquirer.organizers.done():
+        raise Superseded(inquirer.organizers.result())
+    if data and (found := format_of(data)) < FORMAT:
+        raise UserError(
+            f"this run still has format {found}: join with swarmgrad {'0.2' if found == 5 else '0.1'}, "
+            "or try again once its organizer has upgraded"
+        )
+    if data:
         return data
     if caller.outdated:
         raise UserError(str(caller.outdated[0]))

@@ -19,9 +19,12 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.node.settings import Contact, Network, Pass
+from swarmgrad.node.net.addresses import run_network
+from swarmgrad.node.settings import Contact, Network, Pass, Settings
 from swarmgrad.protocol.rules.membership.admission import is_granted
 from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.rules.state.trust import trust_in
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Count, Delegation, Digest, Invitation, encode, parse
 from swarmgrad.protocol.types.messages import Trust
 from swarmgrad.protocol.types.run import Run
@@ -149,8 +152,9 @@ def check_admission(invite: Invite, run: Run) -> None:
     """What can be known without the ledger, which alone says whether a pass has been used."""
     if given := invite.secret:
         shown = Invitation(Identity(given.seed).key, given.grant, b"", *given[2:])
-        if not is_granted(shown, run.inviter, Domain(invite.run_id), Verifier()):
-            raise UserError("the run's organizer did not sign this invitation: ask them for one")
+        run_ids = invite.run_id, *(earlier.run_id for earlier in run.passes)
+        if not any(is_granted(shown, run.inviter, Domain(run_id), Verifier()) for run_id in run_ids):
+            raise UserError("the run's organizer did not sign this invitation for it: ask them for one")
     elif run.rules.admission != "open":
         raise UserError("this run admits peers by invitation only: ask its organizer for one")
 
@@ -158,9 +162,10 @@ def check_admission(invite: Invite, run: Run) -> None:
 def terms(run: Run) -> str:
     """What the run file fixes about who can be a member."""
     rules = run.rules
-    who = f"The organizer can admit at most {rules.max_invitations:,} members, and has no other power."
+    who = f"The organizer can admit at most {rules.max_invitations:,} members."
     if rules.admission == "open":
         who = "Anybody can join this run, on probation."
+    who += " With a quorum's consent, the organizer can amend its rates, length and data."
     return f"{who} The run is safe while at most {rules.hostile_percent}% of its members are hostile."
 
 
@@ -175,3 +180,13 @@ def choose_contacts(state: State, me: bytes, my_address: str) -> tuple[tuple[byt
     # My own address may be newer than the ledger's, and I am the one contact that the volunteer knows.
     mine = [(me, my_address)] if my_address else []
     return (*mine, *others)[:MAX_CONTACTS]
+
+
+def blank_for(view: View, base: State | None, me: bytes, settings: Settings) -> Invite:
+    """An invitation that has no pass yet."""
+    state = view.state
+    if not (contacts := choose_contacts(state, me, settings.address)):
+        raise UserError("no member can be dialled: start a peer with --address, and invite again")
+    anchor = (state.height, state.tip) if state.height else None
+    network, trust = run_network(settings, view.run), trust_in(view.run.rules, state, base)
+    return Invite(view.domain.run_id, network, contacts, None, anchor, trust, int(time.time()))

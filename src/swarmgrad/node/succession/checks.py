@@ -9,8 +9,9 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.succession.passes import are_as_strict
 from swarmgrad.node.succession.swap import earlier
-from swarmgrad.protocol.types.run import FORMAT, Member, Run, format_of, origin_of
+from swarmgrad.protocol.types.run import FORMAT, Member, Passes, Run, format_of, origin_of
 
 
 class Knowledge(NamedTuple):
@@ -26,6 +27,7 @@ class Knowledge(NamedTuple):
     """How many invitations have been used."""
     run_id: bytes = b""
     """Of the member's run, if that may not be the successor's direct predecessor."""
+    passes: Collection[Passes] = ()
 
 
 def predecessor(home: Home, run: Run) -> Home:
@@ -95,3 +97,5 @@ def check_successor(run: Run, known: Knowledge, at_step: int | None = None) -> N
     kept = _keys(known.members) == _keys(founders) and known.admitted <= run.admitted
     if not kept or not set(known.banned).issubset(banned):
         raise UserError("that run lacks members or bans that this peer knows: have it follow this peer")
+    if not are_as_strict(run.passes, known.passes):
+        raise UserError("that run accepts invitations that are used or withdrawn: have it follow this peer")

@@ -29,6 +29,7 @@ from swarmgrad.node.succession.changes import (
 )
 from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, predecessor
 from swarmgrad.node.succession.last_steps import catch_up
+from swarmgrad.node.succession.passes import inherit_register, passes_of
 from swarmgrad.node.succession.room import make_room
 from swarmgrad.node.succession.swap import earlier, share_shards, swap
 from swarmgrad.protocol.rules.state import batches, roll
@@ -102,6 +103,8 @@ def found_successor(
             raise UserError(f"{path} is damaged: replace it, or name the data's files under [task]")
 
     origin = _origin(reader, state, model.step, charter, me, without)
+    if key == run.inviter:
+        origin = replace(origin, passes=passes_of(view))
     members = [
         replace(member, address=address) if member.key == key else member
         for member in state.membership.members
@@ -117,6 +120,8 @@ def found_successor(
     home.save_settings(replace(settings.uninvited(), contacts=()))
     if home == old:
         make_room(home, successor, settings)
+    else:
+        inherit_register(old, home, successor)
     (swap if home == old else settle)(home, successor.encode(), first_checkpoint, fresh=True)
     for line in given_up(model.step, saved_step):
         say(f"The successor starts before the last step: {line}.")
@@ -215,7 +220,7 @@ def follow(
                     f"that run gives up steps {left_at + 1:,} to {kept:,}, which this peer has saved and "
                     f"cannot reach: if no member has them, add --at-step {left_at}"
                 )
-        state, model = reader.despite_damage(reader.view).state, None
+        state, model = (view := reader.despite_damage(reader.view)).state, None
         with suppress(Invalid):
             model = (
                 reader.history.model_at(run.start) if run.start == left_at <= state.training.step else None
@@ -226,7 +231,15 @@ def follow(
     admitted = reader.run.admitted + len(state.membership.invitations)
     check_successor(
         run,
-        Knowledge(kept, state.membership.members, state.membership.banned, held, admitted, reader.run_id),
+        Knowledge(
+            kept,
+            state.membership.members,
+            state.membership.banned,
+            held,
+            admitted,
+            reader.run_id,
+            passes_of(view),
+        ),
         at_step,
     )
     told = [starting_point(run, checked=bool(model)), *changed_settings(reader.run, run)]

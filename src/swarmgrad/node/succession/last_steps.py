@@ -39,7 +39,7 @@ def _name(height: int, part: int) -> bytes:
     return _TAG + height.to_bytes(8) + part.to_bytes(4)
 
 
-def _holder(home: Home, run_id: bytes) -> Home | None:
+def holder(home: Home, run_id: bytes) -> Home | None:
     """A founder's old folder is only read. With a copy of its ledger, one key could vote from two folders."""
     folders = [earlier(home, run_id)]
     with suppress(OSError):
@@ -58,7 +58,7 @@ class LastSteps:
 
     @cached_property
     def _store(self) -> Store | None:
-        folder = _holder(self._home, self._run.origin.run_id) if self._run.origin else None
+        folder = holder(self._home, self._run.origin.run_id) if self._run.origin else None
         return Store(folder.path, readonly=True) if folder else None
 
     def serve(self, name: bytes) -> Blob | None:

@@ -22,7 +22,8 @@ from swarmgrad.node.storage.files import lock_directory, sync_directory, write_d
 from swarmgrad.node.storage.records import Records
 from swarmgrad.node.storage.shelf import DRAFT as SHARD_DRAFT
 from swarmgrad.node.storage.store import DATABASE, EARLIER, READY
-from swarmgrad.protocol.types.run import FORMAT, format_of, origin_of
+from swarmgrad.node.succession.passes import inherit_register
+from swarmgrad.protocol.types.run import FORMAT, decode_run, format_of, origin_of
 
 DRAFT, CLEARED = ".drafting", "cleared"
 
@@ -84,6 +85,7 @@ def swap(home: Home, run: bytes, first_checkpoint: Sequence[Blob], *, fresh: boo
     draft = home.path / DRAFT
     shutil.rmtree(draft, ignore_errors=True)
     settle(home, run, first_checkpoint, fresh=fresh, draft=Home(draft))
+    inherit_register(home, Home(draft), decode_run(run))
     return install(home, Home(draft))
 
 

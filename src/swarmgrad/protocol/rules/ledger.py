@@ -19,6 +19,7 @@ from swarmgrad.protocol.rules.state import batches, clock, roll
 from swarmgrad.protocol.rules.state.leaders import FAVOURED_ROUNDS
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import (
+    Allowance,
     LedgerEvent,
     Mark,
     Membership,
@@ -110,6 +111,7 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
             away_since={peer: -rank for rank, peer in enumerate(origin.absent)},
             issued_invitations=invited,
             unused_invitations=invited,
+            delegates={key: Allowance(used) for passes in run.passes[:1] for key, used in passes.signed_up},
             layout=Layout((), (), 1, 0, 0),
         ),
         trials=Trials(

@@ -18,6 +18,8 @@ MAX_LOCAL_STEPS = 4096
 LOCAL_STEP_BYTES = 2
 HOSTILE_PERCENT = 15
 MAX_SOURCES = 16
+HONOURED_RUNS = 4
+"""An invitation outlives so many successors."""
 MAX_SHARDS = 1 << 22
 MAX_SHARD_BYTES = 4_000_000
 MAX_BATCH_BYTES = 64_000_000
@@ -212,6 +214,19 @@ class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     """The founders that hold all the data, and never drop any."""
 
 
+class Passes(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """What has become of an earlier run's invitations. The others still admit."""
+
+    run_id: bytes
+    spent: tuple[bytes, ...]
+    """The keys that its ledger has as used or withdrawn."""
+    void_below: int
+    issued: Annotated[int, Meta(ge=0)]
+    unused: Annotated[int, Meta(ge=0)]
+    signed_up: tuple[tuple[bytes, int], ...] = ()
+    """How many each sign-up key has admitted, in it and before."""
+
+
 class Origin(Struct, frozen=True, forbid_unknown_fields=True):
     """The earlier run that this one continues. Its members are the founders, under their old numbers."""
 
@@ -245,6 +260,8 @@ class Origin(Struct, frozen=True, forbid_unknown_fields=True):
     """Like `credit`, for checks."""
     names: tuple[tuple[PeerId, Name], ...] = ()
     teams: tuple[tuple[PeerId, Name], ...] = ()
+    passes: Annotated[tuple[Passes, ...], Meta(max_length=HONOURED_RUNS)] = ()
+    """Newest first."""
 
     @property
     def lineage(self) -> dict[bytes, int]:
@@ -308,6 +325,10 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
         return self.origin.admitted if self.origin else 0
 
     @property
+    def passes(self) -> tuple[Passes, ...]:
+        return self.origin.passes if self.origin else ()
+
+    @property
     def invitations(self) -> int:
         """How many this ledger may accept, since `max_invitations` counts those of earlier runs too."""
         return max(0, self.rules.max_invitations - self.admitted)
@@ -335,6 +356,7 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
 
 class _Versioned(Struct):
     format: int
+    inviter: bytes = b""
 
 
 class _Descended(Struct):
@@ -350,6 +372,11 @@ def _decode(data: bytes, kind: type[T]) -> T:
 
 def format_of(data: bytes) -> int:
     return _decode(data, _Versioned).format
+
+
+def inviter_of(data: bytes) -> bytes:
+    """Of a run of any format."""
+    return _decode(data, _Versioned).inviter
 
 
 def origin_of(data: bytes) -> Origin | None:

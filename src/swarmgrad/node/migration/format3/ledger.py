@@ -73,6 +73,10 @@ class Ledger:
         self._roster: Seating | None = None
         self._next: Seating | None = None
 
+    @property
+    def voters(self) -> frozenset[int]:
+        return self._layout.voters - self.banned
+
     def read(self, stored: Callable[[int, int], list[bytes]]) -> None:
         while page := stored(self.height + 1, PAGE):
             for data in page:
@@ -100,7 +104,7 @@ class Ledger:
         self._reseat(redraw=block.redraw)
 
     def _check(self, phase: int, certificate: Certificate | None) -> None:
-        voters, fault = self._layout.voters - self.banned, f"block {self.height} lacks a valid certificate"
+        voters, fault = self.voters, f"block {self.height} lacks a valid certificate"
         require(certificate, fault)
         assert certificate
         signers = marked(certificate.signers)

@@ -28,7 +28,7 @@ from swarmgrad.node.migration.old_runs import OldRun, check_reached, measure_fir
 from swarmgrad.node.migration.single_steps import single_steps
 from swarmgrad.node.setup.founding import Charter, Inheritance, found
 from swarmgrad.node.storage.shelf import Shelf
-from swarmgrad.node.succession.changes import changed_roll, changed_settings
+from swarmgrad.node.succession.changes import changed_settings
 from swarmgrad.node.succession.checks import Knowledge
 from swarmgrad.node.succession.room import prune_to
 from swarmgrad.numeric.rates import learning_rate
@@ -54,6 +54,9 @@ class Format3(OldRun):
         self._home, self._shards, self._old = home, shards, Folder(home.path)
         self.steps, self.blocks = len(self._old.ledger.steps), self._old.ledger.height
         self.damage, self.has_rounds = self._old.damage, self._old.run.task.get("local_steps", 1) > 1
+        everybody = _members(ledger := self._old.ledger)
+        self.members = [each for peer, each in enumerate(everybody) if peer not in ledger.banned]
+        self.voters = {everybody[peer].key for peer in ledger.voters}
 
     def close(self) -> None:
         self._old.close()
@@ -92,7 +95,7 @@ class Format3(OldRun):
 
     def changes(self, successor: Run) -> Iterator[str]:
         """Founding works out the task's and the optimizer's settings afresh, so those are not compared."""
-        run, ledger = self._old.run, self._old.ledger
+        run = self._old.run
         kept = replace(
             successor,
             name=run.name,
@@ -102,7 +105,6 @@ class Format3(OldRun):
             task=replace(successor.task, name=run.task["name"]),
         )
         yield from changed_settings(kept, successor)
-        yield from changed_roll(successor, len(ledger.members), len(ledger.banned))
 
     @cached_property
     def _task(self) -> Task:

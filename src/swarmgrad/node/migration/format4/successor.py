@@ -23,7 +23,7 @@ from swarmgrad.node.migration.format4.folder import Folder
 from swarmgrad.node.migration.old_runs import OldRun, check_reached, measure_first_loss, rules_after
 from swarmgrad.node.migration.single_steps import single_steps
 from swarmgrad.node.storage.shelf import Shelf
-from swarmgrad.node.succession.changes import changed_roll, changed_settings
+from swarmgrad.node.succession.changes import changed_settings
 from swarmgrad.node.succession.checks import Knowledge
 from swarmgrad.node.succession.room import prune_to
 from swarmgrad.numeric.braking import with_brakes
@@ -31,7 +31,7 @@ from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.rules.state import batches, roll
-from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, PeerId, Run
+from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, Passes, PeerId, Run
 from swarmgrad.tasks.founding.calibrate import calibrate, references
 from swarmgrad.tasks.rounds.rounds import default_outer
 from swarmgrad.tasks.survey import survey
@@ -44,6 +44,9 @@ class Format4(OldRun):
         self.format, self.damage = self._old.run.format, self._old.damage
         self.has_rounds = self._old.run.task.has_rounds
         self._ends_rounds = self.has_rounds and self._old.run.task.arithmetic == "plain"
+        state = self._old.state
+        self.members = [each for peer, each in enumerate(self._members()) if peer not in state.banned]
+        self.voters = {state.members[peer].key for peer in state.voters}
 
     def close(self) -> None:
         self._old.close()
@@ -86,7 +89,9 @@ class Format4(OldRun):
         held = self._checkpoint(model) if model and model.step == successor.start else ()
         # A later run of format 4 kept no count of this one's invitations.
         counted = self.format > 4 or (successor.origin is not None and successor.origin.run_id == old.run_id)
-        return Knowledge(kept, self._members(), old.state.banned, held, counted * self._admitted())
+        return Knowledge(
+            kept, self._members(), old.state.banned, held, counted * self._admitted(), passes=self._passes()
+        )
 
     def prune(self, first_loss: float) -> None:
         old = self._old
@@ -96,9 +101,8 @@ class Format4(OldRun):
             prune_to(old.home, first_needed(old.run, behind), course.lowest.packs(old.run))
 
     def changes(self, successor: Run) -> Iterator[str]:
-        run, state = self._settings(successor.start), self._old.state
+        run = self._settings(successor.start)
         yield from changed_settings(replace(run, rules=rules_after(run.rules, successor.start)), successor)
-        yield from changed_roll(successor, len(state.members), len(state.banned))
 
     def _settings(self, step: int) -> Run:
         """The old run, with the task, optimizer and length that it goes on with after this step."""
@@ -119,6 +123,11 @@ class Format4(OldRun):
 
     def _admitted(self) -> int:
         return self._old.run.admitted + len(self._old.state.invitations)
+
+    def _passes(self) -> tuple[Passes]:
+        state = self._old.state
+        spent, unused = tuple(sorted(state.invitations | state.withdrawn)), state.unused_invitations
+        return (Passes(self._old.run_id, spent, state.void_below, state.issued_invitations, unused),)
 
     def _members(self) -> tuple[Member, ...]:
         return tuple(Member(*astuple(member)) for member in self._old.state.members)
@@ -142,6 +151,7 @@ class Format4(OldRun):
         return Origin(
             self._old.run_id, step, banned, absent, former, last.dealt, unused,
             self._old.run.data_since, probation, ancestors, self._admitted(), trained, checked=checked,
+            passes=self._passes(),
         )  # fmt: skip
 
     def _calibration(self, model: Model) -> Calibration:

@@ -6,7 +6,7 @@ from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import Allowance, LedgerEvent, State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Application, Delegation, Invitation, Signed, require
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import Passes, PeerId
 from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.protocol.types.statements import Invitations
 
@@ -54,7 +54,10 @@ def admit(view: View, state: State, application: Application) -> list[LedgerEven
         if invitation.delegation:
             _charge(view, state, invitation.delegation)
         else:
-            _count_issued(view, state, invitation.issued)
+            if earlier := _earlier_run(view, invitation):
+                _count_inherited(view, state, earlier, invitation.issued)
+            else:
+                _count_issued(view, state, invitation.issued)
             state.membership.unused_invitations = max(0, state.membership.unused_invitations - 1)
         state.membership.invitations.add(invitation.key)
         state.membership.waiting.add(peer)
@@ -77,8 +80,19 @@ def is_granted(invitation: Invitation, inviter: bytes, domain: Domain, verifier:
     return verifier.verify(inviter, message, invitation.grant)
 
 
-def _is_withdrawn(state: State, granted: Invitation | Delegation) -> bool:
-    return granted.key in state.membership.withdrawn or granted.issued < state.membership.void_below
+def _earlier_run(view: View, invitation: Invitation) -> Passes | None:
+    """The one that the invitation was written for, if any."""
+    for passes in view.run.passes:
+        if is_granted(invitation, view.run.inviter, Domain(passes.run_id), view.verifier):
+            return passes
+    return None
+
+
+def _is_withdrawn(view: View, state: State, granted: Invitation | Delegation, earlier: Passes | None) -> bool:
+    membership = state.membership
+    if granted.key in membership.withdrawn or granted.issued < (earlier or membership).void_below:
+        return True
+    return bool(earlier and (membership.void_below or any(granted.key in p.spent for p in view.run.passes)))
 
 
 def _uses_left(view: View, state: State, delegation: Delegation) -> int:
@@ -88,9 +102,12 @@ def _uses_left(view: View, state: State, delegation: Delegation) -> int:
     return min(room, delegation.uses - membership.delegates.get(delegation.key, Allowance()).used)
 
 
-def check_delegation(view: View, state: State, delegation: Delegation) -> None:
+def check_delegation(view: View, state: State, delegation: Delegation, earlier: Passes | None = None) -> None:
     """That a genuine sign-up key can still admit somebody, today or later."""
-    require(not _is_withdrawn(state, delegation), "the invitations of this sign-up key have been withdrawn")
+    require(
+        not _is_withdrawn(view, state, delegation, earlier),
+        "the invitations of this sign-up key have been withdrawn",
+    )
     require(_uses_left(view, state, delegation) > 0, "the invitations of this sign-up key are used up")
 
 
@@ -106,13 +123,15 @@ def _charge(view: View, state: State, delegation: Delegation) -> None:
 def _check_invitation(view: View, state: State, invitation: Invitation, message: bytes) -> None:
     verifier, cap, used = view.verifier, view.run.rules.max_invitations, state.membership.invitations
     require(invitation.watching or invitation.key not in used, "this invitation has been used")
+    earlier = _earlier_run(view, invitation)
     if invitation.delegation:
-        check_delegation(view, state, invitation.delegation)
-    require(not _is_withdrawn(state, invitation), "this invitation has been withdrawn")
+        check_delegation(view, state, invitation.delegation, earlier)
+    fate = "used or withdrawn" if earlier else "withdrawn"
+    require(not _is_withdrawn(view, state, invitation, earlier), f"this invitation has been {fate}")
     fits = invitation.watching or len(used) < view.run.invitations
     require(fits, f"the run has admitted all the {cap} members that it may")
     require(
-        is_granted(invitation, view.run.inviter, view.domain, verifier)
+        (earlier or is_granted(invitation, view.run.inviter, view.domain, verifier))
         and verifier.verify(invitation.key, message, invitation.use),
         "this invitation is not valid",
     )
@@ -120,11 +139,21 @@ def _check_invitation(view: View, state: State, invitation: Invitation, message:
 
 def _count_issued(view: View, state: State, issued: int) -> None:
     if issued > state.membership.issued_invitations:
-        room = view.run.invitations - len(state.membership.invitations)
-        state.membership.unused_invitations = min(
-            room, state.membership.unused_invitations + issued - state.membership.issued_invitations
-        )
-        state.membership.issued_invitations, state.membership.invited_at = issued, state.clock
+        _expect(view, state, issued - state.membership.issued_invitations)
+        state.membership.issued_invitations = issued
+
+
+def _count_inherited(view: View, state: State, earlier: Passes, issued: int) -> None:
+    counted, unused = state.membership.inherited_invitations, earlier.unused + max(0, issued - earlier.issued)
+    if (more := unused - counted.get(earlier.run_id, 0)) > 0:
+        _expect(view, state, more)
+        counted[earlier.run_id] = unused
+
+
+def _expect(view: View, state: State, more: int) -> None:
+    membership, room = state.membership, view.run.invitations - len(state.membership.invitations)
+    membership.unused_invitations = min(room, membership.unused_invitations + more)
+    membership.invited_at = state.clock
 
 
 def declare(view: View, state: State, signed: Signed, invitations: Invitations) -> list[LedgerEvent]:

@@ -185,6 +185,8 @@ class Membership(_Part, kw_only=True):
     void_below: int = 0
     """Invitations with a lower number are withdrawn too."""
     issued_invitations: int = 0
+    inherited_invitations: dict[bytes, int] = {}
+    """By earlier run, how many of its unused ones are counted. None are until one of them comes."""
     invited_at: int = 0
     """The clock at the last of them."""
     unused_invitations: int = 0

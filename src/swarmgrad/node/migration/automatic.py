@@ -1,0 +1,136 @@
+"""Migrating at `join`, where that can neither lose a saved step nor rest on a liar's word.
+
+A folder follows the successor that more members have than can be hostile. Failing that, it founds its own
+only if it has a seat in its last block. Such a successor needs a quorum of the last voters, all stopped at
+that step, so the old run can have saved no later one.
+"""
+
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+from swarmgrad.errors import UserError
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import stored_view
+from swarmgrad.node.migration.old_runs import ModelIsBehind
+from swarmgrad.node.migration.procedure import migrate, needs_migration, open_old
+from swarmgrad.node.net import addresses
+from swarmgrad.node.settings import Contact
+from swarmgrad.node.setup.bootstrap import Directions, ask_for_directions, fetch_run
+from swarmgrad.node.succession.changes import changed_settings
+from swarmgrad.node.succession.checks import held_ancestors
+from swarmgrad.node.succession.swap import exclusive
+from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.types.run import Member, Run, decode_run
+from swarmgrad.terminal import say
+
+RETRY_SECONDS = 5.0
+
+
+class Search(NamedTuple):
+    """For a better successor of an old run than the one that a folder has or could found."""
+
+    run_id: bytes
+    step: int
+    contacts: list[Contact]
+    """A member may have two addresses, the ledger's and the invitation's."""
+    hostile: int
+    changes: Callable[[Run], Iterable[str]]
+    """Of settings, beyond what a migration makes. Only an owner can agree to any."""
+    own: bytes = b"\xff" * 32
+    """The id of the successor that the folder has, which has no block yet."""
+
+    async def better(self) -> bytes | None:
+        """Its run file. It starts later, or has blocks, or else has the lower id."""
+        answers: dict[bytes, Directions] = {}
+        holders: defaultdict[bytes, list[Contact]] = defaultdict(list)
+        untried = self.contacts
+        while asked := {each.key: each for each in untried if each.key not in answers}:
+            answers |= await ask_for_directions(self.run_id, list(asked.values()))
+            for key in asked.keys() & answers.keys():
+                holders[answers[key].invite.run_id].append(asked[key])
+            untried = [each for each in untried if each != asked.get(each.key)]
+        best, rank = None, (-self.step, True, self.own)
+        for run_id, members in holders.items():
+            if len(members) > self.hostile and run_id != self.own:
+                with suppress(UserError):
+                    run = decode_run(data := await fetch_run(run_id, members))
+                    start = run.origin.lineage.get(self.run_id, -1) if run.origin else -1
+                    begun = sum(bool(answers[each.key].invite.anchor) for each in members) > self.hostile
+                    if (-start, not begun, run_id) < rank and not any(self.changes(run)):
+                        best, rank = data, (-start, not begun, run_id)
+        return best
+
+
+def _callable_members(home: Home, members: Sequence[Member]) -> tuple[list[Contact], int]:
+    """With the most that can be hostile."""
+    others = {each.key for each in members} - {home.identity().key}
+    known = *(Contact(each.key, each.address) for each in members), *home.settings().contacts
+    return [each for each in dict.fromkeys(known) if each.address and each.key in others], most_hostile(
+        len(members)
+    )
+
+
+def _changes(home: Home, run: Run) -> list[str]:
+    with open_old(home, home) as old:
+        return list(old.changes(run))
+
+
+def _tell(changes: list[str]) -> None:
+    say(f"Following the members who have migrated: {'; '.join(changes)}.")
+
+
+def search_from(home: Home, view: View) -> Search | None:
+    """None unless the folder has migrated to a run that has not begun."""
+    run, old = view.run, held_ancestors(home)[:1]
+    if view.state.height or not (run.origin and old and needs_migration(old[0])):
+        return None
+    if old[0].run_blob().digest != run.origin.run_id:
+        return None
+    members = [each for peer, each in enumerate(run.founders) if peer not in run.origin.banned]
+    changes = partial(changed_settings, run)
+    return Search(
+        run.origin.run_id, run.start, *_callable_members(home, members), changes, view.domain.run_id
+    )
+
+
+def migrate_if_safe(home: Home) -> None:
+    """It may wait for other members. A folder that needs nothing is left as it is."""
+    with exclusive(home):  # That completes an interrupted swap.
+        if needs_migration(home):
+            with open_old(home, home) as old:
+                whom, changes = _callable_members(home, old.members), partial(_changes, home)
+                search: Search | None = Search(home.run_blob().digest, old.steps, *whom, changes)
+                may_found = home.identity().key in old.voters
+        else:
+            view, may_found = stored_view(home) if held_ancestors(home) else None, False
+            search = search_from(home, view) if view else None
+    if search is None:
+        return
+    first = search.contacts[0].address if search.contacts else "127.0.0.1:1"
+    network, told = home.settings().network or addresses.locate(first), False
+    while True:
+        with addresses.runner(network) as runner:
+            followed = runner.run(search.better())
+        try:
+            if (followed or may_found) and migrate(home, followed, _tell, None if followed else search.step):
+                say(f"This folder has been migrated, and goes on after step {home.run().start:,}.")
+        except ModelIsBehind:
+            if not search.contacts:
+                raise
+            may_found = False
+        if not needs_migration(home):
+            return
+        if not search.contacts:
+            raise UserError(
+                "other members may be ahead of this folder: ask them, and run `swarmgrad migrate`"
+            )
+        if not told:
+            told = True
+            say("This folder is of an earlier release, and other members may have later steps.")
+            say("It waits to follow them once they have upgraded. `swarmgrad migrate` goes on without them.")
+        time.sleep(RETRY_SECONDS)

@@ -1,0 +1,90 @@
+"""`join` brings a folder forward by itself, where that can neither lose a step nor rest on one liar."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.crypto.hashing import digest
+from swarmgrad.errors import UserError
+from swarmgrad.node.home import Home
+from swarmgrad.node.migration import automatic
+from swarmgrad.node.migration.procedure import migrate, needs_migration
+
+
+class Waits(Exception):
+    pass
+
+
+@pytest.fixture
+def release():
+    return 5
+
+
+@pytest.fixture
+def homes(released):
+    return [Home(released / "synthetic" / "peers" / str(number)) for number in range(8)]
+
+
+@pytest.fixture
+def answers(monkeypatch):
+    """The run file that each member would name, by its key."""
+    runs = {}
+
+    async def ask(_, contacts):
+        invites = {key: SimpleNamespace(run_id=digest(run), anchor=None) for key, run in runs.items()}
+        return {each.key: SimpleNamespace(invite=invites[each.key]) for each in contacts if each.key in runs}
+
+    async def fetch(_, members):
+        return runs[members[0].key]
+
+    def sleep(_):
+        raise Waits
+
+    monkeypatch.setattr(automatic, "ask_for_directions", ask)
+    monkeypatch.setattr(automatic, "fetch_run", fetch)
+    monkeypatch.setattr(automatic, "time", SimpleNamespace(sleep=sleep))
+    return runs
+
+
+@pytest.mark.parametrize("release", [3, 4, 5])
+def test_voters_that_stopped_together_found_the_same_run(homes, answers):
+    for home in homes[:3]:
+        automatic.migrate_if_safe(home)
+    assert len({home.run_blob().digest for home in homes[:3]}) == 1 and homes[0].run().start == 21
+
+
+def test_a_member_that_is_behind_follows_two_others_but_not_one_nor_new_settings(homes, answers):
+    behind = homes[3]
+    migrate(behind)
+    migrate(homes[0])
+    own, later, keys = behind.run(), homes[0].run(), [home.identity().key for home in homes[:2]]
+    assert own.start < later.start
+    answers[keys[0]] = later.encode()
+    automatic.migrate_if_safe(behind)
+    answers |= dict.fromkeys(keys, replace(later, task=replace(later.task, name="other:code")).encode())
+    automatic.migrate_if_safe(behind)
+    assert behind.run() == own
+    answers |= dict.fromkeys(keys, later.encode())
+    automatic.migrate_if_safe(behind)
+    assert behind.run() == later
+
+
+def test_nobody_follows_a_run_that_lacks_its_steps(homes, answers):
+    migrate(homes[3])
+    answers |= {home.identity().key: bytes(homes[3].run_blob().data) for home in homes}
+    automatic.migrate_if_safe(homes[0])
+    assert homes[0].run().start == 21
+
+
+def test_a_member_without_a_seat_founds_nothing(homes, answers):
+    with pytest.raises(Waits):
+        automatic.migrate_if_safe(homes[6])
+    assert needs_migration(homes[6])
+
+
+def test_no_steps_are_given_up_unasked(released, answers):
+    home = Home(released / "diverged" / "peers" / "0")
+    with pytest.raises(UserError, match="swarmgrad migrate"):
+        automatic.migrate_if_safe(home)
+    assert needs_migration(home)
