@@ -45,6 +45,9 @@ A tag hashed 4,096 values whole, of which one would too often have differed. It 
 
 The first six were trained until they knew their data by heart. The chance grew 150-fold for 82 times the parameters, so we project about 3e-4 at 1.3 billion, and a tenth of that at 4 bits. Each such gradient costs one redone exchange, and its author four tries.
 
+`benchmarks/single_steps.py TEXT tactic=bias,at=1,payload=K,arithmetic=plain` had let 599 lies count. Now its three liars were banned after 6, none counted, and the trigger ended at 0.0033. That is one seed.
+Four real peers on three kinds of processor trained `text` in float64 for 60 steps, and nobody was accused. In plain arithmetic four like ones did the same, and a fifth on an older kind was turned away.
+
 ## What it costs
 
 - Unlike machines can no longer share a plain run, and a stored one needs a successor in float64 for them.
