@@ -13,10 +13,12 @@ def open_page(page, peer):
 
 def test_a_break_and_a_stop_mark_the_figures_as_old(collective, page):
     collective.found(steps=10**9)
-    peer = collective.join("organizer", "--dashboard", collective.address())
+    peer = collective.join("organizer", "--dashboard", collective.address(), "--team", "<Owls>")
     open_page(page, peer)
     expect(page.locator("#condition")).to_have_text("training")
     expect(page.locator("#own")).to_contain_text("of its work is used")
+    expect(page.locator("#own")).to_contain_text("% checking")
+    expect(page.locator("#teams")).to_contain_text("Team <Owls> of 1")
     collective.succeed("pause", "--home", peer.home)
     expect(page.locator("#notice code")).to_contain_text("swarmgrad resume")
     expect(page.locator("main")).to_have_class("old")
@@ -39,3 +41,4 @@ def test_a_run_that_has_ended_stays_finished_and_counts_every_local_step(collect
     page.wait_for_event("requestfailed")
     expect(page.locator("#condition")).to_have_text("finished")
     expect(page.locator("#notice")).to_be_hidden()
+    expect(page.locator("#leaders .number")).to_have_text(f"{5 * 8 * 4 * 16:,}")

@@ -6,6 +6,7 @@ import { compact, count, element, figure, percent, plural, size, span, withCode 
 const POLL_MILLISECONDS = 1000;
 const PATIENCE_MILLISECONDS = 15000;
 const LEADERS = 8;
+const TEAMS = 3;
 const PHASES = {
   apply: "Saving the last block and applying its step",
   gradient: "Computing this peer's gradient",
@@ -36,23 +37,37 @@ function meter(share) {
   return element("span", "meter", bar);
 }
 
-function ownWork({ contribution: mine, running }) {
-  if (!mine) return [element("h2", "", "This machine"), quiet("It has not yet taken part in a step.")];
+function ownWork({ contribution: mine, time_shares: shares, running }) {
+  const spent = Object.entries(shares ?? {}).map(([use, share]) => `${percent(share)} ${use}`);
+  const time = shares ? [element("p", "", `Its time: ${spent.join(", ")}.`)] : [];
+  if (!mine) return [element("h2", "", "This machine"), ...time, quiet("It has not yet trained in a step.")];
   const pace = mine.gradient_seconds === null ? "" : ` A gradient takes it ${span(mine.gradient_seconds)}.`;
   return [
     element("h2", "", "This machine"),
     element("p", "", element("b", "", percent(mine.used)), ` of its work ${running ? "is" : "was"} used `, meter(mine.used)),
+    ...time,
     quiet(`Over its last ${plural(mine.steps, "step")}.${pace}`),
     ...(mine.advice ? [element("p", "notice", withCode(`That is low, because ${mine.advice}.`))] : []),
   ];
 }
 
+const given = ({ batches, checked }) => batches + checked;
+
+function rankRow(place, who, giver, tokens) {
+  const amount = element("td", "number", count(Math.round(given(giver) * (tokens ?? 1))));
+  return element("tr", "", element("td", "", String(place + 1)), who, amount);
+}
+
+function teamRows({ teams, batch_tokens: tokens }) {
+  const who = (team) => element("td", "who", "Team ", element("bdi", "", team.name), quiet(` of ${team.members}`));
+  return teams.slice(0, TEAMS).map((team, place) => rankRow(place, who(team), team, tokens));
+}
+
 function leaders({ peers, me, batch_tokens: tokens }) {
-  const ranked = peers.filter((row) => row.batches > 0 && row.standing !== "banned").sort((a, b) => b.batches - a.batches);
+  const ranked = peers.filter((row) => given(row) > 0 && row.standing !== "banned").sort((a, b) => given(b) - given(a));
   return ranked.flatMap((row, place) => {
-    const amount = element("td", "number", count(Math.round(row.batches * (tokens ?? 1))));
     const who = element("td", "who", `Peer ${row.peer} `, element("bdi", "", row.name), row.peer === me ? quiet(" you") : null);
-    return place < LEADERS || row.peer === me ? [element("tr", "", element("td", "", String(place + 1)), who, amount)] : [];
+    return place < LEADERS || row.peer === me ? [rankRow(place, who, row, tokens)] : [];
   });
 }
 
@@ -176,7 +191,7 @@ function draw(seen) {
     name: seen.name,
     about: `Volunteers train ${seen.about}, with ${compact(seen.floats)} parameters · run ${seen.run_id.slice(0, 12)}${who}`,
     clipping: `${figure(seen.radius.now)}, and at most ${figure(seen.radius.cap)}: how far liars could shift a step`,
-    unit: `${seen.batch_tokens ? "tokens" : "batches"} in audited steps`,
+    unit: `${seen.batch_tokens ? "tokens" : "batches"} trained on or checked`,
     grid: `grid of ${seen.rows} × ${seen.columns}, quorum ${seen.quorum}`,
     resources:
       seen.running && resources
@@ -196,6 +211,7 @@ function draw(seen) {
   fill("condition", [condition, unused], () => [unused ? badge("waiting", "mostly unused") : badge(condition)]);
   fill("own", [seen.contribution, seen.running], () => ownWork(seen));
   fill("leaders", [seen.peers, seen.me], () => leaders(seen));
+  fill("teams", seen.teams, () => teamRows(seen));
   fill("legend", PHASES, (phases) => [pairs(Object.entries(phases))]);
   fill("figures", seen, figures);
   fill("phases", seen.phases, (phases) => Object.entries(phases).map(phaseItem));

@@ -44,6 +44,10 @@ def _summarize(block: Block, work: Work, due: Iterable[PeerId]) -> _Summary:
     return _Summary(block.step, hypot(*work.radii), shares, audited, {*due, *audited})
 
 
+def _trained(view: View) -> float:
+    return float(credit.batches(view.state.training.credit, len(view.state.membership.members)).sum())
+
+
 def teams(peers: list[PeerRow]) -> list[Team]:
     members = defaultdict[str, list[PeerRow]](list)
     for row in peers:
@@ -60,6 +64,8 @@ class Chain:
     def __init__(self, run: Run, run_id: bytes) -> None:
         self.view = ledger.genesis(run, run_id, TrustingVerifier())
         self.bans = BanFinder()
+        self.step_batches = 0.0
+        """The mean of the steps that were last read."""
         self.juries: dict[int, int] = {}
         """The size of the jury that banned each peer, where the replay saw it."""
         self.votes_needed: dict[int, int] = {}
@@ -84,6 +90,8 @@ class Chain:
                 due = self._due.get(block.step) or self._voters_after(parent or block)
                 self._recent.append(_summarize(block, block.work, due))
             parent = block
+        if steps := view.state.training.step - self.view.state.training.step:
+            self.step_batches = (_trained(view) - _trained(self.view)) / steps
         self.view = view
         with suppress(Invalid):
             self.bans.refresh(store, view)

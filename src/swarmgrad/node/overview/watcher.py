@@ -169,7 +169,7 @@ class Watcher:
         condition, reason = self._condition(process, me)
         steps = [step for step in log.steps if not step.paused][-AVERAGED_STEPS:]
         usual = median(step.seconds for step in steps) if steps else None
-        seconds, gradients = fmean(step.seconds for step in steps) if steps else None, chain.gradients()
+        seconds = fmean(step.seconds for step in steps) if steps else None
         voters, answers = len(view.grid.voters), read_answers(self._home, view.domain.run_id)
         return Overview(
             name=view.run.name,
@@ -196,11 +196,11 @@ class Watcher:
             losses=log.curve.points(),
             metrics={name: points for name, curve in log.metrics.items() if (points := curve.points())},
             step_seconds=seconds,
-            batches_a_second=gradients / seconds if gradients and seconds else None,
+            batches_a_second=chain.step_batches / seconds if seconds else None,
             seconds_left=usual and usual * (self._last_step - view.state.training.step),
             phases={phase: fmean(step.phases[phase] for step in steps) for phase in PHASES if steps},
             recent_steps=list(log.steps),
-            gradients=gradients,
+            gradients=chain.gradients(),
             radius=chain.radius(),
             audits=chain.audits(),
             resources=log.resources,
