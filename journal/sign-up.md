@@ -70,3 +70,14 @@ A guest already follows the ledger and the model while it gets ready, so a watch
 
 A cap on watchers for each member would let the first few hold every place, as each dials twelve members. So they share one account of bytes instead. The last voter also took any guest for its successor and waited for it, so a watcher says what it is.
 In an open run nothing makes it say so, and it is then served like any applicant.
+
+Seven simulated members trained 10M floats for 40 steps, with 20 Mbit/s up and 80 ms round trips. Each row has three seeds, run once with checkpoints in one piece and once in stripes.
+
+| Watchers | A step, s | Their models at the end |
+|---|---|---|
+| 0 | 12.2 to 12.7 | |
+| 1 | 11.8 to 12.5, and once 14.0 | a step behind |
+| 5 | 11.8 to 12.5 | one to six behind |
+| 30 | 11.8 to 12.3, and once 14.9 | up to eight behind in three runs, far behind in one, and none had any in two |
+
+The two slow runs were not explained.

@@ -12,6 +12,8 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.succession.changes import changed_credit
 from swarmgrad.node.succession.continuation import _origin
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.parts.debts import Lane, Source
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import credit
 from swarmgrad.protocol.step.proofs import Proofs
 from swarmgrad.protocol.types import bitmap
@@ -53,6 +55,17 @@ def test_a_slice_earns_by_the_batch_that_its_author_signed_for():
         if bitmap.contains(result.contributors, 6)
     ]
     assert len(set(used)) > 1 and earned(swarm.checker.view.state)[0][6] == pytest.approx(sum(used))
+
+
+def test_a_debt_earns_by_the_batch_from_which_it_was_computed():
+    swarm = WatchedSwarm(7)
+    swarm.advance(2)
+    view, work = swarm.checker.view, swarm.checker.blocks[-1].work
+    before, columns = view.state.draft(), len(work.slices)
+    eighth = Source(1, bytes(32), 1, before.training.draw, 1, bytes(32))
+    before.training.lanes = (Lane(columns, {}, {6: dict.fromkeys(range(columns), eighth)}, {}),)
+    credit.earn(View(view.run, view.domain, view.verifier, before), after := before.draft(), work)
+    assert earned(after)[0][5:] == [3, 2.125]
 
 
 @pytest.mark.parametrize("forgery", ["one more", "twice", "stranger"])
