@@ -52,8 +52,9 @@ def measure(habits: Habits, days: float, calm_steps: int, vanish: float) -> str:
     *steps, rest = nights.gaps(days * habits.day_seconds)
     blocks = swarm.checker.blocks[before:]
     share = (len(steps) * usual + min(rest, usual)) / (days * habits.day_seconds)
+    counted = sum(b.work.share_of(peer) for b in blocks if b.work for peer in range(habits.members))
     return (
-        f"{len(steps)} steps, {share:.0%} of those at {usual:.1f} s; "
+        f"{len(steps)} steps with {counted:.0f} gradients, {share:.0%} of those at {usual:.1f} s; "
         f"longest gap {max([*steps, rest]) / usual:.2f} steps; {len(blocks)} blocks, "
         f"{sum(not (b.interlude or b.state_hash) for b in blocks)} regroup, "
         f"{sum(block.redraw for block in blocks)} redraw"

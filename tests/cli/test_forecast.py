@@ -76,7 +76,7 @@ def test_single_steps_are_foretold_with_their_lines(peers):
 
 
 def test_a_volunteer_is_told_of_the_lines_of_the_expected_swarm(cli, tmp_path, monkeypatch):
-    task, runs = '[task]\nname = "synthetic"\nfloats = 1_000_000\n', []
+    task, runs = '[task]\nname = "synthetic"\nfloats = 1_000_000\n[rules]\nfew_train = false\n', []
     for peers in 8, 100:
         (tmp_path / "run.toml").write_text(f'name = "n"\nsteps = 100\n{task}[expect]\npeers = {peers}\n')
         cli("init", tmp_path / "run.toml", "--home", tmp_path / str(peers), "--address", "127.0.0.1:7433")

@@ -90,9 +90,10 @@ class StandIns:
         stage, ctx, coin = self._stage, self._stage.ctx, self._reports.coin
         leads = (way.standard.lead for way in coin.drawn.values())
         turns = max(leads, default=1 + stage.view.lines.confirming.lead)
+        own = (1 if stage.view.few_train else turns) * ctx.gradient_seconds
         if self._turn or not self._enough_have_reported():
             if awaited and self._due == inf:
-                self._wait(max(ctx.step_seconds, turns * ctx.gradient_seconds))
+                self._wait(max(ctx.step_seconds, own))
         elif coin.drawn:
             # My own machine may be far from most. A coin takes their gradients and a block.
             tossing = ctx.pace.typical("coin", ctx.step_seconds / turns)
@@ -103,7 +104,9 @@ class StandIns:
             usual = stage.elapsed
             if stage.round or stage.view.height > stage.height:
                 # The reports have only now been passed on to me, so I go by my own machine.
-                usual = min(usual, max(turns * ctx.gradient_seconds, stage.marks.get("tiles", usual)))
+                usual = min(
+                    usual, max(own, stage.marks.get("inputs" if stage.view.few_train else "tiles", usual))
+                )
             self._turn = max(usual / turns, TIMER_SLACK_SECONDS)
             trying = any(case.panels for case in stage.view.state.trials.cases.values())
             self._wait(max(usual + usual / sqrt(4 * turns) + trying * self._turn - stage.elapsed, 0))
