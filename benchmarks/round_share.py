@@ -20,7 +20,7 @@ from simulating import simulate
 from wide_area import plan_of
 
 from swarmgrad.node.compute.history import commits
-from swarmgrad.protocol.rules.state import view
+from swarmgrad.protocol.rules.parts import ways
 from swarmgrad.protocol.rules.training import silence
 from swarmgrad.protocol.types.blocks import decode_block
 
@@ -55,7 +55,7 @@ def measure(given: str) -> dict[str, object]:
         attack.settings["one_in"] = setting.one_in
     with ExitStack() as patches:
         if setting.trainers:
-            patches.enter_context(patch.object(view, "trainer_count", lambda *_: setting.trainers))
+            patches.enter_context(patch.object(ways, "trainer_count", lambda *_: setting.trainers))
         if not setting.ring:
             patches.enter_context(patch.object(silence, "owing", lambda *_: set()))
         report, simulation = simulate(plan)

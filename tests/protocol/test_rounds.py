@@ -15,20 +15,18 @@ def lineup(peers, draw=b"", *, unable=(), benched=(), probationers=()):
     count = lines.trainer_count(len(checkers), most_hostile(peers), 32, lines.step_odds(100))
     needed = lines.standards(len(checkers), most_hostile(peers), count, lines.step_odds(100))
     drawn = lines.Lines(lines.draw_ring(grid.place, draw), checkers, *needed)
-    rows, able = {peer: row for peer, (row, _) in grid.place.items()}, grid.place.keys() - {*unable, *benched}
-    return drawn, lines.choose_trainers(drawn, able, (), count, rows), rows
+    return drawn, lines.choose_trainers(drawn, grid.place.keys() - {*unable, *benched}, (), count)
 
 
 @pytest.mark.parametrize(("peers", "count"), [(1, 1), (4, 4), (8, 4), (16, 5), (20, 5), (48, 6), (1800, 32)])
 def test_the_checks_that_a_calm_step_needs_are_spread_evenly(peers, count):
-    drawn, trainers, rows = lineup(peers)
+    drawn, trainers = lineup(peers)
     work = Counter(trainers)
     for trainer in trainers:
         line = list(drawn.line(trainer))
         assert sorted(line) == [peer for peer in range(peers) if peer != trainer]
         work.update(line[: drawn.confirming.lead])
     assert len(trainers) == count and max(work.values()) == lines.turns(peers, count, 100)
-    assert len({rows[peer] for peer in trainers}) >= 0.5 * min(count, len(set(rows.values())))
 
 
 def test_a_step_takes_one_turn_from_six_members_on():
@@ -44,7 +42,7 @@ def test_each_member_trains_about_equally_often_and_a_newcomer_at_once():
 
 
 def test_nobody_can_move_a_line_by_dropping_out():
-    (whole, *_), (thinned, trainers, _) = lineup(100), lineup(100, unable={3, 4, 5}, benched={6})
+    (whole, *_), (thinned, trainers) = lineup(100), lineup(100, unable={3, 4, 5}, benched={6})
     assert len(trainers) == 10 and trainers.isdisjoint({3, 4, 5, 6})
     for trainer in trainers:
         assert list(thinned.line(trainer)) == [p for p in whole.line(trainer) if p not in (3, 4, 5)]

@@ -13,9 +13,8 @@ from swarmgrad.lab.attacks.gradients import Size, drift_direction
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.roles import BadTile
 from swarmgrad.protocol.effects import Send
-from swarmgrad.protocol.jobs import ClipTile, Contribution, Job, Repeat
+from swarmgrad.protocol.jobs import ClipTile, Job
 from swarmgrad.protocol.rules.training.attesters import Attesters
-from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.types.statements import Checked, Statement
 from swarmgrad.tasks.base import Vector
 
@@ -57,14 +56,15 @@ class BideTile(BadTile):
 class Frame(Attack):
     """All allies sign the same false result for each honest author's gradient."""
 
-    def result(self, job: Job[Any], result: Any) -> Any:
-        if (
-            isinstance(job, Repeat)
-            and isinstance(result, Answer | Contribution)
-            and job.spec.peer not in self.allies
-        ):
-            return Answer(derive("framed", result.root))
-        return result
+    def statement(self, statement: Statement) -> Statement:
+        if not isinstance(statement, Checked):
+            return statement
+        results = tuple(
+            told if told.author in self.allies else structs.replace(told, root=derive("framed", told.root))
+            for told in statement.results
+        )
+        self.lied |= results != statement.results
+        return structs.replace(statement, results=results)
 
 
 class Echo(Attack):

@@ -26,11 +26,13 @@ from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.run import MAX_SHARD_BYTES, Run
 
 FOUNDING_BYTES = 20
-"""For each float, as are the next six. journal/memory.md has the measurements."""
+"""For each float, as are the next seven. journal/memory.md has the measurements."""
 VERSIONS_BYTES = 8
 """The next parameters, and a trial's."""
 GRADIENT_BYTES = 4.3
 """A gradient or a round's distance, and its packed form. A small GPU leaves less than that on the host."""
+SUM_BYTES = 4
+"""The sum of a trainer's batches."""
 FLOAT64_BYTES = 16
 """The weights and their gradient in float64."""
 ROUND_BYTES = 12
@@ -78,7 +80,7 @@ def mapped_bytes(run: Run, settings: Settings) -> tuple[int, int]:
 
 def _line_bytes(run: Run, peers: int) -> int:
     """The bundles that a member attests in single steps, beyond the one that a small swarm gives it."""
-    if run.task.has_rounds:
+    if run.task.has_rounds or run.rules.few_train:
         return 0
     further = lines.length(run.rules, peers, run.steps - run.start) - 1
     return ATTESTED_COPIES * further * lines.bundle_bytes(run.calibration.floats, run.precision, peers)
@@ -89,6 +91,7 @@ def memory_needed(run: Run, settings: Settings, peers: int | None = None) -> int
     floats = run.calibration.floats
     computing = ROUND_BYTES if run.task.has_rounds and settings.device == "cpu" else GRADIENT_BYTES
     computing += FLOAT64_BYTES * (run.task.arithmetic == "float64" and settings.device == "cpu")
+    computing += SUM_BYTES * bool(run.rules.few_train and not run.task.has_rounds)
     unmapped = 0 if settings.mapped else _state_bytes(run) + VERSIONS_BYTES * floats + _bundle_bytes(run)
     exchanging = ROUND_EXCHANGE_BYTES if run.task.has_rounds else EXCHANGE_BYTES
     attested = _line_bytes(run, peers or lines.expected_peers(run))

@@ -16,6 +16,7 @@ from swarmgrad.numeric.specs import Precision, TensorSpec
 from swarmgrad.protocol.rules.parts.grid import most_hostile
 from swarmgrad.protocol.rules.parts.lines import turns
 from swarmgrad.protocol.rules.parts.pledges import Account
+from swarmgrad.protocol.rules.parts.ways import Way
 from swarmgrad.protocol.step.coin import PLEDGE_ROUND_TRIPS
 from swarmgrad.protocol.types.run import Rules, TaskSpec
 from swarmgrad.tasks.registry import is_from_scratch
@@ -176,9 +177,8 @@ class Forecast:
         """How many send a vector in a step, and how many gradients or rounds each vector holds."""
         if length > 1:
             return self.trainers(steps), 1
-        unlimited = structs.replace(self.rules, trainers=self.peers)
-        count = lines.trainers(unlimited, self.peers, steps) if self.rules.few_train else self.peers
-        return (count, each) if (each := self.peers // count) > 1 else (self.peers, 1)
+        crews = lines.crews(Way(bool(self.rules.few_train), 0), self.rules, self.peers, steps)
+        return crews if crews.batches > 1 else (self.peers, 1)
 
     def upload_bytes(self, length: int, steps: int, precision: Precision) -> int:
         """A peer sends its input, tiles and slices of that size, and its tile's bundle to each attester.

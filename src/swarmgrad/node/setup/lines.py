@@ -4,7 +4,8 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules.parts import carries
 from swarmgrad.protocol.rules.parts.grid import column_count, committee_count, most_hostile
-from swarmgrad.protocol.rules.parts.lines import standards, step_odds, trainer_count
+from swarmgrad.protocol.rules.parts.lines import standards, step_odds
+from swarmgrad.protocol.rules.parts.ways import Crews, Way
 from swarmgrad.protocol.types.run import Rules, Run
 
 LARGE_SWARM = 1000
@@ -29,9 +30,13 @@ def length(rules: Rules, peers: int, steps: int) -> int:
     return max(1, standards(peers, hostile, peers, step_odds(steps))[0].lead)
 
 
+def crews(way: Way, rules: Rules, peers: int, steps: int) -> Crews:
+    return way.crews(peers, most_hostile(peers, rules.hostile_percent), step_odds(steps))
+
+
 def trainers(rules: Rules, peers: int, steps: int) -> int:
     """In a step of rounds."""
-    return trainer_count(peers, most_hostile(peers, rules.hostile_percent), rules.trainers, step_odds(steps))
+    return crews(Way(False, rules.trainers), rules, peers, steps).trainers
 
 
 def bundle_bytes(floats: int, precision: Precision, peers: int, owners: int = LARGE_SWARM) -> int:

@@ -5,7 +5,7 @@ a random order. It counts once, in some front part of that line, those who got t
 the others by the *lead*. journal/lines.md has the arithmetic.
 """
 
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from fractions import Fraction
 from functools import cache, lru_cache, partial
 from itertools import chain, islice
@@ -155,22 +155,18 @@ def _turns(checkers: int, hostile: int, odds: Fraction, authors: int) -> int:
     return ceil(authors * (1 + standards(checkers, hostile, authors, odds)[0].lead) / max(checkers, 1))
 
 
-def draw_trainers(willing: Sequence[PeerId], count: int, rows: Mapping[PeerId, int]) -> list[PeerId]:
-    """At equal distances in the ring, so that their lines do not meet, and in as many rows as that allows."""
-    size, count = len(willing), min(count, len(willing))
-    firsts = range(size // count if count else 1)
-    choices = ([willing[first + arc * size // count] for arc in range(count)] for first in firsts)
-    return max(choices, key=lambda chosen: len({rows[peer] for peer in chosen}))
-
-
 def choose_trainers(
-    lines: Lines, able: Collection[PeerId], away: Collection[PeerId], count: int, rows: Mapping[PeerId, int]
+    lines: Lines, able: Collection[PeerId], away: Collection[PeerId], count: int
 ) -> frozenset[PeerId]:
-    """Those who are `away` train if too few others can, since they may be running to keep up a quorum."""
+    """At equal distances in the ring, so that their lines do not meet.
+
+    Those who are `away` train if too few others can, since they may be running to keep up a quorum.
+    """
     present = [peer for peer in lines.ring if peer in able and peer not in away]
     chosen = [peer for peer in present if peer not in lines.checkers][: count // NEWCOMER_SHARE]
     regulars, others = [peer for peer in present if peer in lines.regulars], set(present) - lines.regulars
-    for peer in draw_trainers(regulars, count - len(chosen), rows):
+    arcs = min(count - len(chosen), len(regulars))
+    for peer in (regulars[arc * len(regulars) // arcs] for arc in range(arcs)):
         # One that checks nothing takes the place of the member after it, who then heads its line.
         before = next(lines.before(peer), peer)
         chosen.append(before if before in others and before not in chosen else peer)

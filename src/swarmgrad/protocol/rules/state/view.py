@@ -26,9 +26,9 @@ from swarmgrad.protocol.rules.parts.lines import (
     draw_ring,
     standards,
     step_odds,
-    trainer_count,
 )
 from swarmgrad.protocol.rules.parts.pledges import MAX_LOTS, LateLines
+from swarmgrad.protocol.rules.parts.ways import Crews, Way
 from swarmgrad.protocol.rules.state import batches, clock, roll
 from swarmgrad.protocol.rules.state.batches import Picks
 from swarmgrad.protocol.rules.state.leaders import LIVELY_BLOCKS, LeaderOrder, leader_order
@@ -37,7 +37,7 @@ from swarmgrad.protocol.types.amendments import amended
 from swarmgrad.protocol.types.blocks import Certificate, Phase, Signed, require
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId, Run
 from swarmgrad.protocol.types.signing import Domain
-from swarmgrad.protocol.types.statements import MAX_BATCHES, Charge
+from swarmgrad.protocol.types.statements import Charge
 
 MAX_STEP_GAIN = 1.25
 """When a swarm grows at once, its steps are at most this many times the mean of their inputs."""
@@ -263,37 +263,33 @@ class View:
         """Whether this step draws trainers, whose lines do not meet. Otherwise everybody is an author."""
         if cast := self.state.training.cast:
             return cast.batches > 0
-        if self.run.task.has_rounds or not self.run.rules.few_train:
-            return self.run.task.has_rounds
-        present = len(self.grid.voters - self.terms.unfit - self.terms.away)
-        if self.state.membership.redraws:
-            return False  # The draw has been renewed, perhaps since each trainer had a batch that fails.
-        return present >= 2 * trainer_count(present, self.hostile, present, self.odds)
+        present = self.grid.voters - self.terms.unfit - self.terms.away
+        return self._way.draws_trainers(len(present), self.hostile, self.odds)
+
+    @property
+    def _way(self) -> Way:
+        return Way.of(self.run.task, self.run.rules)
+
+    @cached_property
+    def _crews(self) -> Crews:
+        present, way = len(self.grid.voters - self.terms.unfit - self._reserves), self._way
+        count, each = way.crews(present, self.hostile, self.odds)
+        if way.most_rounds and count >= present:
+            # So few all train, and newcomers need rounds to pass their probation.
+            count = min(count + len(self.grid.place) - len(self.grid.voters), way.most_rounds)
+        return Crews(count, each)
 
     @cached_property
     def batches(self) -> int:
-        """In each new gradient. The trainers of a single step share those that all would have computed."""
+        """In each new gradient. A draw may have been renewed since each trainer had a batch that fails."""
         if cast := self.state.training.cast:
             return max(cast.batches, 1)
-        if self.run.task.has_rounds or not self.few_train:
-            return 1
-        return min(max(self._regulars // self.places, 1), MAX_BATCHES)
+        return self._crews.batches if self.few_train and not self.state.membership.redraws else 1
 
     @property
-    def _regulars(self) -> int:
-        return len(self.grid.voters - self.terms.unfit - self._reserves)
-
-    @cached_property
     def places(self) -> int:
         """How many compute a gradient for this step, if as many can."""
-        if not self.few_train:
-            return len(self.grid.place)
-        present = self._regulars
-        most = self.run.rules.trainers if self.run.task.has_rounds else len(self.grid.place)
-        count = trainer_count(present, self.hostile, most, self.odds)
-        # So few all train, and newcomers need rounds to pass their probation.
-        newcomers = len(self.grid.place) - len(self.grid.voters) if count >= present else 0
-        return min(count + newcomers, most)
+        return self._crews.trainers if self.few_train else len(self.grid.place)
 
     @cached_property
     def _reserves(self) -> frozenset[PeerId]:
@@ -363,14 +359,13 @@ class View:
         able = self.grid.place.keys() - self.benched
         if not self.few_train:
             return frozenset(able)
-        rows = {peer: row for peer, (row, _) in self.grid.place.items()}
         kept = self.state.training.cast.authors & able if self.state.training.cast else frozenset()
         # A substitute begins late, and would only hold up a step that can do without it.
         vacant = self.places - len(kept - self.terms.away)
         if 3 * vacant <= self.places or self.state.training.terms:
             return kept
         absent = self.terms.away | self.state.training.excluded
-        return kept | choose_trainers(self.lines, able - kept, absent, vacant, rows)
+        return kept | choose_trainers(self.lines, able - kept, absent, vacant)
 
     @property
     def parts(self) -> int:
