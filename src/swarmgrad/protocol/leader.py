@@ -1,6 +1,5 @@
 """Leading a round: plan the step, and propose a block."""
 
-import os
 from collections import Counter
 from collections.abc import Iterable
 from functools import partial
@@ -193,13 +192,6 @@ class Leader:
         stage, kept = self._stage, self._cell.flowing_plan()
         columns: tuple[TileList, ...] | None = self.planner.plan()
         afresh = self.planner.doubts_residues
-        if columns and "DROP" in os.environ:
-            sure = tuple(part for part in columns[0] if self._cell.referee._reports.confirmed(part[0]))
-            if len(columns[0]) > len(sure) >= stage.view.min_contributors:
-                if (left := 1.1 * stage.marks.get("inputs", stage.elapsed) - stage.elapsed) > 0:
-                    stage.scope.after(left + 0.01, self._cell.referee._on_change)
-                    return
-                columns = (sure,) * len(columns)
         # A hostile predecessor may have named, in a column that I cannot see, a tile that nobody holds.
         if (
             columns

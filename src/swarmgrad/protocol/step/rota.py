@@ -1,8 +1,7 @@
 """Which of each line I expect to do its checks. It is policy, so members need not agree on it."""
 
-import os
 from collections.abc import Iterator
-from itertools import islice, takewhile
+from itertools import islice
 
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.rules.parts.lines import SLOW_ONE_IN
@@ -39,9 +38,6 @@ class Rota:
         front = standard.front(lines.line(author), lambda peer: self.counts_on(peer, author))
         if len(front) < standard.lead:
             return standard.front(lines.line(author), self._is_there)
-        if self._view.few_train and "SPARES" in os.environ:
-            idle = takewhile(lambda peer: peer not in self._view.authors, lines.line(author))
-            front += (p for p in islice(idle, standard.lead + 6) if p not in front and self.counts_on(p, author))
         return front
 
     def _likely(self, peers: Iterator[PeerId]) -> Iterator[PeerId]:

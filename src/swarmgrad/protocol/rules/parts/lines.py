@@ -5,7 +5,6 @@ a random order. It counts once, in some front part of that line, those who got t
 the others by the *lead*. journal/lines.md has the arithmetic.
 """
 
-import os
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from fractions import Fraction
 from functools import cache, lru_cache, partial
@@ -21,7 +20,6 @@ RUN_ODDS = Fraction(2, 10_000)
 """The chance that a wrong gradient ever counts in a whole run. Tiles and slices each have as much again."""
 FEWEST_TRAINERS = 3
 """A step of rounds has as many trainers as can be checked in one turn, but takes more turns to have these."""
-SPARES = int(os.environ.get("SPARES", "0"))
 SLOW_ONE_IN = 4
 """With more slow members than this, a line that passed over them would hardly ever gain its lead."""
 NEWCOMER_SHARE = 4
@@ -154,8 +152,7 @@ def trainer_count(checkers: int, hostile: int, limit: int, odds: Fraction) -> in
 
 
 def _turns(checkers: int, hostile: int, odds: Fraction, authors: int) -> int:
-    standard = standards(checkers, hostile, authors, odds)[0]
-    return ceil(authors * (1 + standard.lead + SPARES * (2 - standard.is_certain)) / max(checkers, 1))
+    return ceil(authors * (1 + standards(checkers, hostile, authors, odds)[0].lead) / max(checkers, 1))
 
 
 def choose_trainers(
