@@ -508,3 +508,12 @@ These await a second reader.
 | `test_rounds.py`: attesters are sent no carry | Deleted | So is the code that it tested |
 | `test_flipped_bits.py`: `assert_no_harm` | Where few train, each part of a slice must be an input that a sound machine computes too | It knew only tiles as parts |
 | `test_interludes.py`: nothing is uploaded twice | It also counts each input that a member gets from any holder | Rounds send no input to an owner |
+
+## After trainers were no longer chosen by rows
+
+These await a second reader. The same seeds now draw other trainers.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_rounds.py`: a large swarm bans the liars | Its three steps for a ban count from the first in which a liar trains | It took for granted that one trains at step 2 |
+| The attack `Frame` | It forges its report, and no longer its job's result | It doubted its own false result and computed again, so a step could end before it had signed anything |

@@ -86,7 +86,9 @@ def test_with_one_checker_such_a_lie_would_count(monkeypatch):
 @pytest.mark.usefixtures("no_second_chance")
 def test_a_large_swarm_keeps_out_lies_and_bans_the_liars():
     swarm = Swarm(48, "sign-flip")
-    swarm.reach(4)
+    swarm.reach(1)
+    assert swarm.run_until(lambda: swarm.checker.view.authors & swarm.hostile, 120 * ROUND_SECONDS)
+    swarm.reach(swarm.checker.view.state.training.step + 3)
     assert not swarm.checker.view.lines.confirming.is_certain and swarm.checker.view.state.membership.banned
     assert not any(work.share_of(peer) for work in swarm.works[1:] for peer in swarm.hostile)
 

@@ -37,6 +37,24 @@ def test_steps_take_one_turn_again_once_the_silent_are_out():
     assert swarm.advance(4) < 4 * 1.4 * 5
 
 
+def test_a_spare_checker_saves_the_turn_that_a_crash_would_cost():
+    swarm = WatchedSwarm(16, gradient=10, options=ROUNDS, rules={"trainers": 4})
+    swarm.advance(1)
+    calm, view = swarm.advance(1), swarm.checker.view
+    swarm.wait(8)
+    swarm.crash(swarm.hosts[gone := next(view.lines.line(min(view.authors)))])
+    assert 8 + swarm.advance(1) < calm / 0.85
+    assert swarm.checker.view.state.training.silences.keys() == {gone}
+
+
+def test_lines_get_spares_only_while_most_leaders_miss_checkers():
+    view, counts = WatchedSwarm(100, options=ROUNDS).checker.view, []
+    for missed in 9, 0, 9, 1, 9, 0, 0, 0:
+        view = after_step(view, sorted(silence.owing(view, view.authors))[:missed])
+        counts.append(view.places)
+    assert counts == [9, 9, 9, 8, 7, 8, 8, 9]
+
+
 def after_step(view, named):
     """As if a block had committed a step in which all of the step's rounds were confirmed."""
     state = view.state.draft()

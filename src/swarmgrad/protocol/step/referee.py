@@ -90,7 +90,7 @@ class Referee:
         silent = silence.owing(self._stage.view, roots)
         if self._stage.view.few_train:
             failing = (a for a, told in self._reports.words.items() if told.get(b"") and a not in roots)
-            silent -= self._reports.checking.union(self._words(), failing)
+            silent -= self._reports.checking.union(self._words(), failing, self._stand_ins.excused)
         else:
             silent &= self._stand_ins.shirkers if silent else set()
         refuted = Refuted(accusations) if wrong else None

@@ -1,10 +1,11 @@
 """Which of each line I expect to do its checks. It is policy, so members need not agree on it."""
 
 from collections.abc import Iterator
-from itertools import islice
+from functools import cached_property
+from itertools import islice, takewhile
 
 from swarmgrad.protocol.consensus.stage import Stage
-from swarmgrad.protocol.rules.parts.lines import SLOW_ONE_IN
+from swarmgrad.protocol.rules.parts.lines import MOST_SPARES, SLOW_ONE_IN
 from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 
@@ -38,7 +39,17 @@ class Rota:
         front = standard.front(lines.line(author), lambda peer: self.counts_on(peer, author))
         if len(front) < standard.lead:
             return standard.front(lines.line(author), self._is_there)
+        if self._view.few_train:
+            near = islice(lines.line(author), author not in lines.regulars, standard.length(MOST_SPARES))
+            spares = takewhile(lambda peer: peer not in self._heads, near)
+            front += (peer for peer in spares if peer not in front and self.counts_on(peer, author))
         return front
+
+    @cached_property
+    def _heads(self) -> set[PeerId]:
+        """The first regular of each trainer's part of the ring."""
+        lines = self._lines
+        return {a if a in lines.regulars else next(lines.line(a), a) for a in self._view.authors}
 
     def _likely(self, peers: Iterator[PeerId]) -> Iterator[PeerId]:
         """Beyond a mesh, a member that I never hear may only be too far away to get into certificates."""

@@ -69,6 +69,14 @@ class StandIns:
                 found |= front - reports.backers(author, root).keys()
         return found
 
+    @property
+    def excused(self) -> Set[PeerId]:
+        """Checkers that spares may only have overtaken, since they are there and not yet overdue."""
+        stage = self._stage
+        if stage.elapsed > SLOWER * max(stage.ctx.gradient_seconds, stage.marks.get("inputs", 0)):
+            return set()
+        return set().union(*Rota(stage, self._reports.coin).fronts().values())
+
     def _wait(self, seconds: float) -> None:
         ctx = self._stage.ctx
         if (due := ctx.now + JITTER_SECONDS + ctx.round_trip_seconds + seconds) < self._due:

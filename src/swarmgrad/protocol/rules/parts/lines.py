@@ -20,6 +20,8 @@ RUN_ODDS = Fraction(2, 10_000)
 """The chance that a wrong gradient ever counts in a whole run. Tiles and slices each have as much again."""
 FEWEST_TRAINERS = 3
 """A step of rounds has as many trainers as can be checked in one turn, but takes more turns to have these."""
+MOST_SPARES = 2
+"""Members who would be idle check as spares, until each line can do without so many."""
 SLOW_ONE_IN = 4
 """With more slow members than this, a line that passed over them would hardly ever gain its lead."""
 NEWCOMER_SHARE = 4
@@ -49,6 +51,10 @@ class Standard(NamedTuple):
     def is_certain(self) -> bool:
         """Whether no lie can count, however the draws fall."""
         return self.lead == self.certain
+
+    def length(self, missing: int) -> int:
+        """Of the front that decides although so many of it give no result."""
+        return min(self.lead + 2 * missing, self.certain + missing)
 
     def is_met(self, line: Iterable[PeerId], signers: Collection[PeerId]) -> bool:
         """`signers` are of the line."""
@@ -143,12 +149,14 @@ def draw_ring(peers: Iterable[PeerId], draw: bytes) -> list[PeerId]:
 
 
 @cache
-def trainer_count(checkers: int, hostile: int, limit: int, odds: Fraction) -> int:
-    """How many train in a step of a run of rounds, on the ledger and in every forecast."""
+def trainer_count(checkers: int, hostile: int, limit: int, odds: Fraction, spares: int = 0) -> int:
+    """The most whose lines do not meet, and can each do without so many of their checkers."""
     most = max(min(limit, checkers), 1)
     busiest = partial(_turns, checkers, hostile, odds)
     allowed = busiest(min(FEWEST_TRAINERS, most))
-    return max(count for count in range(1, most + 1) if busiest(count) <= allowed)
+    count = max(count for count in range(1, most + 1) if busiest(count) <= allowed)
+    roomy = checkers // (1 + standards(checkers, hostile, count, odds)[0].length(spares))
+    return min(count, max(roomy, FEWEST_TRAINERS)) if spares else count
 
 
 def _turns(checkers: int, hostile: int, odds: Fraction, authors: int) -> int:

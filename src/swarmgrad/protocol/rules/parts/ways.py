@@ -26,11 +26,13 @@ class Way(NamedTuple):
     def of(cls, task: TaskSpec, rules: Rules) -> Self:
         return cls(False, rules.trainers) if task.has_rounds else cls(bool(rules.few_train), 0)
 
-    def crews(self, members: int, hostile: int, odds: Fraction) -> Crews:
+    def crews(self, members: int, hostile: int, odds: Fraction, spares: int = 0) -> Crews:
         """Single steps never hold more batches than there are members."""
         if self.most_rounds:
-            return Crews(trainer_count(members, hostile, self.most_rounds, odds), 1)
-        count = trainer_count(members, hostile, members, odds) if self.shares_lines else max(members, 1)
+            return Crews(trainer_count(members, hostile, self.most_rounds, odds, spares), 1)
+        if not self.shares_lines:
+            return Crews(members, 1)
+        count = trainer_count(members, hostile, members, odds, spares)
         return Crews(count, min(max(members // count, 1), MAX_BATCHES))
 
     def draws_trainers(self, members: int, hostile: int, odds: Fraction) -> bool:

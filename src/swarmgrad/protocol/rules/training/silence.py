@@ -63,6 +63,7 @@ def note(view: View, state: State, work: Work, confirmed: Iterable[PeerId]) -> N
             records[peer] = Silence(strikes, until, since)
     if not view.few_train:
         return
+    training.misses = (*training.misses[1:], len(named))
     known = state.height - (0 if view.lines.overruling.is_certain else NOTICE_BLOCKS)
     slow = _slow(view, state)
     training.slow = slow if SLOW_ONE_IN * len(slow) <= len(view.lines.checkers) else set()
