@@ -190,5 +190,5 @@ class StandIns:
                 asked=called | self._owing(author, self._fronts.get(author, ())),
                 reliable={p for p in self._owing(author, line) - unreliable if rota.counts_on(p, author)},
                 last_resort=self._owing(author, line[:reach]),
-                contested=doubted or not unreliable.isdisjoint(called),
+                contested=doubted or self._stage.view.few_train or not unreliable.isdisjoint(called),
             )
