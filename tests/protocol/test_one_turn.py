@@ -47,12 +47,15 @@ def test_a_spare_checker_saves_the_turn_that_a_crash_would_cost():
     assert swarm.checker.view.state.training.silences.keys() == {gone}
 
 
-def test_lines_get_spares_only_while_most_leaders_miss_checkers():
+def test_fewer_train_only_while_checkers_keep_going():
     view, counts = WatchedSwarm(100, options=ROUNDS).checker.view, []
-    for missed in 9, 0, 9, 1, 9, 0, 0, 0:
-        view = after_step(view, sorted(silence.owing(view, view.authors))[:missed])
-        counts.append(view.places)
-    assert counts == [9, 9, 9, 8, 7, 8, 8, 9]
+    for gone in 1, 2, 2, 2, 0, 0, 0, 0, 0:
+        state = view.state.draft()
+        state.membership.away = set(range(gone))
+        silence.note(view, state, Work((), (), b""), view.authors)
+        state.membership.away = set()
+        counts.append((view := with_fields(view, state=state)).places)
+    assert counts == [9, 8, 8, 7, 8, 8, 8, 9, 9]
 
 
 def after_step(view, named):

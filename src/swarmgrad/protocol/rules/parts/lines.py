@@ -20,7 +20,9 @@ RUN_ODDS = Fraction(2, 10_000)
 """The chance that a wrong gradient ever counts in a whole run. Tiles and slices each have as much again."""
 FEWEST_TRAINERS = 3
 """A step of rounds has as many trainers as can be checked in one turn, but takes more turns to have these."""
-MOST_SPARES = 2
+SPARES_AT = 0.4, 1.2
+"""If so many checkers go in a usual step, fewer train, so that each line can lose one, or two."""
+MOST_SPARES = len(SPARES_AT)
 """Members who would be idle check as spares, until each line can do without so many."""
 SLOW_ONE_IN = 4
 """With more slow members than this, a line that passed over them would hardly ever gain its lead."""

@@ -256,8 +256,8 @@ class Training(_Part, kw_only=True):
     """Those who therefore neither train nor stand near the front of a line at this step."""
     slow: set[PeerId] = set()
     """In a run of rounds, those who train but stand at the end of every line."""
-    misses: tuple[int, ...] = (0,) * 5
-    """How many were named as silent in each of the last steps."""
+    turnover: float = 0.0
+    """How many checkers have lately gone in the course of a step."""
     speeds: Speeds = Speeds()
     turnout: float = 0.0
     """How many inputs a slice has lately had."""

@@ -6,7 +6,6 @@ from fractions import Fraction
 from functools import cached_property, lru_cache
 from itertools import compress, count
 from operator import attrgetter
-from statistics import median_low
 from typing import cast
 
 from msgspec.structs import replace
@@ -21,7 +20,7 @@ from swarmgrad.protocol.rules.parts.debts import Dues
 from swarmgrad.protocol.rules.parts.exchange import Terms
 from swarmgrad.protocol.rules.parts.grid import Grid, Layout, grid_of, quorum, tolerated
 from swarmgrad.protocol.rules.parts.lines import (
-    MOST_SPARES,
+    SPARES_AT,
     Lines,
     Standard,
     choose_trainers,
@@ -275,8 +274,7 @@ class View:
     @cached_property
     def _crews(self) -> Crews:
         present, way = len(self.grid.voters - self.terms.unfit - self._reserves), self._way
-        # A median, since a hostile leader may name anybody. Of three misses, two often share a line.
-        spares = min((median_low(self.state.training.misses) + 1) // 2, MOST_SPARES)
+        spares = sum(self.state.training.turnover >= least for least in SPARES_AT)
         count, each = way.crews(present, self.hostile, self.odds, spares)
         if way.most_rounds and count >= present:
             # So few all train, and newcomers need rounds to pass their probation.

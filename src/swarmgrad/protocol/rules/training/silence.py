@@ -18,6 +18,8 @@ STRIKE = 3
 """A miss counts so much, and each duty that is done takes off one. So the lies of 15% of leaders fade."""
 FIRST_STEPS, GROWTH, LONGEST_STEPS = 8, 16, 1024
 """The time out grows with each miss in a row."""
+TURNOVER_STEPS = 4
+"""Departures are averaged over about so many steps, and one step adds at most one to the average."""
 NOTICE_BLOCKS = 12
 """An honest leader comes within so many. Until then the hostile may know the draw, and could pick a line."""
 
@@ -63,7 +65,8 @@ def note(view: View, state: State, work: Work, confirmed: Iterable[PeerId]) -> N
             records[peer] = Silence(strikes, until, since)
     if not view.few_train:
         return
-    training.misses = (*training.misses[1:], len(named))
+    gone = len(view.lines.regulars - (view.grid.voters - state.membership.away) - state.membership.banned)
+    training.turnover += (min(gone, TURNOVER_STEPS) - training.turnover) / TURNOVER_STEPS
     known = state.height - (0 if view.lines.overruling.is_certain else NOTICE_BLOCKS)
     slow = _slow(view, state)
     training.slow = slow if SLOW_ONE_IN * len(slow) <= len(view.lines.checkers) else set()
