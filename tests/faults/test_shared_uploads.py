@@ -11,7 +11,7 @@ from swarmgrad.lab.shift import shifts
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts.debts import endings
-from swarmgrad.protocol.rules.training import confirmations
+from swarmgrad.protocol.rules.training import confirmations, gradients
 from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Piece
@@ -103,6 +103,11 @@ def test_a_leader_that_leaves_a_gradient_out_only_delays_its_batches(monkeypatch
     draws = (then.dues.batch(p).draw for then, work in works for p in then.authors if work.share_of(p))
     used = Counter(ending for draw in draws for ending in endings(draw))
     assert [used[ending] for ending in endings(view.dues.batch(victim).draw)] == [1] * view.batches
+    swarm.advance(60)
+    works = simulated_records(swarm).works()
+    specs = (gradients.due(v, peer, b"") for v, work in works for peer in v.authors if work.share_of(peer))
+    used = Counter(seed for spec in specs for seed in spec.batch_seeds)
+    assert [used[seed] for seed in gradients.due(view, victim, b"").batch_seeds] == [1] * 4
 
 
 def test_no_step_may_hold_a_part_of_a_gradient():

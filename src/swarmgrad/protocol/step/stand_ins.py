@@ -71,11 +71,9 @@ class StandIns:
 
     @property
     def excused(self) -> Set[PeerId]:
-        """Checkers that spares may only have overtaken, since they are there and not yet overdue."""
-        stage = self._stage
-        if stage.elapsed > SLOWER * max(stage.ctx.gradient_seconds, stage.marks.get("inputs", 0)):
-            return set()
-        return set().union(*Rota(stage, self._reports.coin).fronts().values())
+        """Checkers that spares may only have overtaken, since they are there and nobody had to stand in."""
+        fronts, called = Rota(self._stage, self._reports.coin).fronts(), self._reports.called
+        return set() if called else set().union(*fronts.values())
 
     def _wait(self, seconds: float) -> None:
         ctx = self._stage.ctx

@@ -26,14 +26,15 @@ class Way(NamedTuple):
     def of(cls, task: TaskSpec, rules: Rules) -> Self:
         return cls(False, rules.trainers) if task.has_rounds else cls(bool(rules.few_train), 0)
 
-    def crews(self, members: int, hostile: int, odds: Fraction, spares: int = 0) -> Crews:
-        """Single steps never hold more batches than there are members."""
+    def crews(self, members: int, hostile: int, odds: Fraction, spares: int = 0, reserves: int = 0) -> Crews:
+        """A single step holds about as many batches as `members`, and no more than with the `reserves`."""
         if self.most_rounds:
             return Crews(trainer_count(members, hostile, self.most_rounds, odds, spares), 1)
         if not self.shares_lines:
             return Crews(members, 1)
         count = trainer_count(members, hostile, members, odds, spares)
-        return Crews(count, min(max(members // count, 1), MAX_BATCHES))
+        each = min((members + count // 2) // count, (members + reserves) // count, MAX_BATCHES)
+        return Crews(count, max(each, 1))
 
     def draws_trainers(self, members: int, hostile: int, odds: Fraction) -> bool:
         return bool(self.most_rounds) or self.crews(members, hostile, odds).batches > 1

@@ -275,7 +275,8 @@ class View:
     def _crews(self) -> Crews:
         present, way = len(self.grid.voters - self.terms.unfit - self._reserves), self._way
         spares = sum(self.state.training.turnover >= least for least in SPARES_AT)
-        count, each = way.crews(present, self.hostile, self.odds, spares)
+        reserves = len(self.grid.voters - self.terms.unfit - self.terms.away) - present
+        count, each = way.crews(present, self.hostile, self.odds, spares, reserves)
         if way.most_rounds and count >= present:
             # So few all train, and newcomers need rounds to pass their probation.
             count = min(count + len(self.grid.place) - len(self.grid.voters), way.most_rounds)
