@@ -11,6 +11,7 @@ from swarmgrad.lab.schedules import ENDLESS
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.setup import lines as planning
 from swarmgrad.protocol.rules.parts.lines import capture
+from swarmgrad.protocol.rules.state.state import Silence
 from swarmgrad.protocol.rules.training import silence
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Work
@@ -58,10 +59,21 @@ def test_fewer_train_only_while_checkers_keep_going():
     assert counts == [9, 8, 8, 7, 8, 8, 8, 9, 9]
 
 
+def test_a_member_that_is_out_for_long_still_trains():
+    view, turns = WatchedSwarm(8, options=ROUNDS).checker.view, 0
+    while view.state.training.silences.get(0, Silence(0, 0, 0)).until < 128:
+        view = after_step(view, silence.owing(view, view.authors) & {0})
+    for _ in range(100):
+        view = after_step(view, ())
+        turns += 0 in view.authors
+    assert view.state.training.excluded == {0} and 0 < turns <= 25
+
+
 def after_step(view, named):
     """As if a block had committed a step in which all of the step's rounds were confirmed."""
     state = view.state.draft()
     state.height, state.training.step = state.height + 1, state.training.step + 1
+    state.training.draw = state.height.to_bytes(16)
     silence.note(view, state, replace(Work((), (), b""), silent=bitmap.pack(named)), view.authors)
     return with_fields(view, state=state)
 

@@ -26,6 +26,8 @@ MOST_SPARES = len(SPARES_AT)
 """Members who would be idle check as spares, until each line can do without so many."""
 SLOW_ONE_IN = 4
 """With more slow members than this, a line that passed over them would hardly ever gain its lead."""
+SILENT_ONE_IN = 4
+"""Those who are out for silence may still train at one step in so many, since they may have recovered."""
 NEWCOMER_SHARE = 4
 """Members on probation train out of turn, in up to one place of so many, since they need rounds to pass."""
 

@@ -253,7 +253,7 @@ class Training(_Part, kw_only=True):
     next_key: Key | None = None
     silences: dict[PeerId, Silence] = {}
     excluded: set[PeerId] = set()
-    """Those who therefore neither train nor stand near the front of a line at this step."""
+    """Those who therefore stand at the end of every line at this step, and seldom train."""
     slow: set[PeerId] = set()
     """In a run of rounds, those who train but stand at the end of every line."""
     turnover: float = 0.0

@@ -20,6 +20,7 @@ from swarmgrad.protocol.rules.parts.debts import Dues
 from swarmgrad.protocol.rules.parts.exchange import Terms
 from swarmgrad.protocol.rules.parts.grid import Grid, Layout, grid_of, quorum, tolerated
 from swarmgrad.protocol.rules.parts.lines import (
+    SILENT_ONE_IN,
     SPARES_AT,
     Lines,
     Standard,
@@ -367,7 +368,8 @@ class View:
         vacant = self.places - len(kept - self.terms.away)
         if 3 * vacant <= self.places or self.state.training.terms:
             return kept
-        absent = self.terms.away | self.state.training.excluded
+        training = self.state.training
+        absent = self.terms.away.union(training.excluded if training.step % SILENT_ONE_IN else ())
         return kept | choose_trainers(self.lines, able - kept, absent, vacant)
 
     @property
