@@ -1,7 +1,9 @@
 """The exchange without tiles, where few train: inputs and slices come from whoever holds them."""
 
 from collections import Counter
+from functools import partial
 
+import numpy as np
 import pytest
 from msgspec import structs
 
@@ -9,9 +11,13 @@ from swarmgrad.errors import Invalid
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.shift import shifts
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol.jobs import Contribution
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts.debts import endings
-from swarmgrad.protocol.rules.training import confirmations, gradients
+from swarmgrad.protocol.rules.training import confirmations, gradients, roots
+from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Piece
@@ -124,3 +130,17 @@ def test_no_step_may_hold_a_part_of_a_gradient():
     forged = structs.replace(block, work=structs.replace(block.work, slices=(thinner, *others)))
     with pytest.raises(Invalid, match="counts only in part"):
         ledger.extend(view, ledger.sealed(view, forged))
+
+
+@pytest.mark.parametrize(("floats", "columns"), [(4096, 5), (3, 5)])
+def test_a_root_allows_only_one_input_for_each_column(floats, columns):
+    """The first has padding, and the second has columns without any piece."""
+    codec, spec = Codec(floats, columns, Precision()), GradientSpec(0, 1, bytes(32), 8, bytes(16))
+    made = Contribution.of(codec, spec, codec.encode(np.ones(floats, np.float32), spec.rounding_key))
+    for column, (blob, path) in enumerate(zip(made.inputs, made.paths, strict=True)):
+        is_input = partial(roots.is_input, codec, 0, made.statement(1, 0), column, path)
+        data = bytes(blob.data)
+        assert is_input(data) and not is_input(data[:-1])
+        assert not any(
+            is_input(data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]) for at in range(blob.size)
+        )

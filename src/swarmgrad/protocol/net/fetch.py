@@ -10,7 +10,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.net.serving import READS_PER_PEER
 from swarmgrad.protocol.net.sources import Sources
-from swarmgrad.protocol.net.uplinks import Uplinks
+from swarmgrad.protocol.net.uplinks import Uplinks, supply
 from swarmgrad.protocol.types.blocks import require
 from swarmgrad.protocol.types.messages import Want
 from swarmgrad.protocol.types.run import PeerId
@@ -284,7 +284,10 @@ class Fetcher:
         return ctx.random.choice(distant) if distant else None
 
     def _has_failed(self, peer: PeerId) -> bool:
-        return self._ctx.suspects(peer) or self._ctx.detector.silence(peer, "fetch") > 0
+        detector = self._ctx.detector
+        return (
+            self._ctx.suspects(peer) or detector.silence(peer, "fetch") + detector.count(supply(peer), 0) > 0
+        )
 
     def _is_responsive(self, peer: PeerId) -> bool:
         return self._ctx.is_lively(peer) and not self._ctx.detector.silence(peer, "fetch")

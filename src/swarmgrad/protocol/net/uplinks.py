@@ -4,6 +4,7 @@ from statistics import median
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.detector import Duty
 from swarmgrad.protocol.types.run import PeerId
 
 SPREAD = 6
@@ -11,6 +12,11 @@ SPREAD = 6
 FIRST_SHARE = 1 / 16
 """Until I have timed a blob, I guess that a gradient's upload takes this share of a step."""
 QUICKEST = 1e-10
+
+
+def supply(peer: PeerId) -> Duty:
+    """To send what I have ordered. It may only lack the blob, so a failure steers nothing but requests."""
+    return Duty(peer, "supply", telling=False)
 
 
 class Uplinks:

@@ -12,11 +12,10 @@ from functools import partial
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
-from swarmgrad.protocol.detector import Duty
 from swarmgrad.protocol.effects import expiry
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.serving import REPEATS
-from swarmgrad.protocol.net.uplinks import Uplinks
+from swarmgrad.protocol.net.uplinks import Uplinks, supply
 from swarmgrad.protocol.step.gather import JITTER_SECONDS
 from swarmgrad.protocol.types.messages import Item, Message, Order, Stock
 from swarmgrad.protocol.types.run import PeerId
@@ -37,10 +36,6 @@ SPARING = 3
 """The dialable are spared by this power of what each must do for those who cannot punch."""
 DISTRUST = 16
 """A source is so many times less likely to be asked for each recent exchange in which it has failed me."""
-
-
-def _supply(peer: PeerId) -> Duty:
-    return Duty(peer, "supply", telling=False)
 
 
 def round_trip(stage: Stage) -> float:
@@ -195,12 +190,12 @@ class Buyer:
         return max(want.deadline - self._ctx.now, 0) if want and want.promised else 0
 
     def blame(self, peer: PeerId) -> None:
-        self._ctx.detector.blame(_supply(peer), self._ctx.exchanges)
+        self._ctx.detector.blame(supply(peer), self._ctx.exchanges)
 
     def _pardon(self, want: _Want, peer: PeerId) -> None:
         if peer in want.blamed:
             want.blamed.remove(peer)
-            self._ctx.detector.clear(_supply(peer), self._ctx.exchanges)
+            self._ctx.detector.clear(supply(peer), self._ctx.exchanges)
 
     def best(self, peers: Iterable[PeerId], count: int) -> list[PeerId]:
         """A draw among the linked of these."""
@@ -282,7 +277,7 @@ class Buyer:
 
     def _merit(self, peer: PeerId) -> float:
         ctx, view = self._ctx, self._stage.view
-        weight = 1 / self._uplinks.of(peer) / DISTRUST ** min(ctx.detector.count(_supply(peer), 0), 3)
+        weight = 1 / self._uplinks.of(peer) / DISTRUST ** min(ctx.detector.count(supply(peer), 0), 3)
         if ctx.suspects(peer) or peer in view.state.training.excluded:
             weight /= DISTRUST
         if peer in view.dialable:
