@@ -65,7 +65,8 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Gradient audit timing](gradient-audit-timing.md) | Audit after one's own gradient, or instead of it? | reversed |
 | [Batch size](batch-size.md) | Who chooses the size of a batch? | changed in part |
 | [Tile audit](tile-audit.md) | One auditor for a tile, or secret chunks? | reversed |
-| [Tile checks](tile-checks.md) | Can wrong tiles be kept out for fewer bytes? | raced, not built |
+| [Tile checks](tile-checks.md) | Can wrong tiles be kept out for fewer bytes? | current |
+| [No owners where few train](direct.md) | Who should send a gradient that a whole line holds? | current |
 | [Evidence and juries](evidence-and-juries.md) | Who may accuse, and what stops a storm of accusations? | changed in part |
 | [Checked rounds](checked-rounds.md) | Who must repeat a round before it counts? | changed in part |
 | [Computing once](computing-once.md) | What must change so that nobody repeats its own work, and no flaky machine is banned? | current |

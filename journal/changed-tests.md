@@ -507,6 +507,7 @@ These await a second reader.
 | `test_rounds.py`: a tile that an ally attests | It runs single steps, with the same seed and assertions | Rounds have no tiles to forge |
 | `test_rounds.py`: attesters are sent no carry | Deleted | So is the code that it tested |
 | `test_flipped_bits.py`: `assert_no_harm` | Where few train, each part of a slice must be an input that a sound machine computes too | It knew only tiles as parts |
+| `tests/promises`: `tile-audit` | A slice without tiles must be, bit for bit, what its archived inputs give | The trial of rounds had nothing left to observe |
 | `test_interludes.py`: nothing is uploaded twice | It also counts each input that a member gets from any holder | Rounds send no input to an owner |
 
 ## After trainers were no longer chosen by rows

@@ -1,6 +1,6 @@
 # Who must repeat a round before it counts?
 
-**Changed in part.** The lines of checkers still hold. A task that is not exact [has no rounds any more](no-inexact-rounds.md), and tiles have [a line of attesters](bugs/allies-attest-wrong-tiles.md) in single steps too.
+**Changed in part.** The lines of checkers still hold. A task that is not exact [has no rounds any more](no-inexact-rounds.md), and rounds have [no tiles](direct.md).
 
 ## The problem
 

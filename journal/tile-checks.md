@@ -1,6 +1,6 @@
 # A cheaper way to keep wrong tiles out
 
-**Status: raced, and not built.** Every tile still goes to a full early line of attesters.
+**Status: built.** Where few train there are [no tiles at all](direct.md). Elsewhere every tile still goes to a full early line of attesters.
 
 ## The problem
 

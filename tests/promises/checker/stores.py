@@ -74,6 +74,13 @@ def archives(swarm: Swarm, history: History) -> list[Verdict]:
                 where = f"step {step.step}, slice {part.column}"
                 for tile in part.tiles:
                     tiles.expect(tile.sound, f"{where} holds a wrong tile by peer {tile.owner}")
+                if not part.tiles:  # Few have trained, and the committee has done the owners' work.
+                    packed = [given.packed for given in part.inputs]
+                    made = step.codec.slice(
+                        part.column, packed, [1] * len(packed), step.view.reaches[part.column],
+                        part.result.recipe, part.carry, divisor=step.view.divisor(len(packed)), parts="input",
+                    )  # fmt: skip
+                    tiles.expect(made.data == part.packed, f"{where} is not what its inputs give")
                 used = step.codec.take(part.column, step.aggregate).astype(np.float64)
                 honest = [given.values for given in part.inputs if given.peer not in history.attackers]
                 mean = np.mean(honest, axis=0, dtype=np.float64)
