@@ -1,6 +1,6 @@
 # The signed state
 
-Seals and parts 1 to 4 are built. Parts 5 to 7 are a design, in the order in which to build it.
+Seals and parts 1 to 4 are built. Parts 5 and 6 were built with [some changes](amendments.md). Part 7 is still a design.
 
 ## The problem
 

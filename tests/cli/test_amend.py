@@ -3,6 +3,8 @@
 import json
 import random
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
@@ -245,3 +247,18 @@ def test_the_file_means_what_it_meant_whatever_init_has_chosen(tmp_path, cli, ta
         file.write_text(file.read_text().replace("6400", "12800"))
         change = read_change(file, reader, draft, 0, print)
     assert change.steps == pytest.approx(2 * home.run().steps, rel=0.25) and change.data is None
+
+
+def test_a_local_swarm_stops_where_an_amendment_ends_it(collective):
+    folder, words = collective.folder / "swarm", "--task synthetic --floats 500 --peers 4 --steps 1000000"
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(collective.succeed, "local", "--dir", folder, *words.split())
+        log = folder / "peers/0/events.jsonl"
+        while not (running.done() or (log.exists() and '"applied"' in log.read_text())):
+            time.sleep(0.1)
+        amend(collective, "--end", name="swarm/peers/0")
+        running.result()
+    assert (
+        json.loads((folder / "report.json").read_text())["steps"]
+        == status(collective, "swarm/peers/1")["steps"]
+    )

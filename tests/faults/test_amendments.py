@@ -24,9 +24,10 @@ from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.rules import ledger, revisions
 from swarmgrad.protocol.rules.membership.membership import deal_odds
 from swarmgrad.protocol.rules.parts.lines import RUN_ODDS
+from swarmgrad.protocol.rules.state import trust
 from swarmgrad.protocol.rules.training import confirmations, gradients
 from swarmgrad.protocol.types.amendments import Change, Data, Motion, Rates
-from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.blocks import encode, require
 from swarmgrad.protocol.types.statements import Amendment, Consent, Release, Resumption
 from swarmgrad.tasks.registry import prepare_task
 
@@ -349,3 +350,24 @@ def test_new_rules_wait_for_enough_voters_and_stop_the_others_at_a_checkpoint(mo
     assert swarm.checker.view.state.revision.applied == 2
     install(swarm.hosts[6:])
     assert swarm.run_until(lambda: swarm.contributed(swarm.hosts[6]), 120)
+
+
+@pytest.mark.parametrize("readable", [True, False])
+def test_a_newcomer_with_old_rules_is_told_even_if_it_cannot_read_the_state(monkeypatch, readable):
+    monkeypatch.setattr(upkeep, "HISTORY_STEPS", 8)
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 8)
+    swarm = WatchedSwarm(4, rules={"checkpoint_steps": 4})
+    monkeypatch.setattr(revisions, "KNOWN", 2)
+    for host in swarm.hosts:
+        host.profile.revision = 2
+    swarm.restart(swarm.hosts)
+    assert swarm.run_until(lambda: all(host.store.first() > 20 for host in swarm.hosts), 300)
+    if not readable:
+        monkeypatch.setattr(trust, "proved", lambda *_: require(False, "malformed"))
+    newcomer = swarm.join(Profile(revision=1))
+    swarm.wait(15)
+    if readable:
+        assert newcomer.stop.turn is Turn.OUTDATED
+    else:
+        assert "install the latest" in swarm.noted("paused", newcomer)[-1]["reason"]
+    assert len(swarm.checker.view.state.membership.members) == 4

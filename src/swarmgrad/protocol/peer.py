@@ -428,6 +428,7 @@ class Peer:
         mine, served = self.ctx.view.height, self.ctx.serves(sender)
         self._sync.hear(sender, status.height, chosen=sender in self._neighbourhood.wanted)
         self._snapshots.hear(sender, status)
+        self._stance.hear(sender, status.revision)
         self._rivals.on_status(sender, status, self._chain.last)
         if status.mode == "hello" and not status.model_step:
             self._server.lacks_model(sender)
@@ -457,6 +458,7 @@ class Peer:
 
     def _status(self) -> wire.Status:
         status, model = self._height.status() if self._height else self._idle_status(), self.replica.model
+        status = replace(status, revision=self.ctx.view.state.revision.number)
         return replace(status, saved_height=self._sync.saved_height, model_step=model.step if model else 0)
 
     def _idle_status(self) -> wire.Status:
@@ -788,6 +790,7 @@ class Peer:
         complaint = self._snapshots.complaint or self._chain.complaint or self.recovery.complaint
         if (awaited := self._awaited_anchor) and ctx.links and not self._snapshots.complaint:
             complaint = f"my invitation names block {awaited:,}, and no peer has sent me the ledger that far"
+        complaint = self._stance.complaint or complaint
         self._neighbourhood.watch(complaint, self._status_poll, counting=self._departures.counting)
         if self._neighbourhood.stalled or self._height is None or self._height.stage.settled:
             self._sync.say("ask" if self._height else "follow", ctx.some_links(1))

@@ -200,7 +200,7 @@ class Launcher:
     def _has_finished(self, number: int) -> bool:
         lives = self.trace.lives[number]
         current = bool(lives) and lives[-1].started >= self._launched
-        return current and lives[-1].finished_step >= self.swarm.plan.steps
+        return current and lives[-1].finished
 
     def _is_over(self) -> bool:
         swarm, silence = self.swarm, time.time() - self._stirred

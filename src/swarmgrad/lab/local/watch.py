@@ -46,7 +46,7 @@ class Life:
     last_heard: float
     first_applied: Event | None = None
     last_applied: Event | None = None
-    finished_step: int = 0
+    finished: bool = False
 
 
 @dataclass
@@ -86,7 +86,7 @@ class Trace:
             lives.append(Life(event["time"], event["time"]))
         lives[-1].last_heard = event["time"]
         if name == "finished":
-            lives[-1].finished_step = event["step"]
+            lives[-1].finished = True
         if number in self.attackers:
             return
         match name:

@@ -8,6 +8,7 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.state.state import Amendments
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Amendment, Consent, Release, Resumption, Statement
 
 DESERTED_SECONDS = 3600.0
@@ -26,6 +27,20 @@ class Stance:
         self._waiting = ctx.forever.child()
         self._waited = False
         """The organizer's answer to those who want to resume is due, or overdue if I am not it."""
+        self._ahead: set[PeerId] = set()
+        """Links that say that the run has rules which I do not know."""
+
+    def hear(self, peer: PeerId, revision: int) -> None:
+        self._ahead.discard(peer)
+        if revision > self._ctx.options.revision:
+            self._ahead = self._ahead & self._ctx.links | {peer}
+
+    @property
+    def complaint(self) -> str:
+        """They may all lie, so this only explains a wait."""
+        if self._ahead and 2 * len(self._ahead & self._ctx.links) > len(self._ctx.links):
+            return "other peers say that the run has new rules: install the latest swarmgrad, and join again"
+        return ""
 
     def wish(self, wishes: fx.Wishes) -> None:
         self._wishes = wishes

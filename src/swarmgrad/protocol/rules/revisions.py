@@ -1,7 +1,8 @@
 """How a run goes over to a later release's rules, which `State.revision` numbers.
 
 To change a rule, raise `KNOWN`, and let the rule ask the state for its revision. If the state itself must
-change, add a function to `UPGRADES`.
+change, add a function to `UPGRADES`. Until then seals must stay as the last release makes them, so a new
+field is `msgspec.UNSET`, and no record or message may have a new form.
 """
 
 from collections import Counter

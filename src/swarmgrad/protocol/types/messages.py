@@ -258,6 +258,8 @@ class Status(Record, tag="status", frozen=True):
     saved_height: Count = 0
     """The last block on my disk."""
     model_step: Count = 0
+    revision: Count = 1
+    """Of my ledger's rules. An older release may be unable to read anything else that says so."""
 
 
 class Poll(Statement, frozen=True):
