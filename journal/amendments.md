@@ -50,7 +50,7 @@ One run each, on a busy machine.
 |---|---|
 | From proposal to effect, simulated, 7, 40 and 250 peers | 4, 3 and 4 steps. A consent takes 130 bytes, and a block 128 of them |
 | New text for DistilGPT2, two real peers | the command took 18 s. The first step on it took 2.2 s, and the others 0.6 s |
-@@RESULTS@@
+| Seven real peers, 14 amendments of which 7 of data and 3 with a pause, 35 kills just after them, 2 restores, and a newcomer from a snapshot | all took effect. All eight ended at step 1,386 with one model, verified and exported it, and nobody was accused. A command took 1.4 to 4 s |
 
 ## Revisions of the rules
 

@@ -8,7 +8,7 @@ probation, and the end of an epoch. A second copy of the reader would have taken
 
 **Frozen.** Format 4's reader decoded the run file with today's `Run`, and so followed `Run.checks_rounds`, which has since lost its meaning. The ledgers' readers now have their own
 records, and import-linter refuses any import of `protocol`, `numeric` or `tasks` from them. Each format's `folder` and `successor` are the bridge to today's types.
-For formats 4 and 5 the bridge still decodes the run file as today's `Run`, and replays packs with today's optimizer, since both have only gained fields.
+For formats 4 and 5 the bridge still decodes the run file as today's `Run`, and replays packs with today's optimizer, which has the same arithmetic. It drops the rules that are gone, and a run that had a tolerance gets plain arithmetic.
 A copy of those would be a second C extension. The tests export each released folder and compare the bytes, so whoever changes either has to extend the bridge.
 
 **How it was checked.** `tests/migration/shadow.py` has the reader follow each valid block of a release's own simulated tests, and compares 26 or more parts of the state after each.
@@ -34,6 +34,21 @@ No block of those tests voids invitations by number, so that rule was compared [
 
 **Seats.** Three real peers that all stopped with `--steps 45` had left by step 46, and still took step 47 together. The successor counted all as absent and seated one, which waited for `--moved`
 while the other two ran. None of the stored folders of `swarmgrad local` had shown that. Leavers now keep their seats if the others are no quorum without them.
+
+## What format 6 holds besides
+
+Beside [seals](signed-state.md), these are new since format 5 and late enough that no stored folder has them. The last column is what a migrated run starts with.
+
+| For | Run file | Blocks and statements | State | After a migration |
+|---|---|---|---|---|
+| [Amendments](amendments.md) | | `Amendment`, `Consent`, `Resumption` | `amendments` | none |
+| Later rules | `revision` | `Release` | `revision` | 1, so that members with different releases found one run |
+| Earlier invitations | `Origin.passes` | | `inherited_invitations` | those of formats 4 and 5 |
+| Sign-up keys and watchers | | `Invitation.delegation` and `.watching`, `Invitations.revoked` | `delegates` | none |
+| Credit and teams | `Origin.checked`, `.names`, `.teams` | `Work.checks`, `Presence.team` | `checked`, `teams` | credit is counted from the old blocks |
+| Few trainers | `Rules.few_train` | a draw names up to 32 batches, and a recipe without weights is of inputs | `Cast.batches`, `Lane.left`, `Pick.misses`, `turnover` | not set |
+| Late lines | | `Call.rivals`, and `Work.silent` in single steps | more in `Account`, `Lot`, `Pledges` and `Cast` | empty |
+| Roots for every task | no `suspend_gap` | no near misses | no `near_misses`; `Gauge.rare` | |
 
 ## An independent test
 

@@ -253,14 +253,12 @@ def streaming(tmp_path, monkeypatch):
     """A swarm that streams its data, and a change to other data."""
     monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
 
-    def start(hostile=(), first_step=1):
+    def start(hostile=(), attack="", first_step=1):
         for seed, batches in enumerate((500, 700)):
             (tmp_path / str(seed)).write_bytes(random.Random(seed).randbytes(2048 * batches))
         profiles = [Profile(), *(Profile(data_bytes=400_000) for _ in range(7))]
         for number in hostile:
-            profiles[number].parts = parts_for(
-                "sign-flip", first_step=first_step, settings={}, allies=hostile
-            )
+            profiles[number].parts = parts_for(attack, first_step=first_step, settings={}, allies=hostile)
         swarm = Simulation(
             profiles, steps=40, rules=Rules(shuffle_batches=16), task="records:make", options={},
             data=[tmp_path / "0"], archive=True,
@@ -299,8 +297,9 @@ def test_each_gradient_is_of_the_data_of_its_step(streaming):
     assert len(set(later.values())) == len(later) > 150 and max(later.values()) > 500
 
 
-def test_a_lie_just_before_new_data_is_judged_by_the_old(streaming):
-    swarm, data = streaming(hostile=[7], first_step=15)
+@pytest.mark.parametrize(("attack", "first_step"), [("sign-flip", 15), ("cry-wolf", 14), ("cry-wolf", 15)])
+def test_work_from_just_before_new_data_is_judged_by_the_old(streaming, attack, first_step):
+    swarm, data = streaming([7], attack, first_step)
     swarm.wish(swarm.hosts[0], motion=Motion(1, encode(Change(data=data)), at=15))
     assert swarm.run_until(lambda: swarm.checker.view.state.training.step == 40, 300)
     state = swarm.checker.view.state
