@@ -518,4 +518,3 @@ These await a second reader. The same seeds now draw other trainers.
 |---|---|---|
 | `test_rounds.py`: a large swarm bans the liars | Its three steps for a ban count from the first in which a liar trains | It took for granted that one trains at step 2 |
 | The attack `Frame` | It forges its report, and no longer its job's result | It doubted its own false result and computed again, so a step could end before it had signed anything |
-| `test_shared_uploads.py`: a gradient that is left out | Each of its batches must count once, whoever trains on it | They now pass to the next trainers |

@@ -1,0 +1,78 @@
+"""How far can trainers and leaders who only leave out true gradients shift a step in which few train?
+
+    python journal/crews_steering.py PEERS STEPS calm|batches|rounding [ATTEMPTS]
+
+They go by how a gradient's batches lean, or only its rounding error. The unit is that of benchmarks/steering.py.
+"""
+
+import sys
+from unittest.mock import patch
+
+import numpy as np
+
+from swarmgrad.lab.attacks import drift_direction
+from swarmgrad.lab.steering import allies_among
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.jobs import Apply
+from swarmgrad.protocol.rules.state import batches
+from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.step.intake import Intake
+from swarmgrad.protocol.step.planner import Planner
+
+peers, steps, tactic = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3]
+swarm = WatchedSwarm(peers, rules={"few_train": True}, options={"floats": 1024, "noise": 1e6})
+allies, direction, start = allies_among(peers), drift_direction(swarm.run), swarm.task.initial().copy()
+contributed, plan = Intake.contributed, Planner.plan
+views, shifts, drawn = {}, [], {}
+
+
+def lean(view, peer):
+    spec, codec = gradients.due(view, peer, b""), view.codec()
+    true = swarm.task.mean(start, spec.batch_seeds, spec.effort, spec.step)
+    if tactic != "rounding":
+        return float(true @ direction) * (tactic == "batches")
+    packed = enumerate(codec.encode(true, spec.rounding_key))
+    return (
+        sum(codec.decode("input", c, own) @ codec.take(c, direction) for c, own in packed) - true @ direction
+    )
+
+
+def withhold(intake, own):
+    ctx = intake._stage.ctx
+    contributed(intake, None if own and ctx.me in allies and lean(intake._stage.view, ctx.me) < 0 else own)
+
+
+def pick(planner):
+    columns, view = plan(planner), planner._stage.view
+    if not columns or planner._stage.ctx.me not in allies:
+        return columns
+    ranked = sorted(((lean(view, part[0]), part) for part in columns[0]), reverse=True)
+    kept = (part for place, (worth, part) in enumerate(ranked) if worth >= 0 or place < view.min_contributors)
+    return (tuple(sorted(kept)),) * len(columns)
+
+
+def watch(host, effect):
+    """New batches have a mean of zero and are most of the noise, so their lean is taken off."""
+    if host.number:
+        return
+    views[host.peer.ctx.view.state.training.step + 1] = host.peer.ctx.view
+    if isinstance(job := getattr(effect, "job", None), Apply):
+        view = views.pop(job.step)
+        step = view.codec().aggregate(
+            [host.store.read(name).data for name in job.work.digests], job.work.radii
+        )
+        seeds = [seed for peer in view.authors for seed in gradients.due(view, peer, b"").batch_seeds]
+        new = {s: float(swarm.task.gradient(start, s, 1) @ direction) for s in seeds if s not in drawn}
+        drawn.update(new)
+        shifts.append(float(step @ direction) - sum(new.values()) / len(seeds))
+
+
+swarm.observers.append(watch)
+with (
+    patch.object(Intake, "contributed", withhold),
+    patch.object(Planner, "plan", pick),
+    patch.object(batches, "ATTEMPTS", int(sys.argv[4]) if sys.argv[4:] else batches.ATTEMPTS),
+):
+    swarm.advance(steps, seconds=1e6)
+means = [part.mean() / np.std(list(drawn.values())) for part in np.array_split(np.array(shifts[20:]), 8)]
+print(*sys.argv[1:], f"{np.mean(means):+.3f} +- {np.std(means, ddof=1) / 8**0.5:.3f}")
