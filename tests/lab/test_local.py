@@ -144,6 +144,14 @@ def test_a_killed_and_a_frozen_peer_do_not_stop_the_run(lab):
     assert not is_alive(frozen)
 
 
+def test_few_train_on_slow_links_and_goodput_counts_their_honest_batches(lab):
+    scenario = "[[peer]]\nupload_mbit = 4\n[[event]]\naction = 'restart'\nnumber = 1\nstep = 4"
+    size = "--task", "synthetic", "--floats", 50_000, "--peers", 8, "--steps", 16
+    report = lab.run(*size, "--attack", "sign-flip:1", scenario=scenario)
+    assert lab.home(0).run().rules.few_train and report["steps"] == 16
+    assert 6 <= max(report["honest_gradients"]) <= 8
+
+
 def test_an_attacker_is_banned(lab):
     report = lab.run(*SMALL, "--peers", 7, "--steps", 60, "--attack", "sign-flip:1")
     assert report["attackers"] == report["banned"] == [6]

@@ -13,6 +13,7 @@ from swarmgrad.protocol import jobs
 from swarmgrad.protocol.containment import Damaged, Failed
 from swarmgrad.protocol.disputes.exhibits import Exhibits
 from swarmgrad.protocol.net.serving import Server
+from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.trials import claims, evidence
 from swarmgrad.protocol.sync.replica import Replica
 from swarmgrad.protocol.types.messages import Want
@@ -34,6 +35,15 @@ def test_the_simulator_hides_no_error_that_a_peer_would_survive(monkeypatch):
     monkeypatch.setattr(Server, "want", fail)
     with pytest.raises(IndexError):
         swarm.feed(swarm.hosts[0], fx.Received(1, Want(bytes(32))))
+
+
+def test_a_leader_that_cannot_seal_its_block_does_not_try_for_ever(monkeypatch):
+    swarm, tries = WatchedSwarm(7), iter(range(100))
+    monkeypatch.setattr(
+        ledger, "sealed", lambda *_, **__: fail() if next(tries) < 99 else pytest.fail("it spins")
+    )
+    with pytest.raises(IndexError):
+        swarm.advance(1)
 
 
 def test_a_message_that_raises_an_error_is_logged_once_and_the_peer_goes_on(monkeypatch):
