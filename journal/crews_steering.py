@@ -2,7 +2,8 @@
 
     python journal/crews_steering.py PEERS STEPS calm|batches|rounding [ATTEMPTS]
 
-They go by how a gradient's batches lean, or only its rounding error. The unit is that of benchmarks/steering.py.
+They go by how a gradient's batches lean, or only its rounding error.
+The unit is that of benchmarks/steering.py.
 """
 
 import sys
