@@ -52,6 +52,9 @@ def nodes(pairs: bytes, key: bytes, /) -> bytes:
 def checksum(words: Buffer, first: int, /) -> int:
     """Of 32-bit words, numbered from `first`. Those of a vector's parts add up to its own, modulo 2**64."""
 
+def wholes(x: Floats, rows: int, columns: int, by_rows: bool, out: Floats, units: Floats, /) -> None:
+    """Round each row or each column of a flattened matrix to whole numbers, about 4,080 long together."""
+
 def builds() -> list[str]:
     """The builds that this processor can run. The last is the fastest, and the default."""
 

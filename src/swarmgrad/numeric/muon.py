@@ -9,6 +9,8 @@ from typing import Any
 
 import numpy as np
 
+from swarmgrad.numeric import _kernels
+
 Array = Any
 """Float32 values, of NumPy or of torch."""
 MATRIX = -2, -1
@@ -38,8 +40,11 @@ class Arithmetic:
 
     def product(self, left: Array, right: Array) -> Array:
         """`left @ right`, to about the precision of bfloat16."""
-        (left, left_unit), (right, right_unit) = self._whole(left, -1), self._whole(right, -2)
-        return (left @ right) * left_unit * right_unit
+        (left, left_unit), (right, right_unit) = _whole_rows(left), _whole_rows(right.T)
+        result = left @ right.T
+        result *= left_unit[:, None]
+        result *= right_unit
+        return result
 
     def iterated(self, x: Array) -> Array:
         """The Newton-Schulz iterations, on a matrix of length 1."""
@@ -50,13 +55,14 @@ class Arithmetic:
             x = x * linear + self.product(gram * cubic + self.product(gram, gram) * quintic, x)
         return x.swapaxes(-1, -2) if tall else x
 
-    def _whole(self, x: Array, axis: int) -> tuple[Array, Array]:
-        """Lines of whole numbers and their units. None is 2^12 long, so float32 holds their dot products."""
-        count, top = x.shape[axis], _peak(x, (axis,))
-        x = x / top
-        length = np.sqrt(np.maximum(self.mean(x * x, (axis,)) * np.float32(count), 1))
-        scale = np.float32(max(4080 - math.sqrt(count) / 2, 1)) / length
-        return np.rint(x * scale), top / scale
+
+def _whole_rows(x: Array) -> tuple[Array, Array]:
+    """Rows of whole numbers and their units. None is 2^12 long, so float32 holds their dot products."""
+    by_rows = not x.flags.f_contiguous
+    stored = np.ascontiguousarray(x if by_rows else x.T)
+    out, units = np.empty_like(stored), np.empty(len(x), np.float32)
+    _kernels.wholes(stored.ravel(), len(stored), stored.shape[1], by_rows, out.ravel(), units)
+    return out if by_rows else out.T, units
 
 
 def _peak(x: Array, axes: tuple[int, ...]) -> Array:

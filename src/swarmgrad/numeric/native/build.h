@@ -3,6 +3,7 @@
 #include "inputs.h"
 #include "mixing.h"
 #include "update.h"
+#include "wholes.h"
 
 const Kernels KERNELS = {NAME, encode, mix, decode, project, aggregate, length_of, update,
-                         leaves, nodes, checksum};
+                         leaves, nodes, checksum, wholes};

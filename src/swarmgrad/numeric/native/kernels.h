@@ -183,6 +183,7 @@ typedef struct {
     bool (*leaves)(const Layout *, Slice, const uint32_t *key, uint8_t *digests);
     void (*nodes)(const uint32_t *key, uint8_t *pairs, int64_t count, uint8_t *digests);
     uint64_t (*checksum)(const uint8_t *bytes, int64_t words, int64_t first);
+    void (*wholes)(const float *x, int64_t rows, int64_t columns, bool by_rows, float *out, float *units);
 } Kernels;
 
 extern const Kernels scalar_kernels, vector128_kernels, avx2_kernels, avx512_kernels;

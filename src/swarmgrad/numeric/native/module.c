@@ -289,6 +289,22 @@ static PyObject *checksum(PyObject *self, PyObject *args) {
     return result;
 }
 
+static PyObject *wholes(PyObject *self, PyObject *args) {
+    PyObject *owners[3];
+    int rows, columns, by_rows;
+    if (!PyArg_ParseTuple(args, "OiipOO", owners, &rows, &columns, &by_rows, owners + 1, owners + 2))
+        return NULL;
+    Loan *loans = NULL;
+    float *x, *out, *units;
+    bool ready = ((rows > 0 && columns > 0) || refuse("the matrix is empty")) &&
+                 borrow_floats(&loans, owners[0], (int64_t)rows * columns, 0, &x) &&
+                 borrow_floats(&loans, owners[1], (int64_t)rows * columns, PyBUF_WRITABLE, &out) &&
+                 borrow_floats(&loans, owners[2], by_rows ? rows : columns, PyBUF_WRITABLE, &units);
+    if (ready) RUN(kernels->wholes(x, rows, columns, by_rows, out, units));
+    give_back(loans);
+    return ready ? Py_NewRef(Py_None) : NULL;
+}
+
 static PyObject *list_builds(PyObject *self, PyObject *unused) {
     PyObject *names = PyList_New(build_count);
     for (int i = 0; names && i < build_count; i++) {
@@ -318,7 +334,7 @@ static PyMethodDef methods[] = {
     {"builds", list_builds, METH_NOARGS, NULL},   {"use_build", use_build, METH_VARARGS, NULL},
     {"leaves", leaves, METH_VARARGS, NULL},
     {"nodes", nodes, METH_VARARGS, NULL},         {"checksum", checksum, METH_VARARGS, NULL},
-    {NULL, NULL, 0, NULL},
+    {"wholes", wholes, METH_VARARGS, NULL},       {NULL, NULL, 0, NULL},
 };
 
 static PyModuleDef module = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = methods};
