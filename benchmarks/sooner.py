@@ -4,7 +4,7 @@
 
 Each run is MODEL:PEERS, and perhaps :ATTACKERS. The peers have one thread each, home links, and whatever
 `init` would choose for those. They read PyTorch's Python sources. The rival is `one_core.py`. It trains each
-of `RECIPES` for three lengths, and its time to the swarm's loss is the least that lies between two such runs.
+of `RECIPES` for a few lengths, and its time to the swarm's loss is the least that lies between two such runs.
 Its losses are kept in `--losses` and used again, but its steps are timed anew, on the idle machine.
 
 *Training* counts from when the peers are up. The *whole* adds the data's preparation and the imports on both
@@ -34,7 +34,7 @@ from swarmgrad.tasks import Machine, Task
 from swarmgrad.tasks.registry import load_task, prepare_task
 
 VOCABULARY, HELD_OUT_BATCHES = 2048, 32
-LLAMA = {"hidden_size": 128, "intermediate_size": 384, "num_hidden_layers": 4, "num_attention_heads": 2}
+LLAMA = {"hidden_size": 256, "intermediate_size": 704, "num_hidden_layers": 4, "num_attention_heads": 4}
 
 
 class Model(NamedTuple):
@@ -50,13 +50,11 @@ class Model(NamedTuple):
 
 MODELS = {
     "text": Model("text", {}, 3600, (3000, 6000, 12_000), 0.012),
-    "llama": Model(
-        "hf", {"batch": 8, "config": LLAMA | {"model_type": "llama"}}, 2200, (1800, 3600, 7200), 0.006
-    ),
+    "llama": Model("hf", {"batch": 8, "config": LLAMA | {"model_type": "llama"}}, 1600, (2000, 4000), 0.012),
 }
 RECIPES = [
     *(Recipe("muon", rate, batches, 0.9, 0.05) for rate, batches in product((0.5, 1, 2), (4, 8))),
-    Recipe("adamw", 0.4, 2, 0.9, 0.1),
+    *(Recipe("adamw", rate, 2, 0.9, 0.1) for rate in (0.15, 0.5)),
 ]
 """Their rates are multiples of the model's."""
 

@@ -244,7 +244,7 @@ def _is_shard(spec: TaskSpec, path: Path) -> bool:
     return streamed or any(name.hex() == path.name for name in spec.shards)
 
 
-def default_optimizer(spec: TaskSpec, steps: int) -> OptimizerSpec:
+def default_optimizer(spec: TaskSpec, steps: int, *, muons_rate: bool = True) -> OptimizerSpec:
     """What follows the gradients: settings that suit a built-in task, and cautious ones for any other."""
     if script := spec.script_optimizer:
         average_decay = in_rounds(script, spec.local_steps).average_decay
@@ -257,6 +257,9 @@ def default_optimizer(spec: TaskSpec, steps: int) -> OptimizerSpec:
         return plain
     if is_from_scratch(spec):
         plain = replace(plain, **SCRATCH_MOMENTS)
+        if muons_rate:
+            rate = plain.learning_rate * BUILT_IN[spec.name].round_rate
+            plain = replace(plain, learning_rate=rate, schedule="linear")
     return replace(in_rounds(plain, spec.local_steps), name="muon", final_rate_share=0.0)
 
 

@@ -16,6 +16,7 @@ from swarmgrad.tasks.exact import device_test  # noqa: E402
 from swarmgrad.tasks.exact.compute import fastest, kernels_for, product, using  # noqa: E402
 from swarmgrad.tasks.exact.cpu import BUILDS, CpuKernels  # noqa: E402
 from swarmgrad.tasks.exact.kernels import Kernels  # noqa: E402
+from swarmgrad.tasks.exact.mode import ExactMode, QuickMode  # noqa: E402
 from swarmgrad.tasks.twin import OLD_PROCESSOR  # noqa: E402
 
 spec = importlib.util.spec_from_file_location("trainings", Path(__file__).with_name("trainings.py"))
@@ -46,6 +47,21 @@ def test_the_hard_cases_give_their_pinned_hashes(device):
 @pytest.mark.parametrize("model", trainings.MODELS)
 def test_a_few_steps_of_training_give_their_pinned_hash(model, device):
     assert trainings.train(model, trainings.PINNED_STEPS, device)[0] == trainings.PINNED[model]
+
+
+def test_quick_products_and_those_of_a_matrix_with_itself_match_the_specification(device):
+    draws = torch.Generator().manual_seed(0)
+    x, weight = (torch.randn(rows, 130, generator=draws).to(device).requires_grad_() for rows in (67, 97))
+
+    def results(mode):
+        with mode():
+            y = torch.nn.functional.linear(x, weight, weight[:, 0])
+            return [y, x @ x.T, *torch.autograd.grad(y.sin().sum(), (x, weight))]
+
+    quick, fine = results(QuickMode), results(ExactMode)
+    assert 1e-3 < (quick[0] - fine[0]).norm() / fine[0].norm() < 0.012
+    with using(Kernels()):
+        assert all(map(torch.equal, quick + fine, results(QuickMode) + results(ExactMode)))
 
 
 class OneProductAtATime(Arithmetic):

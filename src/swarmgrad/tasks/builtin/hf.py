@@ -108,6 +108,7 @@ def _prepare(given: dict[str, Any], data: Source, seed: int) -> tuple[Struct, It
         tokenizer=_label(options.tokenizer),
         config=None if options.model else source.outline,
         micro_batch=options.micro_batch or micro_batch(options.batch, options.context),
+        products=options.products or (None if options.model else "quick"),
         weight_scale=options.weight_scale or source.weight_scale,
     )
     return settled, chain(source.shards(), corpus)
@@ -141,4 +142,4 @@ def _from_scratch(options: dict[str, Any]) -> bool:
     return read_options(options, HfOptions).config is not None
 
 
-HF = BuiltIn(_prepare, _load, _optimizer, from_scratch=_from_scratch)
+HF = BuiltIn(_prepare, _load, _optimizer, from_scratch=_from_scratch, round_rate=10 / 3)

@@ -1,6 +1,6 @@
 """What `[task]` may say of the `hf` task."""
 
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
@@ -31,6 +31,8 @@ class HfOptions(Struct, frozen=True):
     """A name or a folder. By default, that of the model or the configuration."""
     lora: Lora | None = None
     validation_batches: Annotated[int, Meta(ge=1)] = HELD_OUT_BATCHES
+    products: Literal["quick", "fine"] | None = None
+    """Of exact arithmetic. Founding makes them quick for random weights, and otherwise they are fine."""
     weight_scale: Annotated[int, Meta(ge=1, le=1000)] | None = None
     """How many times larger than usual the pretrained weights are. Founding measures it."""
 

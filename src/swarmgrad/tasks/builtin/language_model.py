@@ -13,6 +13,7 @@ from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.data.corpus import Corpus, Windows
 from swarmgrad.tasks.data.labels import UNPREDICTED
 from swarmgrad.tasks.exact import is_exact
+from swarmgrad.tasks.exact.mode import QuickMode
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.pytorch.torch_task import Batch, Model, TorchTask
 from swarmgrad.terminal import inert
@@ -27,6 +28,8 @@ class Sizes(Protocol):
     def micro_batch(self) -> int | None: ...
     @property
     def validation_batches(self) -> int: ...
+    @property
+    def products(self) -> str | None: ...
 
 
 class LanguageModelTask(TorchTask[Model]):
@@ -34,6 +37,8 @@ class LanguageModelTask(TorchTask[Model]):
 
     def __init__(self, setup: Setup, build: Callable[[], Model], corpus: Corpus, sizes: Sizes) -> None:
         self._corpus, self._sizes = corpus, sizes
+        if sizes.products == "quick":
+            self._exact_mode = QuickMode
         super().__init__(setup, build, self._loss_on_batch, self._loss_on_held_out)
 
     @abstractmethod

@@ -49,7 +49,9 @@ def _encode(passage: Passage) -> bytes:
 def _prepare(given: dict[str, Any], source: Source, seed: int) -> tuple[Struct, Iterable[bytes]]:
     options = read_options(given, TextOptions)
     options = structs.replace(
-        options, micro_batch=options.micro_batch or micro_batch(options.batch, options.context)
+        options,
+        micro_batch=options.micro_batch or micro_batch(options.batch, options.context),
+        products=options.products or "quick",
     )
     require("torch")
     passages = read_passages(source, options.field) if source.files else _python_reference()

@@ -20,3 +20,5 @@ class TextOptions(Struct, frozen=True):
     dropout: Annotated[float, Meta(ge=0, lt=1)] = 0.0
     field: str = "text"
     validation_batches: Annotated[int, Meta(ge=1)] = HELD_OUT_BATCHES
+    products: Literal["quick", "fine"] | None = None
+    """Of exact arithmetic. Founding makes them quick, and a run that does not say has fine ones."""

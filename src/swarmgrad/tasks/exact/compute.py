@@ -85,7 +85,9 @@ def mean(x: Tensor, dims: Dims = None, keepdim: bool = False) -> Tensor:
     return sums.mul_(sums.numel() / x.numel())
 
 
-def product(left: Tensor, right: Tensor, start: Tensor | None = None, *, parts: int = 0) -> Tensor:
+def product(
+    left: Tensor, right: Tensor, start: Tensor | None = None, *, parts: int = 0, quick: bool = False
+) -> Tensor:
     """`left @ right + start`, for matrices. `parts` insists on so many int8 products."""
     (rows, inner), columns = left.shape, right.shape[1]
     operands = (left, right) if start is None else (left, right, start)
@@ -97,7 +99,11 @@ def product(left: Tensor, right: Tensor, start: Tensor | None = None, *, parts: 
     if not parts and (whole := _whole_product(left, right)) is not None:
         return whole if start is None else whole + start
     left, right = (x if 1 in x.stride() else x.contiguous() for x in (left, right.T))
-    out, kernels, parts = left.new_empty(rows, columns), kernels_for(left), parts or _parts(left, columns)
+    out, kernels, parts = (
+        left.new_empty(rows, columns),
+        kernels_for(left),
+        parts or _parts(left, columns, quick),
+    )
     if start is not None:
         start = start.to(out.device).expand(rows, columns)
         start = start if start.stride(1) == 1 else start.contiguous()
@@ -129,14 +135,17 @@ def _whole_product(left: Tensor, right: Tensor) -> Tensor | None:
     return (left.double() @ right.double()).float().contiguous()
 
 
-def _parts(left: Tensor, columns: int) -> int:
+def _parts(left: Tensor, columns: int, quick: bool) -> int:
     """How many int8 products to spend. journal/exact-arithmetic.md has what each choice gains.
 
     Activation checkpointing repeats a forward pass within the backward one, but with gradients enabled.
     """
-    backward = torch._C._current_graph_task_id() >= 0 and not torch.is_grad_enabled()
     sides = *left.shape, columns
-    if not backward or min(sides) < ROTATED or max(sides) >= VOCABULARY:
+    if min(sides) < ROTATED or max(sides) >= VOCABULARY:
+        return 3
+    if quick:
+        return 1
+    if torch._C._current_graph_task_id() < 0 or torch.is_grad_enabled():
         return 3
     # A weight's gradient, whose left operand is transposed, passes its error on to no other layer.
     return 2 if left.stride(1) == 1 else 1

@@ -12,8 +12,11 @@ from torch._ops import OpOverload
 from torch.utils._python_dispatch import TorchDispatchMode, _get_current_dispatch_mode_stack
 
 from swarmgrad.errors import Inexact
+from swarmgrad.tasks.exact.compute import product
 from swarmgrad.tasks.exact.fused import COMPOSITES, SAME_DRAWS
 from swarmgrad.tasks.exact.operators import ANY_TYPE, FLOAT32, UNROUNDED, Operator
+
+_MM, _ADDMM = torch.ops.aten.mm.default, torch.ops.aten.addmm.default
 
 
 class ExactMode(TorchDispatchMode):
@@ -39,6 +42,19 @@ class ExactMode(TorchDispatchMode):
             name = op._schema.name.replace("::", ".")
             name += f" on {min(unusual)}" if unusual else ""
             raise Inexact(f"{name} has no exact version") from error
+
+
+class QuickMode(ExactMode):  # type: ignore[no-untyped-call]
+    """As exact, but a layer's products round their operands to 8 bits, and so take half the work."""
+
+    def __torch_dispatch__(self, op: OpOverload, types: object, args: Any = (), kwargs: Any = None) -> Any:
+        if (op is _MM or op is _ADDMM) and not kwargs and all(map(_is_usual, args)):
+            return product(*args[-2:], *args[:-2], quick=True)
+        return super().__torch_dispatch__(op, types, args, kwargs)
+
+
+def _is_usual(x: Tensor) -> bool:
+    return x.dtype == torch.float32 and x.layout == torch.strided and x.numel() > 0
 
 
 def is_exact() -> bool:

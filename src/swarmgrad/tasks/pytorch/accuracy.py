@@ -173,7 +173,9 @@ def later_fault(
     return both.fault(int(wrong.argmax())) if wrong.any() else None
 
 
-def require_own_failure(add: Callable[[ExactMode], None], out: Sequence[Tensor]) -> None:
+def require_own_failure(
+    add: Callable[[ExactMode], None], out: Sequence[Tensor], exact: type[ExactMode]
+) -> None:
     """Have `add` put an exact gradient in `out`. Raise Inexact if that fails, and a plain one does not.
 
     Such a batch must not pass for a bad record, or the model would never learn from its kind.
@@ -190,10 +192,10 @@ def require_own_failure(add: Callable[[ExactMode], None], out: Sequence[Tensor])
             return error
         return None if all(map(_is_finite, out)) else _NotFinite()
 
-    if (first := failure(ExactMode(), again=False)) is None:
+    if (first := failure(exact(), again=False)) is None:
         return
     if failure(CacheSafeMode()) is None:
-        if (first := failure(ExactMode())) is None:  # It was the machine's passing fault.
+        if (first := failure(exact())) is None:  # It was the machine's passing fault.
             return
         cause = "is not finite" if isinstance(first, _NotFinite) else f"fails with {describe(first)}"
         raise Inexact(f"a batch that works in plain arithmetic then {cause}") from first

@@ -73,6 +73,7 @@ class TorchTask(Task, Generic[Model]):
 
     _compared_share = 1.0
     """Of a batch, for comparing arithmetics. With BatchNorm a smaller one would be badly conditioned."""
+    _exact_mode = ExactMode
 
     def __init__(
         self,
@@ -222,7 +223,7 @@ class TorchTask(Task, Generic[Model]):
         """
         add = partial(self._add_passes, point, seed, share, out)
         if out and self._exact and self._mode is ExactMode:
-            require_own_failure(add, out)
+            require_own_failure(add, out, self._exact_mode)
         elif self.in_float64:
             self._add_passes(point.double(), seed, share, out, widening())
         elif self._exact:

@@ -80,10 +80,16 @@ INLINE Floats raise_peak(Floats top, Floats x) {
 #endif
 }
 
+/* In every lane. None of `top` is negative. */
 INLINE Floats peak_of_lanes(Floats top) {
-    int32_t most = 0;
-    EACH(l, WIDTH) most = ((Ints)top)[l] > most ? ((Ints)top)[l] : most;
-    return (Floats)(most + (Ints){0});
+    UNROLLED(round, __builtin_ctz(WIDTH))
+        top = raise_peak(SHUFFLE(top, top, ZIP_LOW), SHUFFLE(top, top, ZIP_HIGH));
+    return top;
+}
+
+INLINE int32_t sum_of_lanes(Ints x) {
+    UNROLLED(round, __builtin_ctz(WIDTH)) x = SHUFFLE(x, x, ZIP_LOW) + SHUFFLE(x, x, ZIP_HIGH);
+    return x[0];
 }
 
 INLINE Floats root(Floats x) {

@@ -111,11 +111,9 @@ static float row_total(const float *x, int64_t length) {
     int64_t sum = 0;
     for (int64_t first = 0; first < length; first += CARRY_EVERY) {
         Ints high = {0}, low = {0};
-        int32_t highs = 0, lows = 0;
         EACH_VECTOR(i, n, least(CARRY_EVERY, length - first),
                     add_counts(&high, &low, load(x + first + i, n) * scale));
-        EACH(l, WIDTH) highs += high[l], lows += low[l];
-        sum += (int64_t)highs * 65536 + lows;
+        sum += (int64_t)sum_of_lanes(high) * 65536 + sum_of_lanes(low);
     }
     return (float)sum * unit_of_counts(top)[0];
 }

@@ -49,6 +49,7 @@ typedef struct {
     int64_t inner, words, panel_length, block_columns;
     float *scales[2];
     Ints *packed[2];
+    bool gram; /* The operands are the same, and so are their scales. */
 } Plan;
 
 #define PEAK_STRIP 512
@@ -79,7 +80,10 @@ static void balance_job(const void *arguments, int64_t item, void *unused) {
     int64_t first = item * PEAK_STRIP, count = least(PEAK_STRIP, plan->call.inner - first);
     Floats left[PEAK_STRIP / WIDTH], right[PEAK_STRIP / WIDTH];
     column_peaks(&plan->call.left, first, count, left);
-    column_peaks(&plan->call.right, first, count, right);
+    if (plan->gram)
+        memcpy(right, left, sizeof(left));
+    else
+        column_peaks(&plan->call.right, first, count, right);
     for (int64_t i = 0; i < padded(count, ROTATED); i += WIDTH) {
         Ints pattern = ((capped_bits(right[i / WIDTH]) - capped_bits(left[i / WIDTH])) >> 1) + (127 << 23);
         Floats scale = (Floats)pattern * load(plan->call.signs + first + i, WIDTH);
@@ -164,11 +168,13 @@ static void pack_job(const void *arguments, int64_t item, void *scratch) {
             EACH(q, together) tops[q] = rotate(band + q * spacing + c, plan->scales[!left] + c, tops[q]);
         }
         EACH(q, together) {
-            Ints *out = plan->packed[!left] + (first / WIDTH + p + q) * plan->panel_length;
-            if (plan->call.parts < (left ? 3 : 2))
-                round_panel(band + q * spacing, tops[q], plan->words, left, 1, out);
-            else
-                round_panel(band + q * spacing, tops[q], plan->words, left, 2, out);
+            for (int side = !left; side <= (!left || plan->gram); side++) {
+                Ints *out = plan->packed[side] + (first / WIDTH + p + q) * plan->panel_length;
+                if (plan->call.parts < 3 - side)
+                    round_panel(band + q * spacing, tops[q], plan->words, !side, 1, out);
+                else
+                    round_panel(band + q * spacing, tops[q], plan->words, !side, 2, out);
+            }
         }
     }
 }
@@ -242,6 +248,7 @@ static void multiply_job(const void *arguments, int64_t item, void *unused) {
 static bool product(const void *arguments, int threads) {
     const Product *call = arguments;
     Plan plan = {*call, padded(call->inner, ROTATED)};
+    plan.gram = !memcmp(&call->left, &call->right, sizeof(Operand));
     plan.words = plan.inner / GROUP;
     plan.panel_length = WORDS + least(call->parts, 2) * plan.words;
     plan.block_columns =
@@ -255,7 +262,8 @@ static bool product(const void *arguments, int threads) {
     plan.packed[0] = (Ints *)(memory + 2 * plan.inner);
     plan.packed[1] = plan.packed[0] + left_bands * band_length;
     bool done = share_out(balance_job, &plan, pieces(call->inner, PEAK_STRIP), 0, threads) &&
-                share_out(pack_job, &plan, bands, (plan.inner + 1) * BAND * sizeof(float), threads) &&
+                share_out(pack_job, &plan, plan.gram ? left_bands : bands,
+                          (plan.inner + 1) * BAND * sizeof(float), threads) &&
                 share_out(multiply_job, &plan, left_bands * blocks, 0, threads);
     free(memory);
     return done;
