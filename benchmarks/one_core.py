@@ -2,6 +2,7 @@
 
 import copy
 import time
+import timeit
 from collections.abc import Iterator
 from itertools import islice, product
 from statistics import median
@@ -13,8 +14,9 @@ from local_rounds import Case, dealt
 from torch.nn import functional
 
 from swarmgrad.node.memory import keep_freed_memory
+from swarmgrad.numeric.muon import ADAM_RMS, Arithmetic
 
-TIMED_STEPS = 24
+TIMED_STEPS = 11
 
 
 class Recipe(NamedTuple):
@@ -26,11 +28,31 @@ class Recipe(NamedTuple):
     """Of the task's, in a step."""
     momentum: float
     weight_decay: float
+    muon_gain: float = 1
+    """The hidden matrices' rate, as a multiple of the others'."""
 
 
 class Kernels(NamedTuple):
     bfloat16: bool = True
     fused_attention: bool = False
+
+
+class Float32Muon(torch.optim.Muon):
+    """PyTorch's own iterates in bfloat16, which takes fifty times as long on a processor that lacks it."""
+
+    @torch.no_grad()
+    def step(self) -> None:
+        (group,) = self.param_groups
+        for weight in group["params"]:
+            total = self.state[weight].setdefault("total", torch.zeros_like(weight))
+            x = total.mul_(group["momentum"]).add_(weight.grad) * group["momentum"] + weight.grad
+            move = _Products().iterated(x / (x.norm() + 1e-12))
+            weight.mul_(1 - group["lr"] * group["weight_decay"])
+            weight.sub_(move, alpha=group["lr"] * ADAM_RMS * max(x.shape) ** 0.5)
+
+
+class _Products(Arithmetic):
+    product = staticmethod(torch.mm)
 
 
 class Loop:
@@ -59,9 +81,9 @@ class Loop:
             torch.optim.AdamW(others, rate, (momentum, 0.99), weight_decay=decay, fused=True)
         ]
         if muon:
-            self._optimizers.append(
-                torch.optim.Muon(hidden, rate, decay, momentum, adjust_lr_fn="match_rms_adamw")
-            )
+            kind = torch.optim.Muon if kernels.bfloat16 else Float32Muon
+            rate *= recipe.muon_gain
+            self._optimizers.append(kind(hidden, rate, decay, momentum, adjust_lr_fn="match_rms_adamw"))
 
     def steps(self, count: int) -> Iterator[float]:
         """Takes a whole schedule, and yields the seconds of each step."""
@@ -83,7 +105,7 @@ class Loop:
                 loss.backward()
             for optimizer in self._optimizers:
                 share = min((step + 1) / (count / 20), (count - step) / (0.95 * count))
-                optimizer.param_groups[0]["lr"] = self._recipe.rate * share
+                optimizer.param_groups[0]["lr"] = optimizer.defaults["lr"] * share
                 optimizer.step()
                 optimizer.zero_grad()
             yield time.perf_counter() - began
@@ -92,10 +114,18 @@ class Loop:
         return self._task.loss(torch.cat([weight.detach().flatten() for weight in self._weights]).numpy())
 
 
+def _has_bfloat16() -> bool:
+    def seconds(x: torch.Tensor) -> float:
+        return min(timeit.repeat(lambda: x @ x, number=1))
+
+    return seconds(torch.ones(256, 256).bfloat16()) < 2 * seconds(torch.ones(256, 256))
+
+
 def quickest(task: Any, recipe: Recipe) -> tuple[float, Kernels]:
     """The median seconds of a step, with the kernels that make them least."""
-    choices = (Kernels(*choice) for choice in product((True, False), repeat=2))
-    return min((median(Loop(task, recipe, kernels).steps(TIMED_STEPS)), kernels) for kernels in choices)
+    choices = (Kernels(*choice) for choice in product({False, _has_bfloat16()}, (False, True)))
+    kernels = min(choices, key=lambda each: min(Loop(task, recipe._replace(batches=2), each).steps(2)))
+    return median(Loop(task, recipe, kernels).steps(TIMED_STEPS)), kernels
 
 
 def final_loss(task: Any, recipe: Recipe, kernels: Kernels, steps: int) -> float:
