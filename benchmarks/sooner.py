@@ -50,10 +50,11 @@ class Model(NamedTuple):
 
 MODELS = {
     "text": Model("text", {}, 3600, (3000, 6000, 12_000), 0.012),
-    "llama": Model("hf", {"batch": 8, "config": LLAMA | {"model_type": "llama"}}, 1600, (2000, 4000), 0.012),
+    "llama": Model("hf", {"batch": 8, "config": LLAMA | {"model_type": "llama"}}, 1000, (1200, 2400), 0.012),
 }
 RECIPES = [
     *(Recipe("muon", rate, batches, 0.9, 0.05) for rate, batches in product((0.5, 1, 2), (4, 8))),
+    *(Recipe("muon", rate, 4, 0.9, 0.05, 0.33) for rate in (1, 2)),
     *(Recipe("adamw", rate, 2, 0.9, 0.1) for rate in (0.15, 0.5)),
 ]
 """Their rates are multiples of the model's."""

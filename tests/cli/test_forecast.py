@@ -191,7 +191,7 @@ def test_init_says_what_it_chose_and_what_that_will_take(cli, tmp_path):
     run = Home(tmp_path / "home").run()
     assert (run.task.local_steps, run.steps) == (50, 20) and "round of 50 local steps" in said
     assert "8 peers with 2 Mbit/s up, and 100 ms for a gradient" in said
-    assert f"a step takes {run.step_seconds:.2f} s and up to 5 MB of upload, and the run 0:07:4" in said
+    assert f"a step takes {run.step_seconds:.2f} s and up to 4 MB of upload, and the run 0:06:1" in said
 
 
 def test_a_volunteer_is_told_what_it_will_write_in_a_day(monkeypatch):

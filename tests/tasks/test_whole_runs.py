@@ -1,5 +1,7 @@
 """What a run makes of its task over many steps: its buffers, its evaluations and its verdict."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from swarmgrad.lab.simulator import simulation
@@ -9,6 +11,7 @@ from swarmgrad.node.compute.evaluation import Evaluator
 from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol.effects import Milestone, Reached
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 from swarmgrad.tasks.founding.flags import find_flags
 
@@ -115,3 +118,12 @@ def test_an_evaluation_that_fails_at_one_step_does_not_end_the_peer(monkeypatch,
         evaluator.measure()
     swarm.advance(1, swarm.hosts)
     assert "loss" in evaluator.measure()[1]
+
+
+def test_a_member_that_only_checks_rounds_evaluates_after_its_check():
+    jobs, swarm = [], WatchedSwarm(1, options={"local_steps": 2})
+    evaluator = Evaluator(swarm.hosts[0].engine, SimpleNamespace(submit=jobs.append), None)
+    evaluator.consider(Reached(Milestone.APPLIED, 1))
+    assert not jobs
+    evaluator.consider(Reached(Milestone.CHECKED, 2))
+    assert len(jobs) == 1

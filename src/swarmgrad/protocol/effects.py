@@ -107,6 +107,8 @@ class Milestone(Enum):
     """I have caught up, and take part."""
     COMPUTED = auto()
     """My own gradient is done."""
+    CHECKED = auto()
+    """So is another's, which I had to repeat."""
     APPLIED = auto()
     FINISHED = auto()
 

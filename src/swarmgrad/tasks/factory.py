@@ -90,8 +90,8 @@ class BuiltIn:
     """A lower bound on the vector's length, known before the model is built."""
     from_scratch: Callable[[dict[str, Any]], bool] = lambda options: False
     """Whether it trains a language model from random weights."""
-    round_rate: float = 1
-    """If so, the rate of Muon's rounds as a multiple of AdamW's (journal/worth.md)."""
+    for_rounds: Callable[[OptimizerSpec], OptimizerSpec] = lambda adamw: adamw
+    """If so, the rates of Muon's rounds, from those of AdamW."""
 
 
 def task_factory(build: Callable[[Setup], Task]) -> TaskFactory:

@@ -4,7 +4,7 @@ import dataclasses
 import gc
 import os
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import chdir, nullcontext, suppress
 from functools import partial
 from pathlib import Path
@@ -244,8 +244,11 @@ def _is_shard(spec: TaskSpec, path: Path) -> bool:
     return streamed or any(name.hex() == path.name for name in spec.shards)
 
 
-def default_optimizer(spec: TaskSpec, steps: int, *, muons_rate: bool = True) -> OptimizerSpec:
-    """What follows the gradients: settings that suit a built-in task, and cautious ones for any other."""
+def default_optimizer(spec: TaskSpec, steps: int, given: Mapping[str, Any] = {}) -> OptimizerSpec:
+    """What follows the gradients: settings that suit a built-in task, and cautious ones for any other.
+
+    Muon's rounds get rates of their own, unless the organizer has `given` a rate or another optimizer.
+    """
     if script := spec.script_optimizer:
         average_decay = in_rounds(script, spec.local_steps).average_decay
         return replace(stretched(script, steps or script.decay_steps), average_decay=average_decay)
@@ -257,9 +260,8 @@ def default_optimizer(spec: TaskSpec, steps: int, *, muons_rate: bool = True) ->
         return plain
     if is_from_scratch(spec):
         plain = replace(plain, **SCRATCH_MOMENTS)
-        if muons_rate:
-            rate = plain.learning_rate * BUILT_IN[spec.name].round_rate
-            plain = replace(plain, learning_rate=rate, schedule="linear")
+        if "learning_rate" not in given and given.get("name", "muon") == "muon":
+            plain = BUILT_IN[spec.name].for_rounds(plain)
     return replace(in_rounds(plain, spec.local_steps), name="muon", final_rate_share=0.0)
 
 

@@ -183,13 +183,12 @@ def test_founding_notices_a_gradient_of_the_right_length_in_a_wrong_direction(
         task.test_accuracy(task.initial())
 
 
-def test_founding_checks_a_fresh_text_model_too_and_with_its_dropout(founder, monkeypatch, restored_tables):
+def test_founding_checks_a_fresh_text_model_too_and_with_its_dropout(founder, monkeypatch):
     task = founder.task("text", width=32, layers=2, context=16, batch=6, dropout=0.3, arithmetic="exact")
     exact, plain = (task._gradient_in(task.initial(), FIFTY, kind).copy() for kind in (ExactMode, PlainMode))
     assert 0 < np.linalg.norm(exact - plain) < 0.01 * np.linalg.norm(plain)
-    honest = operators.FLOAT32["mm"]
-    monkeypatch.setitem(operators.FLOAT32, "mm", lambda a, b: honest(a, b).flip(1))
-    mode._exact_version.cache_clear()
+    honest = mode.product
+    monkeypatch.setattr(mode, "product", lambda a, b, quick: honest(a, b).flip(1))
     with pytest.raises(Inexact, match="% off"):
         task.test_accuracy(task.initial())
 

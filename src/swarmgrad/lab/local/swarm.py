@@ -195,7 +195,7 @@ def _charter(plan: Plan, given: argparse.Namespace, shards: Path) -> Charter:
         chosen = with_best_rounds(Forecast(expected, "internet", rules, task, ()), shards, steps, say)
         task, rules, expected = chosen.task, chosen.rules, chosen.expected
         steps, own = _exchanges(task, steps), in_rounds(own, task.local_steps)
-    optimizer = overridden(default_optimizer(task, steps), own, scenario.optimizer)
+    optimizer = overridden(default_optimizer(task, steps, scenario.optimizer), own, scenario.optimizer)
     outer = default_outer(optimizer, task.local_steps, steps, script=bool(task.script_optimizer))
     return Charter(
         "local", plan.seed, steps, task, optimizer, scenario.precision, rules, outer, expected,

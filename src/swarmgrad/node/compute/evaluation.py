@@ -43,10 +43,12 @@ class Evaluator:
         self._deserted = False
 
     def consider(self, reached: Reached) -> None:
-        """Between the set times it follows my own gradient, if I have one, which must not queue behind it."""
+        """Between the set times it follows my gradient or my one check, which must not queue behind it."""
         interval, milestone = self._engine.run.task.validation_steps, reached.milestone
-        free = milestone is Milestone.COMPUTED or (milestone is Milestone.APPLIED and self._idle)
-        if milestone in (Milestone.COMPUTED, Milestone.APPLIED):
+        few = self._engine.run.task.has_rounds or self._engine.run.rules.few_train
+        worked = milestone is Milestone.COMPUTED or (milestone is Milestone.CHECKED and few)
+        free = worked or (milestone is Milestone.APPLIED and self._idle)
+        if worked or milestone is Milestone.APPLIED:
             self._idle = milestone is Milestone.APPLIED
         if milestone is Milestone.APPLIED and interval and reached.step % interval == 0:
             self._submit(Validate())

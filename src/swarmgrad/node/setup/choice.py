@@ -41,7 +41,7 @@ def best_length(forecast: Forecast, gradients: int) -> int:
     if longest < 2 or too_few or not forecast.gradient_seconds:
         return 1
     fitted = Precision(FITTED_BITS, FITTED_BITS, FITTED_BITS)
-    worth, length = max((rounds.worth(n, -(-gradients // n), fitted), n) for n in range(2, longest + 1))
+    worth, length = max((rounds.worth(n, gradients // n, fitted), n) for n in range(2, longest + 1))
     single = with_best_crews(forecast, gradients, Precision()).worth(1, gradients, Precision())
     return length if worth >= LEAST_GAIN * single else 1
 

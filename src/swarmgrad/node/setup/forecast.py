@@ -183,14 +183,14 @@ class Forecast:
     def upload_bytes(self, length: int, steps: int, precision: Precision) -> int:
         """A peer sends its input, tiles and slices of that size, and its tile's bundle to each attester.
 
-        Where few members train, that comes to about one more input.
+        Where few train, there are no tiles, and a member sends about three vectors.
         """
-        size, bundle = (
-            Codec(self.floats, 1, precision).size,
-            lines.bundle_bytes(self.floats, precision, self.peers),
+        size = Codec(self.floats, 1, precision).size
+        if length > 1 or self._authors(length, steps)[0] < self.peers:
+            return 2 * size("input") + size("slice")
+        bundles = lines.length(self.rules, self.peers, steps) * lines.bundle_bytes(
+            self.floats, precision, self.peers
         )
-        few = length > 1 or self._authors(length, steps)[0] < self.peers
-        bundles = size("input") if few else lines.length(self.rules, self.peers, steps) * bundle
         return size("input") + bundles + size("tile") + size("slice")
 
     def step_seconds(self, length: int, steps: int, precision: Precision) -> float:

@@ -6,12 +6,12 @@ FEWEST_STEPS = 100
 """Even the smallest lesson takes so many, however large their batches."""
 ADAMW_EXCESS = 1.35
 """From scratch, AdamW needs so many times Muon's tokens."""
-ROUND_EXCESS, ROUND_KNEE, LOST_ROUNDS = 1.0, 7, 3
-"""R trainers need ROUND_EXCESS + R / ROUND_KNEE times the tokens, and as if LOST_ROUNDS taught nothing."""
+ROUND_KNEE, LOST_ROUNDS = 11, 7
+"""R trainers need 1 + R / ROUND_KNEE times the tokens, and about LOST_ROUNDS more rounds."""
 
 
 def excess_of_rounds(trainers: int, rounds: int) -> float:
-    return (ROUND_EXCESS + trainers / ROUND_KNEE) * (1 + LOST_ROUNDS / rounds)
+    return (1 + trainers / ROUND_KNEE) * (1 + LOST_ROUNDS / rounds)
 
 
 def taught(steps: int, batch: float, excess: float = 1) -> float:

@@ -27,7 +27,7 @@ from swarmgrad.tasks.builtin.hf_options import PLACES, HfOptions
 from swarmgrad.tasks.builtin.synthetic import SyntheticOptions
 from swarmgrad.tasks.builtin.text_options import TextOptions
 from swarmgrad.tasks.custom.custom import has_code
-from swarmgrad.tasks.registry import ARITHMETIC, LOCAL_STEPS, default_optimizer, is_from_scratch, prepare_task
+from swarmgrad.tasks.registry import ARITHMETIC, LOCAL_STEPS, default_optimizer, prepare_task
 from swarmgrad.tasks.rounds.rounds import OUTER, default_outer
 from swarmgrad.tasks.shards import regrouped
 from swarmgrad.tasks.sources import count
@@ -176,18 +176,20 @@ class RunFile:
         )
         if earlier and document.epochs:
             steps += earlier.data_since if earlier.keeps_data(spec, seed) else taken
-        usual, own = default_optimizer(spec, steps), in_rounds(given, length)
-        former_rate = earlier and (earlier.task.local_optimizer or earlier.optimizer).learning_rate
-        if document.optimizer.get("name", "muon") != "muon" or former_rate not in (None, usual.learning_rate):
-            usual = default_optimizer(spec, steps, muons_rate=False)
+        usual, own = default_optimizer(spec, steps, document.optimizer), in_rounds(given, length)
+        if (
+            earlier
+            and (local := earlier.task.local_optimizer)
+            and document.optimizer.get("name", "muon") == "muon"
+        ):
+            usual = default_optimizer(spec, steps)  # It keeps the defaults that it began with.
+            if usual.muon_gain != local.muon_gain:
+                usual = default_optimizer(spec, steps, {"learning_rate": local.learning_rate})
         if earlier and earlier.optimizer.name == "muon" and not spec.script_optimizer:
             usual = structs.replace(usual, name="muon")  # Single steps that were once rounds have it unasked.
         if earlier and (local := earlier.task.local_optimizer) and not spec.script_optimizer:
             former = {key: plain for key, plain in PLAIN_MOMENTS.items() if getattr(local, key) == plain}
-            kept_shape = is_from_scratch(spec) and local.schedule in ("linear", "cosine")
-            usual = structs.replace(
-                usual, **former, schedule=local.schedule if kept_shape else usual.schedule
-            )
+            usual = structs.replace(usual, **former)
         optimizer = overridden(usual, own, document.optimizer, f"{self.path}: optimizer")
         if earlier and "warmup_steps" not in document.optimizer:
             # The default grows with `steps`, and would begin again a warm-up that is over.

@@ -4,6 +4,7 @@ from collections.abc import Callable, Collection
 
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.disputes.court import Court
+from swarmgrad.protocol.effects import Milestone
 from swarmgrad.protocol.jobs import Contribution, Repeat, Unfinished, Unsteady
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.training.roots import Answer
@@ -105,5 +106,5 @@ class Repeats:
             scope.after(self._ctx.step_seconds / 4, end)
         elif scope.open:
             self.roots[spec] = root
-            self._ctx.note("checked", step=spec.step, peer=spec.peer, root=root[:8].hex())
+            self._ctx.reach(Milestone.CHECKED, spec.step, peer=spec.peer, root=root[:8].hex())
             end()

@@ -142,4 +142,9 @@ def _from_scratch(options: dict[str, Any]) -> bool:
     return read_options(options, HfOptions).config is not None
 
 
-HF = BuiltIn(_prepare, _load, _optimizer, from_scratch=_from_scratch, round_rate=10 / 3)
+def _for_rounds(adamw: OptimizerSpec) -> OptimizerSpec:
+    """The embeddings begin small, and gain most (journal/worth.md)."""
+    return structs.replace(adamw, learning_rate=5 * adamw.learning_rate, muon_gain=1 / 3, schedule="linear")
+
+
+HF = BuiltIn(_prepare, _load, _optimizer, from_scratch=_from_scratch, for_rounds=_for_rounds)
