@@ -18,14 +18,14 @@ from swarmgrad.lab.simulator.fakes import FakeIdentity
 from swarmgrad.node.setup.founding import found
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.numeric.specs import Group, OptimizerSpec, Precision, TensorSpec
-from swarmgrad.protocol.types.run import decode_run
+from swarmgrad.protocol.types.run import TaskSpec, decode_run
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks import Machine, Setup, Task
 from swarmgrad.tasks.exact.compute import fastest, using
 from swarmgrad.tasks.exact.kernels import Kernels
 from swarmgrad.tasks.pytorch import device_memory, torch_task
 from swarmgrad.tasks.pytorch.script_optimizer import describe
-from swarmgrad.tasks.registry import default_optimizer
+from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
 from swarmgrad.tasks.rounds.rounds import OUTER, Rounds, default_outer, seed_of_step
 from swarmgrad.tasks.torch_task import TorchTask
 
@@ -362,3 +362,25 @@ def test_a_successor_keeps_the_default_moments_that_its_run_began_with(tmp_path,
     after = RunFile(tmp_path / "run.toml").charter(tmp_path / "shards", earlier=earlier).optimizer
     before = earlier.task.local_optimizer
     assert (after.momentum, after.beta2) == (before.momentum, before.beta2)
+
+
+def test_rounds_of_hf_from_scratch_have_their_own_rates_unless_the_file_gives_one():
+    spec = TaskSpec("hf", {"config": {"hidden_size": 300}}, local_steps=8)
+    own, given, adamw = (
+        default_optimizer(spec, 20, keys) for keys in ({}, {"learning_rate": 1}, {"name": "adamw"})
+    )
+    assert (own.learning_rate, own.muon_gain) == pytest.approx((0.01, 1 / 3))
+    assert given == adamw and (given.learning_rate, given.muon_gain) == (0.002, 1)
+
+
+def test_a_stored_run_that_names_no_products_keeps_the_fine_ones(tmp_path):
+    spec = prepare_task(
+        "text", {"width": 64, "layers": 1, "batch": 2, "arithmetic": "exact"}, [], tmp_path, 0
+    )
+    stored = {key: value for key, value in spec.options.items() if key != "products"}
+
+    def gradient(options):
+        task = load_task(replace(spec, options=options), Machine(lambda name: tmp_path / name.hex()))
+        return task.gradient(task.initial(), bytes(32), 1).tobytes()
+
+    assert gradient(stored) == gradient(stored | {"products": "fine"}) != gradient(spec.options)
