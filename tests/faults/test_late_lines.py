@@ -11,7 +11,8 @@ from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.schedules import PledgingSchedule
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules.parts.keepers import DEALING_STEPS
-from swarmgrad.protocol.rules.training import silence
+from swarmgrad.protocol.rules.training import pledging, silence
+from swarmgrad.protocol.step.referee import Referee
 from swarmgrad.protocol.types.messages import Inspect
 from swarmgrad.protocol.types.statements import Call, Checked, Input, Tile, Toss
 
@@ -20,9 +21,9 @@ LATE_LEAD, EARLY_LEAD = 3, 5
 
 
 class Swarm(WatchedSwarm):
-    def __init__(self, attack="", **options):
+    def __init__(self, attack="", peers=PEERS, **options):
         hostile = options.pop("hostile", HOSTILE if attack else ())
-        super().__init__(PEERS, hostile=hostile, attack=attack, gradient=0.3, **options)
+        super().__init__(peers, hostile=hostile, attack=attack, gradient=0.3, **options)
         self.tosses = self.sent(Toss)
         self.advance(2)
 
@@ -179,6 +180,34 @@ def test_a_liar_that_plays_dead_after_the_coin_is_charged_and_accused(monkeypatc
     assert HOSTILE[0] in {note["peer"] for note in swarm.noted("accused")}
     assert swarm.checker.blocks[-1].work.share_of(HOSTILE[0]) == 0
     assert min(swarm.checks(3).values()) > LATE_LEAD
+
+
+class Once(SignFlip):
+    def gradient(self, honest, scene):
+        return super().gradient(honest, scene) if (scene.step, scene.me) == (3, HOSTILE[0]) else honest
+
+
+@pytest.mark.parametrize("fault", [None, "restart", "leader"])
+def test_an_exchange_goes_on_without_the_row_of_a_liar(monkeypatch, fault):
+    monkeypatch.setitem(attacks.BUILT_IN, "once", Once)
+    monkeypatch.setattr(
+        Referee, "spares", lambda referee, liars: pledging.can_spare(referee._stage.view, liars)
+    )
+    swarm = Swarm("once", peers=40)
+    grid = swarm.checker.view.grid
+    assert swarm.run_until(lambda: swarm.checker.view.caught == {HOSTILE[0]}, 60)
+    if fault == "restart":
+        swarm.restart(swarm.hosts)
+    elif fault:
+        swarm.crash(swarm.hosts[swarm.checker.view.leader(0)])
+    swarm.advance(1)
+    work, row = swarm.checker.blocks[-1].work, grid.row_sets[grid.place[HOSTILE[0]][0]]
+    assert not work.share_of(HOSTILE[0]) and swarm.training.pledges.account.failed == 1
+    assert min(swarm.checks(3).values()) > LATE_LEAD
+    if not fault:
+        assert {peer for peer in range(40) if not work.share_of(peer)} == row
+        assert all(block.work or block.interlude for block in swarm.checker.blocks)
+    swarm.advance(1)
 
 
 class Encore(SignFlip):

@@ -21,13 +21,13 @@ from swarmgrad.protocol.rules.parts.lines import Lines, Standard, capture, step_
 from swarmgrad.protocol.rules.parts.pledges import LATE_ODDS, Account, LateLines, Lot, Pledges
 from swarmgrad.protocol.rules.state.state import Mark
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.rules.training import gradients, pledging
 from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.step.proofs import Proofs
 from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import encode
-from swarmgrad.protocol.types.statements import Checked, Result, WrongShare
+from swarmgrad.protocol.types.blocks import Refuted, encode
+from swarmgrad.protocol.types.statements import Accusation, Charge, Checked, Result, WrongShare
 
 AUTHOR, LIE = 7, bytes([1] * 32)
 
@@ -261,6 +261,34 @@ def test_a_short_lead_confirms_only_the_root_that_was_pledged(swarm):
     voter.hear(AUTHOR, LIE, 3)
     voter.hear(AUTHOR, pledged := voter.reports.pledge(AUTHOR), 3)
     assert voter.reports.confirms(AUTHOR, pledged) and not voter.reports.confirms(AUTHOR, LIE)
+
+
+def excised(swarm, *liars):
+    """The view after an interlude that refutes their pledges."""
+    view = swarm.views[3]
+    made = (Accusation(3, Charge.GRADIENT, view.pledged[liar], False, overruled=True) for liar in liars)
+    entry = Refuted(tuple(sign(swarm, view.leader(0), accusation) for accusation in made))
+    return extend(swarm, 3, work=None, step=2, interlude=True, entries=(entry,))
+
+
+def test_an_interlude_refutes_only_while_most_rows_are_left(swarm):
+    after = excised(swarm, AUTHOR)
+    assert after.caught == {AUTHOR} and after.opened == 3 and after.state.training.pledges.account.failed == 1
+    with pytest.raises(Invalid, match="end the exchange"):
+        excised(swarm, *(row[0] for row in after.grid.row_members[:-1]))
+    again = tuple(pledge for pledge in swarm.blocks[2].pledges if pledge.signer == AUTHOR)
+    with pytest.raises(Invalid, match="not due"):
+        pledging.enter(after, after.state.draft(), replace(swarm.blocks[2], pledges=again), vouched=False)
+
+
+def test_a_voter_asks_for_the_higher_lead_as_soon_as_an_interlude_fails_a_pledge(swarm):
+    voter = Voter(swarm)
+    voter.hear(AUTHOR, root := voter.reports.pledge(AUTHOR), 3)
+    assert voter.reports.confirms(AUTHOR, root)
+    voter.reports._stage.view = excised(swarm, AUTHOR + 1)
+    assert not voter.reports.confirms(AUTHOR, root)
+    voter.hear(AUTHOR, root, 3, 4)
+    assert voter.reports.confirms(AUTHOR, root)
 
 
 def test_a_short_lead_refutes_no_checker(swarm):

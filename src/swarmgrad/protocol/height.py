@@ -224,10 +224,10 @@ class Height:
             return False
         if not block.state_hash:
             return repeated or self._beats.accepts(block, candidate.after, under_way=self._cell.under_way)
+        vetoes = cases.justifies_veto(block.entries)
         if block.interlude:
-            return repeated or (stage.training and bool(block.pledges))
+            return repeated or (stage.training and (vetoes or bool(block.pledges)))
         if block.work is None:
-            vetoes = cases.justifies_veto(block.entries)
             return repeated or (block.redraw and self._may_have_failed) or vetoes or not stage.training
         return aggregate_store.saved(block.step, block.work) and (repeated or self._cell.confirms(block.work))
 

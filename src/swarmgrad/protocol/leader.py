@@ -11,7 +11,7 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership, shortage
-from swarmgrad.protocol.rules.training import confirmations
+from swarmgrad.protocol.rules.training import confirmations, pledging
 from swarmgrad.protocol.rules.trials import cases, juries
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.gather import JITTER_SECONDS
@@ -164,6 +164,9 @@ class Leader:
                 checks = self._cell.proofs.checks(ruling.roots)
                 work = Work(stage.view.radii, slices, roots, registrar.saves_time, ruling.silent, checks)
                 self._propose(work, entries)
+            elif cases.justifies_veto(entries) and self._cell.referee.spares(pledging.refuted(entries)):
+                lasting = [entries[0], *filter(ledger.fits_interlude, self._entries)]
+                self._propose(None, ledger.select_entries(stage.view, lasting)[0], interlude=True)
             elif cases.justifies_veto(entries):
                 self._propose(None, entries)
         elif pledges := registrar.pledges(self._cell.referee.used):

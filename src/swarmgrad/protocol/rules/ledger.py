@@ -385,7 +385,10 @@ def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
     require(len(block.entries) <= MAX_ENTRIES or not block.state_hash, "too many entries")
     if block.interlude:
         require(not (block.work or block.redraw), "an interlude with another use")
-        require(all(map(fits_interlude, block.entries)), "an interlude that would end the exchange")
+        lasting = (
+            fits_interlude(entry) or pledging.may_excise(view, block, entry) for entry in block.entries
+        )
+        require(all(lasting), "an interlude that would end the exchange")
     _check_parent(view, block, vouched=vouched)
     if not vouched:
         view.certificates.check_bls(
@@ -438,7 +441,7 @@ def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
         state.training.carries = Carries() if block.redraw else state.training.carries.for_new_layout()
     if block.pledges:
         pledging.enter(view, state, block, vouched=vouched)
-    elif not (block.work or block.interlude):
+    elif veto or not (block.work or block.interlude):
         pledging.carry_over(view, state, block)
     return View(run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.certificates.proven)
 

@@ -38,8 +38,8 @@ class Checker:
         """The authors and checkers whose tags I have tested."""
         self._stage, self._spec, self._repeats, self._health = stage, reports.spec, repeats, health
         repeats.on_change = on_change
-        self._coin, self._lots = reports.coin, set[int]()
-        """The lots whose duties I have taken on."""
+        self._coin, self._lots = reports.coin, set[tuple[int, int]]()
+        """The lots whose duties I have taken on, with their leads."""
         self._duties: list[PeerId] = []
         """The authors for whom I have yet to get a root, the most pressing first."""
         self._done: set[PeerId] = set()
@@ -103,8 +103,8 @@ class Checker:
 
     def review(self) -> None:
         stage, repeats = self._stage, self._repeats
-        for lot in sorted(self._coin.drawn.keys() - self._lots):
-            self._lots.add(lot)
+        for lot, lead in sorted(self._coin.leads - self._lots):
+            self._lots.add((lot, lead))
             known = self._done.union(self._duties)
             self._duties += (author for author in Rota(stage, self._coin).duties(lot) if author not in known)
         for spec in map(self._spec, self._duties.copy() if self._health.fit else ()):

@@ -42,8 +42,6 @@ class Coin:
         """Nobody then begins on an early line unless the leader calls for it."""
         self._fresh = not self._lots
         self._held: list[Callable[[], None]] = []
-        self.drawn: dict[int, Way] = {}
-        """By lot, the late lines with the lead that confirms a pledged root."""
         self.drawn_at = 0.0
         """When I learnt the last coin, in seconds from the exchange's start."""
         self._coins: dict[int, bytes] = {}
@@ -60,11 +58,21 @@ class Coin:
         return self._stage.view.state.training.pledges.lots
 
     @property
+    def drawn(self) -> dict[int, Way]:
+        """By lot, the late lines with the lead that now confirms a pledged root."""
+        return {lot: Way(*self._stage.view.late_lines(lot, coin)) for lot, coin in self._coins.items()}
+
+    @property
+    def leads(self) -> set[tuple[int, int]]:
+        return {(lot, way.standard.lead) for lot, way in self.drawn.items()}
+
+    @property
     def is_lacking(self) -> bool:
-        return len(self.drawn) < len(self._lots)
+        return len(self._coins) < len(self._lots)
 
     def way(self, author: PeerId) -> Way | None:
-        return next((way for lot, way in self.drawn.items() if author in self._lots[lot].words), None)
+        drawn = (each for each in self._coins.items() if author in self._lots[each[0]].words)
+        return next((Way(*self._stage.view.late_lines(*each)) for each in drawn), None)
 
     def give_way(self, work: Callable[[], None]) -> None:
         """Tiles would hold up the votes on the pledges. They wait instead, where the checks outlast them.
@@ -142,7 +150,7 @@ class Coin:
             stage.router.spread(signed.signer, signed)
 
     def _learn(self, lot: int, coin: bytes) -> None:
-        self._coins[lot], self.drawn[lot] = coin, Way(*self._stage.view.late_lines(lot, coin))
+        self._coins[lot] = coin
         self.drawn_at = self._stage.elapsed
         if self._fresh and lot == 0:
             self._stage.time("coin", self.drawn_at)

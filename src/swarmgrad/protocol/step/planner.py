@@ -89,9 +89,10 @@ class Planner:
         """Those that most of the column's reports name, and more than a third of the whole column."""
         voters = len(self._stage.grid.column_voters[column])
         needed = max(majority(self._reports[column]), voters // 3 + 1)
-        return tuple(
-            sorted(dict(tile for tile, held in self._holders[column].items() if held >= needed).items())
-        )
+        view = self._stage.view
+        spoilt = {view.dues.row(peer, column) for peer in view.caught}
+        common = dict(tile for tile, held in self._holders[column].items() if held >= needed)
+        return tuple(sorted(tile for tile in common.items() if tile[0] not in spoilt))
 
     def plan(self) -> tuple[TileList, ...] | None:
         """Each member reports only after its own wait for stragglers, so the leader adds none."""

@@ -1,6 +1,6 @@
 """A leader's reading of the checks: whether its slices hold only confirmed gradients, and who is refuted."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.consensus.stage import Stage
-from swarmgrad.protocol.rules.training import confirmations, gradients, silence
+from swarmgrad.protocol.rules.training import confirmations, gradients, pledging, silence
 from swarmgrad.protocol.step.gather import JITTER_SECONDS
 from swarmgrad.protocol.step.registrar import Registrar
 from swarmgrad.protocol.step.reports import Reports, Word
@@ -38,7 +38,7 @@ class Referee:
         self._on_change = on_change
         self._lingering: bool | None = None
         self.registrar = Registrar(stage, reports, on_change)
-        self._pledged = 0
+        self._pledged, self._caught = 0, frozenset[PeerId]()
         self._slices: Sequence[SliceResult] = ()
         self._unknown: dict[int, set[PeerId]] = {}
         """The columns whose inputs I do not know, with the members whose answers I await."""
@@ -49,7 +49,7 @@ class Referee:
 
     def _words(self) -> dict[PeerId, bytes]:
         """The last root that each author has signed."""
-        words = self._reports.words.items()
+        words = (told for told in self._reports.words.items() if told[0] not in self._stage.view.caught)
         return {author: root for author, roots in words for root in roots if root and author in roots[root]}
 
     @property
@@ -69,7 +69,8 @@ class Referee:
 
     def rule(self, slices: Sequence[SliceResult]) -> Ruling | None:
         """None until all their inputs are settled, so that a burst of lies costs one more exchange."""
-        if slices != self._slices:
+        if (slices, self._stage.view.caught) != (self._slices, self._caught):
+            self._caught = self._stage.view.caught
             self._read(slices)
         if self._pledged < len(pledged := self._stage.view.pledged):
             self._pledged = len(pledged)
@@ -84,7 +85,7 @@ class Referee:
         if self._lingers():
             return None
         confirmed = ((author, self._reports.confirmed(author)) for author in sorted(self._stage.view.authors))
-        roots = {author: root for author, root in confirmed if root}
+        roots = {author: root for author, root in confirmed if root and author not in self._caught}
         wrong = dict(self._wrong(roots))
         accusations = tuple(self._accuse(word, roots) for word in list(wrong.values())[:MAX_REFUTED])
         silent = silence.owing(self._stage.view, roots)
@@ -96,6 +97,19 @@ class Referee:
         refuted = Refuted(accusations) if wrong else None
         kept = all(self._reports.confirms(a, self._reports.pledge(a)) for a in self._stage.view.pledged)
         return Ruling(roots if kept and self._used <= roots.items() else None, refuted, bitmap.pack(silent))
+
+    def spares(self, liars: Collection[PeerId]) -> bool:
+        """Whether to go on without the tiles of their rows costs less than another exchange would."""
+        stage, view, kept = self._stage, self._stage.view, 1.0
+        if not pledging.can_spare(view, liars):
+            return False
+        for column, result in enumerate(self._slices):
+            rows = {view.dues.row(liar, column) for liar in view.authors.intersection(liars)}
+            lost = sum(len(bitmap.among(result.contributors, view.dues.senders(row, column))) for row in rows)
+            left = bitmap.count(result.contributors) - lost
+            kept = min(kept, left / (left + lost) * (left >= view.min_contributors))
+        again = stage.marks.get("tiles", 0) - stage.marks.get("coin", 0)
+        return kept * (stage.elapsed + again) >= stage.elapsed
 
     def _lingers(self) -> bool:
         """A gradient that came too late can be owed only if it is confirmed, so its checks get a moment."""
@@ -119,7 +133,7 @@ class Referee:
 
     def _wrong(self, roots: dict[PeerId, bytes]) -> Iterator[tuple[PeerId, Word]]:
         """Authors come first, since a step needs them out."""
-        words, benched = sorted(self._reports.words.items()), self._stage.view.benched
+        words, benched = sorted(self._reports.words.items()), self._stage.view.benched | self._caught
         told = [
             (signer != author, signer, word)
             for author, versions in words

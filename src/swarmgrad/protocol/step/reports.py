@@ -40,12 +40,16 @@ class Reports:
         self.busy_since: dict[PeerId, float] = {}
         """When each of them was last given an author, or finished one."""
         self.seen: dict[Signed, None] = {}
-        self._confirmed: set[tuple[PeerId, bytes]] = set()
+        self._confirmed: set[tuple[PeerId, bytes, int]] = set()
+        """With the number of failed pledges, since each may raise the lead."""
         self._specs: dict[PeerId, GradientSpec] = {}
 
     def follow(self) -> None:
         """Call after an interlude."""
-        self.unpledged = {a: word for a, word in self.unpledged.items() if a not in self._stage.view.pledged}
+        self.unpledged = {a: word for a, word in self.unpledged.items() if self._may_pledge(a)}
+
+    def _may_pledge(self, author: PeerId) -> bool:
+        return not (author in self._stage.view.pledged or author in self._stage.view.caught)
 
     def note_call(self, wanted: Mapping[PeerId, Collection[PeerId]]) -> None:
         known, self.called = self.called, {author: set(peers) for author, peers in wanted.items()}
@@ -58,7 +62,7 @@ class Reports:
             self._specs[author], self._pledges[author] = pledging.content(word)
             signers = self.words[author].get(root := self._pledges[author], {})
             self.words[author] = self.words[author] | {root: signers | {author: Word(word, 0)}}
-        return self._pledges.get(author, b"")
+        return self._pledges[author] if author in self._stage.view.pledged else b""
 
     def spec(self, author: PeerId) -> GradientSpec:
         if author not in self._specs and not self.pledge(author):
@@ -109,7 +113,7 @@ class Reports:
             self.words[result.author].setdefault(result.root, {}).setdefault(signer, Word(signed, place))
             if result.author != signer:
                 self.checking.add(signer)
-            elif result.root and signer not in self._stage.view.pledged:
+            elif result.root and self._may_pledge(signer):
                 self.unpledged[signer] = signed
         return True
 
@@ -150,9 +154,10 @@ class Reports:
         return self._met(author, self.ways(author, root, sure=sure), words) if root and words else None
 
     def confirms(self, author: PeerId, root: bytes) -> bool:
-        if (author, root) not in self._confirmed and self._confirming(author, root):
-            self._confirmed.add((author, root))
-        return (author, root) in self._confirmed
+        key = author, root, self._stage.view.state.training.pledges.account.failed
+        if key not in self._confirmed and self._confirming(author, root):
+            self._confirmed.add(key)
+        return key in self._confirmed
 
     def confirmed(self, author: PeerId) -> bytes | None:
         return next((root for root in self.words[author] if self.confirms(author, root)), None)

@@ -40,13 +40,14 @@ class StandIns:
         self._duties: defaultdict[PeerId, list[PeerId]] = defaultdict(list)
         """The authors of those of them who have yet to finish."""
         self._finished_at = self._lull = 0.0
-        self._coins, self._read, self._finished = -1, 0, 0
+        self._leads: Set[tuple[int, int]] | None = None
+        self._read = self._finished = 0
 
     def _follow(self) -> None:
-        """Each coin brings new duties, so the clock starts again."""
+        """Each coin or higher lead brings new duties, so the clock starts again."""
         reports = self._reports
-        if self._coins < len(reports.coin.drawn):
-            self._coins, self._due, self._turn, self._read = len(reports.coin.drawn), inf, 0.0, 0
+        if self._leads != (leads := reports.coin.leads):
+            self._leads, self._due, self._turn, self._read = leads, inf, 0.0, 0
             self._fronts, self._duties = Rota(self._stage, reports.coin).fronts(), defaultdict(list)
             for author, front in self._fronts.items():
                 for peer in front:

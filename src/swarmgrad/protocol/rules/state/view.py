@@ -322,6 +322,11 @@ class View:
         }
 
     @cached_property
+    def caught(self) -> frozenset[PeerId]:
+        """Refuted by an interlude of this exchange, which goes on without the tiles of their rows."""
+        return frozenset(self.state.suspended("author") & self.authors)
+
+    @cached_property
     def checks_saved(self) -> int:
         """By a late line. Rounds are checked while they are trained."""
         if self.few_train:

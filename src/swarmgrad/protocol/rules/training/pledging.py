@@ -1,6 +1,6 @@
 """Ledger rules by which a pledge stays open until a step has it confirmed, or the account has paid for it."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
@@ -12,7 +12,7 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import bounds, gradients, silence
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Block, Refuted, Signed, encode, require
+from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Block, Entry, Refuted, Signed, encode, require
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.types.statements import Accusation, Checked, Input, Result, read, read_as
 
@@ -62,7 +62,7 @@ def _checkers(view: View, authors: set[PeerId]) -> frozenset[PeerId]:
 
 def enter(view: View, state: State, block: Block, *, vouched: bool) -> None:
     require(view.pledging and block.interlude and block.state_hash, "pledges out of place")
-    authors = {pledge.signer for pledge in block.pledges} & view.authors - view.pledged.keys()
+    authors = {pledge.signer for pledge in block.pledges} & view.authors - view.caught - view.pledged.keys()
     require(len(authors) == len(block.pledges), "a pledge that is not due")
     words = {pledge.signer: _restore(view, pledge, block.state_hash or b"") for pledge in block.pledges}
     for word in () if vouched else words.values():
@@ -72,14 +72,25 @@ def enter(view: View, state: State, block: Block, *, vouched: bool) -> None:
     state.training.pledges = replace(state.training.pledges, lots=(*state.training.pledges.lots, lot))
 
 
-def _refuted(block: Block) -> Collection[int]:
-    entries = (entry for entry in block.entries if isinstance(entry, Refuted))
-    return {read_as(signed, Accusation).statement.signer for entry in entries for signed in entry.accusations}
+def refuted(entries: Iterable[Entry]) -> set[PeerId]:
+    made = (signed for entry in entries if isinstance(entry, Refuted) for signed in entry.accusations)
+    return {read_as(signed, Accusation).statement.signer for signed in made}
+
+
+def can_spare(view: View, liars: Collection[PeerId]) -> bool:
+    """Whether the exchange may go on without their rows."""
+    rows = {view.grid.place[peer][0] for peer in view.caught.union(liars) & view.authors}
+    return bool(view.pledged) and 3 * len(rows) <= view.grid.rows
+
+
+def may_excise(view: View, interlude: Block, entry: Entry) -> bool:
+    plain = isinstance(entry, Refuted) and interlude.state_hash is not None and not interlude.pledges
+    return plain and can_spare(view, refuted(interlude.entries))
 
 
 def latecomers(view: View, veto: Block) -> frozenset[PeerId]:
     """They could bring new lies to the next exchange, which does without them if a quorum has pledged."""
-    standing = (view.pledged.keys() & view.authors).difference(_refuted(veto))
+    standing = (view.pledged.keys() & view.authors).difference(refuted(veto.entries))
     return view.authors.difference(view.pledged) if len(standing) >= view.quorum else frozenset()
 
 
@@ -94,13 +105,13 @@ def conclude(view: View, state: State, opinion: int = 0) -> None:
 
 
 def carry_over(view: View, state: State, block: Block) -> None:
-    """Call last, for a block that ends an exchange without a step. A new draw fails all that is open."""
+    """Call last, for a block without a step that refutes or ends an exchange. A new draw fails all."""
     pledges = state.training.pledges
     if state.training.cast is None:
         state.training.pledges = pledges.failing(view.pledged)
         conclude(view, state)
     elif pledges.lots:
-        caught = view.pledged.keys() & {*_refuted(block), *state.membership.banned}
+        caught = view.pledged.keys() & {*refuted(block.entries), *state.membership.banned}
         after = View(view.run, view.domain, view.verifier, state)
         specs = (content(word)[0] for word in view.pledged.values())
         outdated = (spec.peer for spec in specs if spec != gradients.due(after, spec.peer, spec.state_hash))
