@@ -14,7 +14,7 @@ from swarmgrad.protocol.rules.parts.keepers import DEALING_STEPS
 from swarmgrad.protocol.rules.training import pledging, silence
 from swarmgrad.protocol.step.referee import Referee
 from swarmgrad.protocol.types.messages import Inspect
-from swarmgrad.protocol.types.statements import Call, Checked, Input, Tile, Toss
+from swarmgrad.protocol.types.statements import Call, Checked, Input, Query, Tile, Toss
 
 PEERS, HOSTILE = 34, range(29, 34)
 LATE_LEAD, EARLY_LEAD = 3, 5
@@ -137,6 +137,14 @@ def test_withheld_coins_and_words_bring_no_long_lines(attack):
     assert any(host.number in HOSTILE for host, _, _ in swarm.tosses)
     assert all(set(swarm.checks(step).values()) == {LATE_LEAD} for step in range(3, 9))
     assert not any(block.round for block in swarm.checker.blocks[2:])
+
+
+def test_those_who_hold_back_their_words_are_pledged_before_the_slices_show_them():
+    swarm = Swarm(f"{coins.__name__}:HoldBack")
+    swarm.advance(1)
+    queries = swarm.sent(Query)
+    swarm.advance(2)
+    assert not queries and set(swarm.checks(5).values()) == {LATE_LEAD}
 
 
 def test_those_who_pledge_and_check_nothing_lose_their_places_in_the_ring():

@@ -281,6 +281,18 @@ def test_an_interlude_refutes_only_while_most_rows_are_left(swarm):
         pledging.enter(after, after.state.draft(), replace(swarm.blocks[2], pledges=again), vouched=False)
 
 
+def test_a_false_checker_keeps_its_pledge_which_can_be_refuted_later(swarm):
+    view, made = (
+        swarm.views[3],
+        Accusation(3, Charge.GRADIENT, word(swarm, AUTHOR, 0, LIE), False, overruled=True),
+    )
+    after = extend(swarm, 3, work=None, step=2, interlude=True, entries=(Refuted((sign(swarm, 1, made),)),))
+    assert AUTHOR in after.pledged and not (after.caught or after.state.training.pledges.account.failed)
+    ledger.check_entry(after, Refuted((sign(swarm, 2, replace(made, statement=view.pledged[AUTHOR])),)))
+    with pytest.raises(Invalid, match="sits out already"):
+        ledger.check_entry(after, Refuted((sign(swarm, 2, made),)))
+
+
 def test_a_voter_asks_for_the_higher_lead_as_soon_as_an_interlude_fails_a_pledge(swarm):
     voter = Voter(swarm)
     voter.hear(AUTHOR, root := voter.reports.pledge(AUTHOR), 3)

@@ -375,6 +375,8 @@ class Cell:
                 if state.membership.seen[signed.signer] < oldest or signed.signer in state.membership.away:
                     stage.router.to(stage.leader, signed)
         self.checker.follow()
+        for owner in self._owned.values():
+            owner.show_unpledged()
         self.enter_round()
         self.coin.sign()
 

@@ -14,7 +14,7 @@ from swarmgrad.protocol.step.registrar import Registrar
 from swarmgrad.protocol.step.reports import Reports, Word
 from swarmgrad.protocol.step.stand_ins import StandIns
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import MAX_REFUTED, Refuted, Signed, SliceResult
+from swarmgrad.protocol.types.blocks import MAX_REFUTED, Refuted, Roots, Signed, SliceResult
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Query, Strays, read_as
 
@@ -86,7 +86,9 @@ class Referee:
             return None
         confirmed = ((author, self._reports.confirmed(author)) for author in sorted(self._stage.view.authors))
         roots = {author: root for author, root in confirmed if root and author not in self._caught}
-        wrong = dict(self._wrong(roots))
+        wrong: dict[PeerId, Word] = {}
+        for signer, word in self._wrong(roots):
+            wrong.setdefault(signer, word)
         accusations = tuple(self._accuse(word, roots) for word in list(wrong.values())[:MAX_REFUTED])
         silent = silence.owing(self._stage.view, roots)
         if self._stage.view.few_train:
@@ -133,14 +135,15 @@ class Referee:
 
     def _wrong(self, roots: dict[PeerId, bytes]) -> Iterator[tuple[PeerId, Word]]:
         """Authors come first, since a step needs them out."""
-        words, benched = sorted(self._reports.words.items()), self._stage.view.benched | self._caught
+        words, view = sorted(self._reports.words.items()), self._stage.view
+        out = view.benched | view.state.suspended("author")
         told = [
             (signer != author, signer, word)
             for author, versions in words
             for root, signers in versions.items()
             if root != roots.get(author)
             for signer, word in signers.items()
-            if (signer not in benched or signer in self._stage.view.pledged)
+            if (signer not in out or (signer == author and view.is_in_play(author)))
             and self._reports.refutes(author, root, signer)
         ]
         return ((signer, word) for _, signer, word in sorted(told, key=lambda each: each[:2]))
@@ -179,6 +182,11 @@ class Referee:
         stage.scope.after(patience, lambda: self._ask(slices, attempt + 1))
 
     def on_strays(self, signed: Signed, strays: Strays) -> None:
+        if strays.others == Roots() and self._stage.view.pledged:
+            for given in strays.inputs:
+                if given.signer not in self.registrar.tiled and self._reports.add(given):
+                    self.registrar.tiled.add(given.signer)
+            return
         if signed.signer not in (asked := self._unknown.get(strays.column, set())):
             return
         self._stage.signatures.verify(signed, strays)

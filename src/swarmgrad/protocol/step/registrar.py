@@ -3,6 +3,7 @@
 from collections.abc import Callable, Set
 
 from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.rules.parts.pledges import MAX_LOTS
 from swarmgrad.protocol.rules.training import pledging
 from swarmgrad.protocol.step.coin import PLEDGE_ROUND_TRIPS
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, TIMER_SLACK_SECONDS
@@ -20,6 +21,8 @@ class Registrar:
     def __init__(self, stage: Stage, reports: Reports, on_change: Callable[[], None]) -> None:
         self._stage, self._reports, self._on_change = stage, reports, on_change
         self._deadlines: dict[tuple[str, int, int], float] = {}
+        self.tiled: set[PeerId] = set()
+        """Authors whose inputs an owner has used before they were pledged."""
 
     @property
     def saves_time(self) -> bool:
@@ -49,12 +52,15 @@ class Registrar:
         if used is not None and view.pledged:
             # The step would wait for any other, so a word at the last moment could hold it up.
             words = {author: word for author, word in words.items() if author in used}
-        cheap = used is not None and ctx.gradient_seconds > self._block_seconds
+        foreseen = len(view.state.training.pledges.lots) < MAX_LOTS - 1 and not self.tiled.isdisjoint(words)
+        cheap = (used is not None or foreseen) and ctx.gradient_seconds > self._block_seconds
         if not cheap and FEW * len(words) * view.checks_saved < len(stage.grid.voters):
             return ()
         if used is None and count < (hoped := len(view.likely_contributors - ctx.down)):
             usual = 0 if view.pledged else min(stage.elapsed, 2 * ctx.gradient_seconds)
-            lag = max(usual + LAG * usual - stage.elapsed, ctx.round_trip_seconds / 2)
+            lag = max(
+                usual + LAG * usual - stage.elapsed, ctx.round_trip_seconds * (2 if view.pledged else 0.5)
+            )
             if 2 * count < hoped or not self._has_waited("words", lag):
                 return ()
         chosen, room = [], MAX_BLOCK_BYTES // 3

@@ -227,7 +227,7 @@ class Query(Statement, frozen=True):
 
 
 class Strays(Statement, frozen=True):
-    """The answer to a query, with its roots."""
+    """The answer to a query, with its roots. With none, it has the inputs of a tile that lack a pledge."""
 
     column: Count
     inputs: Annotated[tuple[Signed, ...], Meta(max_length=MAX_AUTHORS)]

@@ -116,6 +116,8 @@ class Pledges(Struct, frozen=True):
     lots: tuple[Lot, ...] = ()
     outdated: frozenset[PeerId] = frozenset()
     """Authors that now owe another gradient than they have pledged. They sit out the rest of the step."""
+    caught: frozenset[PeerId] = frozenset()
+    """Authors that an interlude of this exchange has refuted. It goes on without the tiles of their rows."""
     favour: int = 0
     """Positive while most of the last leaders have found that pledges save time."""
     honest: int = 0

@@ -321,10 +321,13 @@ class View:
             author: word for lot in self.state.training.pledges.lots for author, word in lot.words.items()
         }
 
-    @cached_property
+    @property
     def caught(self) -> frozenset[PeerId]:
-        """Refuted by an interlude of this exchange, which goes on without the tiles of their rows."""
-        return frozenset(self.state.suspended("author") & self.authors)
+        return self.state.training.pledges.caught
+
+    def is_in_play(self, author: PeerId) -> bool:
+        """Whether the step may have to settle its gradient."""
+        return self.is_checked(author) and author not in self.caught
 
     @cached_property
     def checks_saved(self) -> int:

@@ -73,8 +73,14 @@ def enter(view: View, state: State, block: Block, *, vouched: bool) -> None:
 
 
 def refuted(entries: Iterable[Entry]) -> set[PeerId]:
+    """Only authors. A false checker's own pledge stays open."""
     made = (signed for entry in entries if isinstance(entry, Refuted) for signed in entry.accusations)
-    return {read_as(signed, Accusation).statement.signer for signed in made}
+    accusations = (read_as(signed, Accusation) for signed in made)
+    return {
+        each.statement.signer
+        for each in accusations
+        if gradients.disputed(each)[0].peer == each.statement.signer
+    }
 
 
 def can_spare(view: View, liars: Collection[PeerId]) -> bool:
@@ -111,8 +117,9 @@ def carry_over(view: View, state: State, block: Block) -> None:
         state.training.pledges = pledges.failing(view.pledged)
         conclude(view, state)
     elif pledges.lots:
-        caught = view.pledged.keys() & {*refuted(block.entries), *state.membership.banned}
+        failed = (liars := refuted(block.entries)) | state.membership.banned
         after = View(view.run, view.domain, view.verifier, state)
         specs = (content(word)[0] for word in view.pledged.values())
         outdated = (spec.peer for spec in specs if spec != gradients.due(after, spec.peer, spec.state_hash))
-        state.training.pledges = replace(pledges.failing(caught), outdated=frozenset(outdated))
+        caught = view.caught | liars if block.interlude else frozenset()
+        state.training.pledges = replace(pledges.failing(failed), outdated=frozenset(outdated), caught=caught)

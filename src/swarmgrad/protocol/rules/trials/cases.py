@@ -8,6 +8,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.parts.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.state.state import Case, LedgerEvent, State, Suspension
 from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training import pledging
 from swarmgrad.protocol.rules.trials import evidence, juries, ladder
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Refuted, Signed, Verdict, require
@@ -88,9 +89,10 @@ def refute(view: View, state: State, entry: Refuted) -> list[LedgerEvent]:
             "not a result of this step",
         )
     signers = {case.accused[0] for case in found} & view.lines.place.keys()
-    require(
-        len(signers - state.suspended("author")) == len(entry.accusations), "a peer that sits out already"
-    )
+    # One that sits out for a false check may also have pledged a lie.
+    again = set(filter(view.is_in_play, pledging.refuted([entry]))) & view.state.suspended("author")
+    out = state.suspended("author") - again
+    require(len(signers - out) == len(entry.accusations), "a peer that sits out already")
     terms, news = dict(state.trials.suspensions.get("author", {})), []
     for case in found:
         last = terms.get(peer := case.accused[0], Suspension(0, 0))
