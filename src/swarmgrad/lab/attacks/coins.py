@@ -77,7 +77,8 @@ class PlayDead(Attack):
 
     def hears(self, received: Received) -> bool:
         view, toss, me = self.ctx.view, statement_in(received.message), self.ctx.me
-        if isinstance(toss, Toss) and toss.height == view.height and me in view.pledged:
+        mine = [number for number, lot in enumerate(view.state.training.pledges.lots) if me in lot.words]
+        if isinstance(toss, Toss) and toss.height == view.height and toss.lot in mine:
             lines, standard = view.late_lines(toss.lot, toss.coin)
             if not standard.is_met(lines.line(me), self.allies - {me}):
                 self._dead_at = view.state.training.step
