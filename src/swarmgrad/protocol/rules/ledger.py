@@ -299,10 +299,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     )
     forfeits.count(state.training.waivers, sorted(waived))
     batches.strike_off(view.run, state, view.picks)
-    if view.few_train:
-        unused = len(view.authors) - bitmap.count(work.slices[0].contributors)
-        forfeits.count(state.training.omissions, [view.leader(block.round)] * unused)
-    else:
+    if not view.few_train:
         state.training.speeds = state.training.speeds.after(
             state.training.step, state.training.step - view.run.start, view.dues, work, view.benched
         )

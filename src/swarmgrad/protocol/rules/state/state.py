@@ -256,8 +256,6 @@ class Training(_Part, kw_only=True):
     """Those who therefore stand at the end of every line at this step, and seldom train."""
     slow: set[PeerId] = set()
     """In a run of rounds, those who train but stand at the end of every line."""
-    omissions: dict[PeerId, int] = {}
-    """How many trainers' gradients were missing from the steps that each member has led."""
     turnover: float = 0.0
     """How many checkers have lately gone in the course of a step."""
     speeds: Speeds = Speeds()
