@@ -8,7 +8,8 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.schedules import FewSchedule
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.rules.training import confirmations, gradients
+from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types.run import Rules
 
 ATTACKS = [*sorted(BUILT_IN), *(f"{colluders.__name__}:{kind.__name__}" for kind in colluders.ALL)]
@@ -73,6 +74,19 @@ def test_a_batch_that_its_trainer_withholds_is_soon_used_by_another(local_steps)
                 used |= {seed: spec.step} if work.share_of(spec.peer) else {}
     delays = {used[seed] - step for seed, step in drawn.items() if step <= 12}
     assert {0, 4} <= delays <= {0, 4, 8, 12}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its batches are rounded afresh")
+def test_a_gradient_that_is_left_out_comes_back_with_its_rounding_error(monkeypatch):
+    swarm, plan = swarm_of(14), Planner.plan
+    victim = min(swarm.checker.view.authors)
+    with monkeypatch.context() as picky:
+        picky.setattr(Planner, "plan", lambda me: (columns := plan(me)) and tuple(c[1:] for c in columns))
+        swarm.advance(1, swarm.hosts)
+    (root,) = {note["root"] for note in swarm.noted("checked") if note["peer"] == victim}
+    swarm.advance(8)
+    later = (confirmations.unpack(block.work.roots) for block in swarm.checker.blocks[1:] if block.work)
+    assert root in {used[:8].hex() for roots in later for used in roots.values()}
 
 
 @pytest.mark.parametrize("attack", ATTACKS)

@@ -16,7 +16,7 @@ from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.jobs import Contribution
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts.debts import endings
-from swarmgrad.protocol.rules.training import confirmations, gradients, roots
+from swarmgrad.protocol.rules.training import confirmations, roots
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types import bitmap
@@ -109,11 +109,6 @@ def test_a_leader_that_leaves_a_gradient_out_only_delays_its_batches(monkeypatch
     draws = (then.dues.batch(p).draw for then, work in works for p in then.authors if work.share_of(p))
     used = Counter(ending for draw in draws for ending in endings(draw))
     assert [used[ending] for ending in endings(view.dues.batch(victim).draw)] == [1] * view.batches
-    swarm.advance(60)
-    works = simulated_records(swarm).works()
-    specs = (gradients.due(v, peer, b"") for v, work in works for peer in v.authors if work.share_of(peer))
-    used = Counter(seed for spec in specs for seed in spec.batch_seeds)
-    assert [used[seed] for seed in gradients.due(view, victim, b"").batch_seeds] == [1] * 4
 
 
 def test_no_step_may_hold_a_part_of_a_gradient():
