@@ -33,7 +33,7 @@ That makes 3.7 s, or 23 a second.
 **A signed root, and no signed inputs.** Otherwise a line could send nothing until it had fifteen signatures of its trainer's, through hostile relays. But the root covers neither a column's padding nor an empty column's key,
 so any holder could have made its own version of an input, and split a committee. A member checks both.
 
-**All slices or none.** With tiles [that wasted most of the work](steering.md). With ten sources for each input it wastes none: the runs below used 100%. It leaves a leader one choice for each trainer, where it and the owners
+**All slices or none.** With tiles [that wasted most of the work](steering.md). With ten sources for each input it wastes little: the runs below used 98 to 100%. It leaves a leader one choice for each trainer, where it and the owners
 had one for each trainer and column, and rounds need no debts. A third of one committee could then drop a gradient from all slices, so the leader waits until a majority lacks it.
 
 **Sources refuse.** Our first guess was that a few requests in flight would balance the uplinks without estimates. They cannot: a member takes three blobs from eleven holders, and asks most holders nothing.
@@ -62,10 +62,12 @@ Ordering the slices where everybody trains too would have deleted `step/slices.p
 
 Median steps with 15 attackers and seed 42, over 7 to 9 steps. Calm steps took 3.8 to 3.9 s.
 
-| Attack | At first (1fab3acc) | After the cure | Cure |
+| Attack | At first (1fab3acc) | Now | Cure |
 |---|---|---|---|
 | `lurk` | 4.2 | | |
 | `false-pieces` | 4.3 | | |
+| `trickle`, `selective` | | 4.2, 4.0 | |
+| `tease`, until its trainers are convicted | | 6.2 | |
 | `renege` | 4.9 | 4.3 | a promise counts for no longer than its order allowed |
 | `hog` | 6.6 | 5.0 | inputs go only to their committee, and each copy shortens the queue that its member may join |
 
