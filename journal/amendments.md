@@ -51,6 +51,9 @@ One run each, on a busy machine.
 | From proposal to effect, simulated, 7, 40 and 250 peers | 4, 3 and 4 steps. A consent takes 130 bytes, and a block 128 of them |
 | New text for DistilGPT2, two real peers | the command took 18 s. The first step on it took 2.2 s, and the others 0.6 s |
 | Seven real peers, 14 amendments of which 7 of data and 3 with a pause, 35 kills just after them, 2 restores, and a newcomer from a snapshot | all took effect. All eight ended at step 1,386 with one model, verified and exported it, and nobody was accused. A command took 1.4 to 4 s |
+| `schedules.py --amendments`, seeds 340 to 539 | none failed. An amendment took effect in 115, and new rules in 22 |
+
+Five seeds had failed on earlier code: 47, 69, 253, 302 and 349. In the four that were looked at, few trained, and a member that had been silent twice sat out 128 steps, which is longer than a schedule waits. All five pass since the changes to that mode.
 
 ## Revisions of the rules
 
