@@ -70,6 +70,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Evidence and juries](evidence-and-juries.md) | Who may accuse, and what stops a storm of accusations? | changed in part |
 | [Checked rounds](checked-rounds.md) | Who must repeat a round before it counts? | changed in part |
 | [Computing once](computing-once.md) | What must change so that nobody repeats its own work, and no flaky machine is banned? | current |
+| [Few trainers, and spare checkers](crews.md) | Who trains on slow links, and what does a missing checker cost? | current |
 | [Rounds in one turn](one-turn.md) | How many should train, and what becomes of checkers that stay silent? | current |
 | [No inexact rounds](no-inexact-rounds.md) | Why do rounds need an exact task? | current |
 | [Juries of newcomers](juries-of-newcomers.md) | Why does a new member's ballot count in full? | current |

@@ -18,6 +18,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Members never found each other, and an expired one is still not called](members-never-dialled.md)
 - [A SIGTERM as a break begins or ends kills the peer, or is lost](sigterm-around-a-break.md)
 - [Training resumes slowly after faults](slow-resumption.md)
+- [Where few train, attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
 - [Three hangs or exits were never explained](unexplained-hangs.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)

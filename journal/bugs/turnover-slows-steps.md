@@ -2,9 +2,8 @@
 
 **Found by** simulated [days and nights](../nights.md).
 
-**Open.** With 60 members who sleep half of the day, hour-long rounds took 62% of their calm steps, where the aim is 85%. Nine steps of twelve took over 1.2 times the calm one, and most of those 1.8.
-Nearly every member trains or checks, so about three of them go in each round, and a stand-in must begin from the start.
-Spare checkers would help, at the cost of trainers. To drop the unconfirmed round would give checkers a say in whose work counts.
+**Open.** With 60 members who sleep half of the day, hour-long rounds took 62% of their calm steps, since a stand-in must begin from the start.
+[Spare checkers](../crews.md#a-silent-or-departed-checker) mend that once members have kept going for a few steps. The first departure from a calm swarm, and any where there is room for only three lines, still costs a turn.
 
 With 11 of 20 awake and one relieved every 5 s, steps of about 20 s came once or never in four minutes. Nearly every change then needs new seats, which begins the exchange again and loses the reports of those who have gone.
 With a change every 15 s, steps go on.
