@@ -16,7 +16,7 @@ from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.messages import Base
 from swarmgrad.protocol.types.signing import member_of
 
-KEYS = [Identity(bytes([number]) * 32) for number in range(12)]
+KEYS = [Identity(bytes([number]) * 32) for number in range(20)]
 MEMBERS = [member_of(key, "") for key in KEYS]
 KNOWN = 7
 """Two of so many may be faulty."""
@@ -124,3 +124,11 @@ def test_a_handover_proves_the_keys_of_the_newcomers_that_it_seats(prove):
     prove([4], [4], **heir)
     with pytest.raises(Invalid, match="too few"):
         prove([9], [9], named=[4], members=[*MEMBERS[:4], MEMBERS[9]], **heir)
+
+
+@pytest.mark.parametrize("further", [[], [([17, 18, 19], [19], 60)]], ids=["a base", "a handover"])
+def test_three_liars_among_twenty_prove_nothing_to_a_member_from_a_time_of_four(prove, further):
+    crowd = [0, 1, 2], range(20)
+    with pytest.raises(Invalid, match="too few"):
+        prove([19], [17, 18, 19], roll=4, handovers=[crowd, *further])
+    prove([19], range(13, 20), roll=4, handovers=[crowd])

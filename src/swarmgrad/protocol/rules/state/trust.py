@@ -89,16 +89,20 @@ def witnesses(trust: Trust, offer: Base, members: float = inf) -> list[Commit]:
     known = _roll_for(trust, offer.commits[0])
     trusted = {peer for peer in bitmap.unpack(known.signers) if peer < known.members}
     groups, signed, found = [bitmap.unpack(known.voters)], set[PeerId](), []
+    rolls = [(frozenset(trusted), known.faulty)]
 
     def suffice(peers: set[PeerId]) -> bool:
         seated = any(len(peers.intersection(voters)) >= quorum(len(voters)) for voters in groups)
-        return len(peers) > known.faulty and (seated or len(peers) >= FEWEST_SIGNERS)
+        honest = any(len(peers & listed) >= max(faulty + 1, FEWEST_SIGNERS) for listed, faulty in rolls)
+        return honest or (seated and len(peers) > known.faulty)
 
     for commit in checkable(() if known.faulty else offer.handovers, members):
         voters, later = _seated_by(commit), decode_block(commit.block).height > known.height
         if later and max(voters, default=0) < members and suffice(trusted.intersection(_signers(commit))):
             groups.append(voters)
             trusted.update(voters)
+            # Those whom it seats may be many, and then nearly a third of them faulty.
+            rolls.append((frozenset(trusted), max(rolls[-1][1], len(voters) - quorum(len(voters)))))
     for commit in checkable(offer.commits[1:], members):
         if new := trusted.intersection(_signers(commit)) - signed:
             signed |= new
