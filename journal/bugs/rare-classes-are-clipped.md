@@ -60,6 +60,8 @@ These are simulated peers over 800 steps, with the margin at 0 and at 2:
 Our first version gave the radius room only in a swarm of one committee, and 8 peers got 20%, so a wider reach alone does little. It also let a member that is always loud widen the reach, which `test_liars_do_not_move_a_radius` caught.
 Clipping had also damped the rounding errors of running statistics at 4 bits, which `init` never chooses for them. One peer's worst held-out loss in 320 steps of a deep network with BatchNorm was 3.1 to 3.5 in four seeds, and is now 1.5 to 19.
 At the default 8 bits it is 0.7 to 1.8 in six seeds, against 0.7 to 1.2 before, and 0.7 to 2.6 for unclipped SGD on other batches.
+Those figures had a fault in them: a lone member's input was doubled twice, so its radius had room for four times a rare input. It now has room for twice that input, as among more.
+A change in the number of columns also gave every slice the farthest input that any column had told of, so one captured column could take all radii to their cap. They now inherit only what most have told.
 The refusal at `init` is gone, and is in dda24482.
 
 **Limit.** The radius is fixed before a step's batches are drawn, so the first outsized gradient of a kind is cut under any rule that keeps promise 3. In a swarm whose committees could be captured, so is one that lies in a few slices only and is longer than all the step's other inputs together.

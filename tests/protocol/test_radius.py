@@ -68,7 +68,7 @@ def test_a_radius_is_nearly_three_spreads_where_large_inputs_are_rare(peers, rar
         ]
     )
     # Among few it may be wider, for a mean that holds one large input.
-    assert spreads.min() > 1.8 and (spreads.max() < 3 or radii[300:].max() <= 4 / peers)
+    assert spreads.min() > 1.8 and (spreads.max() < 3 or (peers == 4 and radii[300:].max() <= 1))
 
 
 @pytest.mark.parametrize("peers", [4, 20, 200])
@@ -113,6 +113,22 @@ def test_one_rare_input_makes_room_for_the_next_unless_only_one_column_tells_of_
     lengths[loud, 5] = 100
     swarm.step(lengths)
     assert swarm.run(20, lambda: 1)[-1, 0] == pytest.approx(20 if widened else 2, rel=0.05)
+
+
+def test_another_number_of_columns_does_not_spread_a_captured_ones_rare_input():
+    swarm, lengths = Swarm(20, 3), np.ones((3, 20))
+    swarm.run(20, lambda: 1)
+    lengths[0, 5] = 1e6
+    swarm.step(lengths)
+    swarm.columns = 4
+    assert swarm.run(100, lambda: 1).max() < 3
+
+
+def test_a_lone_member_keeps_room_for_only_twice_its_rare_input():
+    swarm = Swarm(1, 1)
+    swarm.run(20, lambda: 1)
+    swarm.step(5)
+    assert swarm.run(20, lambda: 1)[-1, 0] / 2 == pytest.approx(2 * 5, rel=0.01)
 
 
 def test_all_radii_rise_at_once_with_their_inputs():

@@ -10,7 +10,6 @@ from swarmgrad.node.compute.divergence import has_blown_up
 from swarmgrad.node.compute.evaluation import Evaluator
 from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.setup.runfile import RunFile
-from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.effects import Milestone, Reached
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 from swarmgrad.tasks.founding.flags import find_flags
@@ -64,7 +63,7 @@ def swarm_of(install, tmp_path, monkeypatch):
         (tmp_path / "run.toml").write_text('name = "n"\n[task]\nname = "whole:main"')
         charter = RunFile(tmp_path / "run.toml").charter(tmp_path / "shards")
         monkeypatch.setattr(simulation, "default_optimizer", lambda *_: charter.optimizer)
-        return WatchedSwarm(1, task="whole:main", options={"arithmetic": "plain"}, precision=Precision())
+        return WatchedSwarm(1, task="whole:main", options={"arithmetic": "plain"})
 
     return start
 

@@ -114,7 +114,8 @@ def for_layout(radii: Radii, columns: int, dealt: int) -> Radii:
         # Any slice may now hold what made the widest of the old ones wide.
         squares = [gauge.radius * gauge.radius for gauge in radii.gauges]
         radius = sqrt(max(squares) + median_low(squares) * (len(squares) / columns - 1))
-        rare = max(gauge.rare for gauge in radii.gauges)
+        rares = [gauge.rare for gauge in radii.gauges]
+        rare = min(max(rares), DRIFT * median_low(rares))  # Or one column's word would become that of all.
         return Radii((Gauge(radius, DRIFT * radius, rare=rare),) * columns, radii.draw, dealt)
     if dealt == radii.dealt:
         return radii
@@ -190,9 +191,9 @@ def follow(
     gauges, rares = [], _rare(radii.gauges, sent, noise, tallies[:, list(map(tallied.index, sampled))])
     for (gauge, wanted), result, rare in zip(measured, slices, rares, strict=True):
         granted = min(wanted, max(gauge.ceiling, usual))
-        # Among few, one rare input makes a mean that the projection would cut.
+        # Among few, one rare input makes a mean that the projection would cut. A lone one is doubled.
         believed = min(rare, DRIFT * median_low(rares)) if capturable else rare
-        granted = max(granted, 2 * RARE_MARGIN * believed / max(bitmap.count(result.contributors), 1))
+        granted = max(granted, 2 * RARE_MARGIN * believed / max(bitmap.count(result.contributors), 2))
         radius = min(max(granted, gauge.radius / DRIFT), gauge.radius * DRIFT)
         radius = min(max(radius, calibration.radius_floor * share), calibration.radius_cap * share)
         gauges.append(gauge._replace(radius=radius, wanted=wanted if wanted > granted else 0.0, rare=rare))
