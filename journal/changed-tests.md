@@ -486,7 +486,7 @@ These await a second reader.
 
 ## One check for every task
 
-These await a second reader. [The tolerance is gone](one-check.md), and with it what they tested.
+[The tolerance is gone](one-check.md), and with it what they tested.
 
 | Test | Change | Why |
 |---|---|---|
@@ -497,6 +497,16 @@ These await a second reader. [The tolerance is gone](one-check.md), and with it 
 | `test_fixed_hashes.py` and the self-test | Pinned anew with the unchanged kernels | Their transcript had the deleted `gaps` in it |
 | `test_radius.py`: a radius under three spreads | Among four peers it may be as long as the rare input | [That room](bugs/rare-classes-are-clipped.md) is the fix. The tests with liars and captured columns are unchanged |
 | `test_whole_runs.py`: a lagging average | 8 bits, as `init` gives a script, in place of the simulator's 4 | It failed with that room. At 4 bits the running statistics spike, [and more so now](bugs/rare-classes-are-clipped.md) |
+
+A second reader, who wrote none of these changes, found:
+
+| Test | Reading |
+|---|---|
+| `test_whole_runs.py` | **Rejected, and restored to 4 bits.** Its workload was changed after a failure, and the test was right: a lone member's radius got [twice the intended room](bugs/rare-classes-are-clipped.md). With that mended it passes as it was |
+| `test_radius.py` | Accepted for four peers, where no radius under three spreads can hold a mean with the rare input. The first test's exception also covered 20 and 200 peers, which have their old bound again |
+| `test_last_digits.py` | Stricter on lies, but its machines differ only by less than the judge's margin. The deleted tests had tipped kinks, and [those did convict honest machines](bugs/ties-convict-in-float64.md). `test_float64.py` now has real ones |
+| `test_cases.py`, `test_exhibits.py`, `test_shams.py`, `Coy` | Accepted. Only tiles and slices have exhibits now, and the remaining assertions are the same |
+| `test_flaky.py` | Accepted. It is stricter by one expected failure |
 
 ## After rounds lost their tiles
 

@@ -23,7 +23,7 @@ Only the fourth was measured. We chose the same bytes for all, and the protocol 
 **Float64** needs two things (`node/compute/last_digits.py`).
 
 - *A grain.* Packing keeps a value's first digits however small it is, but its error does not shrink with it. Our first guess was that last digits tip levels, but every difference that we had seen was in a vanished value. So values are rounded to multiples of 2^-32, a fortieth of AdamW's epsilon.
-- *A judge that knows when it cannot be sure.* It also packs its gradient with every value a margin smaller, and a margin larger. Packing is monotonic, so if all three roots agree, every honest machine has that root. Otherwise it acquits. That needs no exhibit and no further gradient.
+- *A judge that knows when it cannot be sure.* It also packs its gradient with every value a margin smaller, and a margin larger. Packing is monotonic, so if all three roots agree, every honest machine has that root. Otherwise it acquits. That needs no exhibit.
 
 A tag hashed 4,096 values whole, of which one would too often have differed. It now hashes 64 or more, without their last 13 bits. At first one doubt covered the root and the tag, which would have acquitted every idle checker of a large model.
 
@@ -50,8 +50,8 @@ Four real peers on three kinds of processor trained `text` in float64 for 60 ste
 
 ## What it costs
 
-- Unlike machines can no longer share a plain run, and a stored one needs a successor in float64 for them.
-- In a large model in float64, a judge is seldom sure, so a liar only sits out ever longer. A careful one could always have had that, by staying within the tolerance. A narrower margin would convict more, but just where honest differences are likeliest.
-- A task that breaks ties by rounding noise, as a router might, now gets its unlike machines marked, where the wobble excused them.
+- Unlike machines can no longer share a plain run, and a stored one needs a successor in float64 for them. Four real peers on two kinds of processor paused at step 152 after their upgrade, since two were turned away. Such a successor took all four to step 300, and nobody was accused.
+- In a large model in float64, a judge is seldom sure, so [a liar only sits out](bugs/acquitted-liars-veto-steps.md) ever longer. A careful one could always have had that, by staying within the tolerance. A narrower margin would convict more, but just where honest differences are likeliest.
+- A task that breaks ties by rounding noise got its unlike machines marked, where the wobble had excused them. [Judges now measure that](bugs/ties-convict-in-float64.md), with two more gradients.
 
 Tasks that are not exact gain late lines, and their authors no longer upload a gradient to each checker. We did not measure that. No GPU or ARM processor was tried.

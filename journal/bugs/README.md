@@ -26,6 +26,8 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 ## Limits of the design
 
 - [`leave` could answer while the peer's own request to join was pending](leave-overtakes-a-request-to-join.md)
+- [Liars in a large model in float64 are not banned, and could veto steps without end](acquitted-liars-veto-steps.md)
+- [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
 - [A flaky machine signed wrong results, and one whose fault repeats still does](flaky-machine-signs.md)
 - [A marked machine that could not try its case was banned, and still can be if it differs only rarely](marked-without-its-case.md)

@@ -17,5 +17,6 @@ So `join` now refuses a key without a folder if its invitation is from a roll to
 
 **Limit.** A newcomer, or a member within that hour, knows only what its inviter has signed. A founder who alone had the say there also signs the invitations, so it can write a sequel with as many members as the true one, all of its own making.
 Exchange the two ledgers' roles, and the peer holds the same folder and hears the same bytes. So [no rule can choose](past-voters-sign-another-ledger.md), and to refuse both would keep every run from getting its second member.
+The hour is a convenience and no such limit: a line that answers a nonce of the new folder would close it, and is not built.
 
 Test: `test_a_liar_that_once_was_the_only_voter_does_not_make_a_lost_disk_resume`. Its case without a new invitation is a strict expected failure, which shows the limit.

@@ -388,6 +388,20 @@ def test_a_step_cannot_be_vetoed_twice_for_one_peer_or_for_old_work(court):
     refused(court, "not a result of this step", old)
 
 
+def test_an_author_that_is_always_acquitted_cannot_veto_a_step_after_each_pardon(large_court, monkeypatch):
+    court, terms = large_court, []
+    monkeypatch.setattr(cases, "PARDON_BLOCKS", 10)
+    for _ in range(3):
+        court.commit(entry := refutation(court, 1))
+        start = court.state.height
+        assert not decide(court, entry.accusations[0], Finding.INNOCENT)
+        while 1 in court.view.benched:
+            court.wait(1)
+        terms.append(court.state.height - start)
+        court.wait(10)
+    assert terms == [4, 16, 64]
+
+
 def test_whoever_cannot_be_confirmed_sits_out_ever_longer_but_not_for_good(court, monkeypatch):
     terms = []
     monkeypatch.setattr(cases, "PARDON_BLOCKS", 10)

@@ -224,3 +224,33 @@ def test_a_trained_model_is_spared_a_refusal_only_if_it_is_fitted():
     calibrate(Altered(alter), 1, initial=np.full(5000, 1e-7, np.float32), trained=True)
     with pytest.raises(UserError, match="could not repeat"):
         calibrate(Altered(alter), 1, initial=np.ones(5000, np.float32), trained=True)
+
+
+UNDECLARED = """
+import numpy as np
+from swarmgrad.tasks import Task, task_factory
+
+class Logistic(Task):
+    def initial(self):
+        return np.full(64, 0.01, np.float32)
+    def gradient(self, parameters, seed, share):
+        x = np.random.default_rng(list(seed)).standard_normal((round(32 * share), 64))
+        return np.float32(x.T @ (1 / (1 + np.exp(-x @ parameters)) - (x[:, 0] > 0)))
+    def loss(self, parameters):
+        return 1.0
+
+@task_factory
+def make(setup):
+    return Logistic()
+"""
+
+
+@pytest.mark.parametrize("old", [False, True])
+def test_another_processor_is_turned_away_from_a_plain_task_whose_first_gradients_hide_it(
+    install, founder, old
+):
+    """NumPy computes in float64 by itself, so such a machine would differ only once values have vanished."""
+    if not np.show_config("dicts")["SIMD Extensions"].get("found"):
+        pytest.skip("NumPy has only its baseline code here")
+    install("undeclared.py", UNDECLARED)
+    assert is_admitted(founder, founder.prepare("undeclared:make"), old=old) != old

@@ -1,6 +1,9 @@
 """A task that cannot be exact computes in float64, where honest machines agree and no bias counts."""
 
 import os
+import pickle
+import subprocess
+import sys
 from functools import partial
 
 import numpy as np
@@ -22,6 +25,7 @@ from swarmgrad.tasks.exact.plain import PlainMode  # noqa: E402
 from swarmgrad.tasks.founding.calibrate import self_test  # noqa: E402
 from swarmgrad.tasks.pytorch.float64 import widening  # noqa: E402
 from swarmgrad.tasks.torch_task import TorchTask  # noqa: E402
+from swarmgrad.tasks.twin import OLD_PROCESSOR  # noqa: E402
 
 RELU = {"width": 16, "layers": 1, "context": 16, "batch": 8, "activation": "relu", "arithmetic": "float64"}
 DATA = torch.from_numpy(np.random.default_rng(0).standard_normal((8, 4, 16), np.float32))
@@ -101,6 +105,74 @@ def test_a_slight_bias_in_a_plain_task_is_banned(attack):
 def test_a_gross_lie_is_still_tried():
     skirmish = Skirmish("sign-flip", 7, 8, task="text", task_options=RELU).run()
     assert skirmish.checker.view.state.trials.convicted.keys() == {6}
+
+
+ILL = """
+import torch
+from torch import nn
+from swarmgrad.tasks import task_factory
+from swarmgrad.tasks.torch_task import TorchTask
+
+MODELS = {
+    "tie": lambda: nn.Sequential(nn.BatchNorm1d(16), nn.ReLU(), nn.Linear(16, 10)),
+    "raw": lambda: nn.Sequential(nn.Linear(16, 33), nn.BatchNorm1d(33), nn.ReLU(), nn.Linear(33, 10)),
+}
+
+@task_factory
+def make(setup):
+    kind, rarity = setup.options["kind"], setup.options["rarity"]
+    def loss(model, batch=None):
+        x = torch.randint(-64, 64, (30, 16)) / 30
+        if torch.randint(rarity, ()) == 0:
+            x[:, 3] = 0.7
+            x += 2000 * (kind == "raw")
+        return nn.functional.cross_entropy(model(x), torch.arange(30) % 10)
+    return TorchTask(setup, MODELS[kind], loss, loss)
+"""
+ANSWERS = """
+import sys, pickle
+from types import SimpleNamespace
+from swarmgrad.node.compute.calculator import Calculator
+from swarmgrad.tasks import Machine, registry
+run, first = pickle.load(sys.stdin.buffer)
+task = registry.load_task(run.task, Machine(str, threads=int(sys.argv[1])))
+judge = Calculator(run, None, lambda point, spec: task.gradient(point, spec.name, 1))
+specs = (SimpleNamespace(name=b"%d" % number, rounding_key=b"") for number in range(100))
+pickle.dump([judge.expect(first, spec) for spec in specs], sys.stdout.buffer)
+"""
+
+
+@pytest.fixture
+def found_ill(founder, install):
+    """In one batch of so many a feature is the same in all rows, and perhaps as large as a year."""
+
+    def run(kind, rarity):
+        install("ill.py", ILL)
+        spec = founder.prepare("ill:make", kind=kind, rarity=rarity, arithmetic="float64")
+        charter = Charter("test", 1, 10, spec, OptimizerSpec())
+        return found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
+
+    return run
+
+
+def test_no_judge_is_sure_of_a_batch_that_blows_rounding_errors_up(founder, found_ill):
+    def answers(threads, variables):
+        environment = {**os.environ, **variables, "PYTHONPATH": os.pathsep.join(sys.path)}
+        command = [sys.executable, "-c", ANSWERS, str(threads)]
+        return pickle.loads(subprocess.check_output(command, input=given, env=environment))
+
+    run = found_ill("tie", 12)
+    given = pickle.dumps((run, founder.load(run.task).initial()))
+    ours, theirs = answers(1, {}), answers(2, OLD_PROCESSOR)
+    for judge, author in zip(ours + theirs, theirs + ours, strict=True):
+        assert judge.unsure_root or judge.root == author.root
+        assert judge.unsure_secret or judge.secret == author.secret
+    assert sum(not judge.unsure_root for judge in ours) > 60
+
+
+def test_a_task_whose_every_batch_does_so_is_not_founded_in_float64(found_ill):
+    with pytest.raises(UserError, match="even in float64"):
+        found_ill("raw", 1)
 
 
 LINE = """

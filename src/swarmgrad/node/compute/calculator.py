@@ -23,6 +23,7 @@ from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import DamagedData, HiddenState, Vector
 from swarmgrad.tasks.founding.calibrate import proven_batches
+from swarmgrad.tasks.shaking import shaken_error
 
 MEMORY_WAITS = (0.0, 0.5, 2.0)
 """Seconds before each further attempt at a gradient for which the memory or the device failed."""
@@ -81,7 +82,14 @@ class Calculator:
         except NoGradient as error:
             return None if error.failure.by_machine else error.failure
         own = self.answer(last_digits.settled(self._run, computed), spec)
-        others = [self.answer(other, spec) for other in last_digits.extremes(self._run, computed)]
+        if self._run.task.arithmetic != "float64":
+            return own
+        computed = computed.copy()
+        try:
+            change = shaken_error(computed, partial(self._as_computed, parameters, spec))
+        except NoGradient as error:
+            return None if error.failure.by_machine else own._replace(unsure_root=True, unsure_secret=True)
+        others = [self.answer(other, spec) for other in last_digits.extremes(self._run, computed, change)]
         return own._replace(
             unsure_root=any(other.root != own.root for other in others),
             unsure_secret=any(other.secret != own.secret for other in others),
@@ -125,9 +133,10 @@ class Calculator:
         if (expected := self.expect(parameters, gradients.disputed(claim.accusation)[0])) is None:
             return None
         claim = replace(claim, expected=expected)
-        return (
-            Finding.INNOCENT if claims.check(claim) is Finding.INNOCENT else self.confirm(parameters, claim)
-        )
+        # A doubt may also come of a machine that does not repeat itself.
+        sure = isinstance(expected, Answer) and not (expected.unsure_root or expected.unsure_secret)
+        cleared = sure and claims.check(claim) is Finding.INNOCENT
+        return Finding.INNOCENT if cleared else self.confirm(parameters, claim)
 
     def confirm(self, parameters: Vector, claim: Claim) -> Finding | Unsteady | None:
         """Compute a gradient again whose input has failed `claims.check`, before anybody acts on that."""

@@ -11,15 +11,16 @@ import numpy as np
 
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
+from swarmgrad.tasks.shaking import LAST_DIGITS
 
 FINEST_GRAIN, COARSEST_GRAIN = 2.0**-42, 2.0**-32
 SHARE_OF_EPSILON, SHARE_OF_TYPICAL = 2.0**-5, 2.0**-10
 """A grain is too small for the optimizer to notice, and beside the values of the first gradients."""
 SHARE_OF_LARGEST = 2.0**-40
-LAST_DIGITS = np.float32(2.0**-22)
-"""One is the task's own rounding, and a smaller batch's weight adds another."""
 LASTING_ERROR = 2.0**-44
-"""For a gradient of length 1. Honest machines have needed a fiftieth of it at most."""
+"""For a gradient of length 1. Honest machines need a fiftieth of it, unless a batch blows errors up."""
+SHAKEN_MARGIN = 16
+"""Machines have then differed by up to half of what shaking changed."""
 
 
 def settled(run: Run, gradient: Vector) -> Vector:
@@ -34,10 +35,11 @@ def settled(run: Run, gradient: Vector) -> Vector:
     return grains
 
 
-def extremes(run: Run, gradient: Vector) -> Iterator[Vector]:
+def extremes(run: Run, gradient: Vector, shaken_error: float = 0) -> Iterator[Vector]:
     """The smallest and the largest values that another honest machine may have `settled` on."""
     if run.task.arithmetic == "float64":
-        error = np.float32(LASTING_ERROR * max(1, run.calibration.radius, _largest(run, gradient)))
+        usual = LASTING_ERROR * max(1, run.calibration.radius, _largest(run, gradient))
+        error = np.float32(max(usual, SHAKEN_MARGIN * shaken_error))
         for side in -1, 1:
             yield settled(run, gradient + side * (gradient * LAST_DIGITS + np.sign(gradient) * error))
 

@@ -35,12 +35,13 @@ from swarmgrad.tasks.custom.guard import rehearse
 from swarmgrad.tasks.custom.outside import drawn_by, variables_of
 from swarmgrad.tasks.extras import loaded_versions
 from swarmgrad.tasks.founding.arithmetic import choose_arithmetic
-from swarmgrad.tasks.founding.calibrate import calibrate, reference_point, small_references
+from swarmgrad.tasks.founding.calibrate import calibrate, proven_batches, reference_point, small_references
 from swarmgrad.tasks.founding.flags import find_flags
 from swarmgrad.tasks.founding.stopwatch import Stopwatch
 from swarmgrad.tasks.founding.unlike_rows import unlike_rows
 from swarmgrad.tasks.registry import BUILT_IN, founding_threads, least_floats, load_task
 from swarmgrad.tasks.rounds.rounds import OUTER, Rounds
+from swarmgrad.tasks.shaking import require_steady
 from swarmgrad.tasks.table import with_table
 from swarmgrad.tasks.twin import Twin
 
@@ -144,6 +145,8 @@ def found(
         measured = calibrate(task, charter.seed, initial=initial, twin=twin, trained=trained, tell=tell)
         if not by_each_member:
             task.test_accuracy(initial)
+            if settled.arithmetic == "float64":
+                require_steady(task, initial, proven_batches(charter.seed))
         if custom and not settled.lenient:
             tell("rehearsing a few steps")
             rehearse(task, initial)

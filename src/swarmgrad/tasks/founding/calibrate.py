@@ -143,6 +143,15 @@ def _references(task: Task, point: Vector, seed: int, known: Summary | None = No
     yield _reference(_gradient(task, point, batch))
     for number, effort in enumerate(PLAIN_EFFORTS if _is_plain(task) else ()):
         yield small_batches.reference(task, point, batch, number, effort=effort)
+    if _is_plain(task):
+        yield _own_rounding()
+
+
+def _own_rounding() -> bytes:
+    """A task that computes in float64 without saying so hides another processor, until its values vanish."""
+    x = np.arange(1, 1 + 37 * 53).reshape(37, 53) / 499
+    results = x @ np.sqrt(x).T, x @ x[0], x[:, 0] @ x, np.exp(-x), np.log(x), np.tanh(x)
+    return derive("rounding", *(result.tobytes() for result in results))
 
 
 def _is_plain(task: Task) -> bool:

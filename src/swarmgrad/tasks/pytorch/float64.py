@@ -20,6 +20,7 @@ from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
 from swarmgrad.errors import Inexact, is_machines_fault
 from swarmgrad.tasks.exact import ExactMode
 from swarmgrad.tasks.exact.sampling import SAMPLERS
+from swarmgrad.tasks.shaking import SHAKE_NOW
 
 _Types = dict[torch.dtype, torch.dtype]
 _WIDER: _Types = {torch.float32: torch.float64, torch.complex64: torch.complex128}
@@ -31,6 +32,8 @@ _STRICT = "conv", "scaled_dot_product_attention", "bilinear", "tensordot", "lstm
 """Functions whose names begin so refuse mixed types before they reach an operator. Rarer ones fail first."""
 _STATISTICS = {"running_mean", "running_var"}
 """Batch normalization writes to these without declaring it."""
+_SUMS = "mm", "mv", "dot", "conv", "norm", "sum", "mean", "softmax"
+"""Operators with these in their names add in an order that depends on the machine."""
 
 
 @contextmanager
@@ -80,6 +83,11 @@ class _Functions(TorchFunctionMode):
 
 
 class _Operators(ExactMode):  # type: ignore[no-untyped-call]
+    def __init__(self) -> None:
+        super().__init__()
+        self._shake = SHAKE_NOW.get()
+        self._shaker = torch.Generator().manual_seed(0) if self._shake else None
+
     def covers(self, arguments: object) -> bool:
         return False
 
@@ -93,6 +101,8 @@ class _Operators(ExactMode):  # type: ignore[no-untyped-call]
             return self._draw(op, args, kwargs)
         if name == "full" and isinstance(args[1], float) and not (kwargs.get("dtype") or "out" in kwargs):
             kwargs["dtype"] = torch.float64  # Its value may be the least of a widened tensor's type.
+        if self._shaker and any(part in name for part in _SUMS) and not op._schema.is_mutable:
+            args = self._shaken(args)
         result = _in_types(_WIDER, op, op, args, kwargs)
         if not (isinstance(result, Tensor) and result.dtype in _WIDER) or op._schema.is_mutable:
             return result
@@ -100,6 +110,20 @@ class _Operators(ExactMode):  # type: ignore[no-untyped-call]
         if any(argument.name == "dtype" and argument.kwarg_only for argument in op._schema.arguments):
             return op(*widened(args), **kwargs | {"dtype": _WIDER[result.dtype]})
         return op(*(x.double() if isinstance(x, Tensor) else x for x in args), **kwargs)
+
+    def _shaken(self, args: Any) -> Any:
+        """A forward result that no weight enters is left alone, since the task may keep it in a cache."""
+
+        def shake(x: Any) -> Any:
+            if not (isinstance(x, Tensor) and x.dtype == torch.float64 and x.layout == torch.strided):
+                return x
+            noise = torch.empty(x.shape, dtype=x.dtype, device="cpu").uniform_(-1, 1, generator=self._shaker)
+            return x.clone().mul_(noise.mul_(self._shake).add_(1).to(x.device))
+
+        backward = torch._C._current_autograd_node() is not None
+        if not (backward or any(isinstance(x, Tensor) and x.requires_grad for x in args)):
+            return args
+        return *map(shake, widened(args[:2])), *args[2:]
 
     def _draw(self, op: OpOverload, args: Any, kwargs: dict[str, Any]) -> Any:
         """The exact draws of float32, so that a seed gives the same batch in any arithmetic and anywhere."""

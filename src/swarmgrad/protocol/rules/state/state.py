@@ -286,6 +286,8 @@ class Trials(_Part, kw_only=True):
     recent_columns: dict[int, tuple[int, int]] = {}
     """The columns and the try of the last exchanges, by the heights at which they were opened."""
     suspensions: dict[Role, dict[PeerId, Suspension]] = {}
+    vetoed: dict[PeerId, Suspension] = {}
+    """The last term of each member whose own gradient has been refuted, which costs a step its exchange."""
     cases: Annotated[dict[bytes, Case], ORDERED] = {}
     """The oldest first. No rule may depend on the order of another dictionary, which a snapshot loses."""
     marks: dict[PeerId, Mark] = {}

@@ -8,7 +8,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.parts.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.state.state import Case, LedgerEvent, State, Suspension
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import pledging
+from swarmgrad.protocol.rules.training import gradients, pledging
 from swarmgrad.protocol.rules.trials import evidence, juries, ladder
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Refuted, Signed, Verdict, require
@@ -26,6 +26,9 @@ LIMITATION_BLOCKS = 32
 """For how many exchanges after a statement it may be accused. Peers keep as many steps of history."""
 SITTING_OUT, PARDON_BLOCKS = 4, 1024
 """Each refutation multiplies the blocks that its signer sits out. One is forgotten in each long while."""
+HOSTILE_PER_PARDON = 8
+"""For an author that while is longer by each so many who may be hostile. So even if no jury can be sure of
+their lies, they can go on vetoing only one try in 128."""
 TERM_BLOCKS = 8
 """A term: how long one panel has for its verdict."""
 TERMS = 4
@@ -95,13 +98,21 @@ def refute(view: View, state: State, entry: Refuted) -> list[LedgerEvent]:
     require(len(signers - out) == len(entry.accusations), "a peer that sits out already")
     terms, news = dict(state.trials.suspensions.get("author", {})), []
     for case in found:
-        last = terms.get(peer := case.accused[0], Suspension(0, 0))
-        count = 1 + max(last.count - (state.tries - last.until) // PARDON_BLOCKS, 0)
-        terms[peer] = Suspension(state.tries + SITTING_OUT ** min(count, 16), count)
+        peer = case.accused[0]
+        terms[peer] = _next_term(state, terms.get(peer), PARDON_BLOCKS)
+        if gradients.disputed(accusation_of(case))[0].peer == peer:
+            memory = max(PARDON_BLOCKS, PARDON_BLOCKS * view.hostile // HOSTILE_PER_PARDON)
+            own = state.trials.vetoed[peer] = _next_term(state, state.trials.vetoed.get(peer), memory)
+            terms[peer] = replace(terms[peer], until=max(terms[peer].until, own.until))
         case = state.trials.cases[case.accusation.digest] = replace(case, hearing=Finding.GUILTY)
         news.append(LedgerEvent("accused", peer, _NAMES[case.charge], case))
     state.trials.suspensions["author"] = terms
     return news
+
+
+def _next_term(state: State, last: Suspension | None, memory: int) -> Suspension:
+    count = 1 + (max(last.count - (state.tries - last.until) // memory, 0) if last else 0)
+    return Suspension(state.tries + SITTING_OUT ** min(count, 16), count)
 
 
 def is_moot(state: State, accusation: Accusation) -> bool:

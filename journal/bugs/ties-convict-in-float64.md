@@ -1,0 +1,29 @@
+# A tie or a large feature got honest machines convicted in float64
+
+**Found by** an independent test of [the one check](../one-check.md).
+
+**How it showed.** We compared 40 gradients of each of nine small models on three kinds of processor. In three models a judge was sure of a root that another honest machine did not get, which marks that machine and then bans it.
+
+| Model | Such roots | The largest difference |
+|---|---|---|
+| BatchNorm and ReLU on a feature that is the same in all rows | 8 of 40 | 1e-2 |
+| A depthwise convolution behind a dead channel, with BatchNorm and ReLU | 11 | 6e-2 |
+| A linear layer and BatchNorm on features near 2,000 | 21 | 6e-10 |
+
+Max pooling, dropout, a router, attention and an LSTM showed none. `init` compares one gradient with an old processor's, so it would have caught most runs of the first two, but not a tie in a rare batch, such as a value that equals its batch's mean.
+
+**Cause.** A judge's margin was a constant, but a batch can blow rounding errors up without any bound.
+
+**Fix.** A judge measures that (`tasks/shaking.py`). It computes the batch twice more, with the terms of each sum changed by up to 2^-43, and allows 16 times the largest change. All three counts are then 0. `init` makes a task plain if three batches in a row change too much.
+One shake was not enough, since it leaves a single tie as it is half of the time. A factor of 4 was too tight: a true zero stays one for any terms, so shaking only draws its rounding error anew.
+
+**Limit.** Only PyTorch's operators are shaken. A `Task` that declares `in_float64` itself must not decide ties by rounding errors. A judge now computes three gradients for one.
+
+**Test.** `test_no_judge_is_sure_of_a_batch_that_blows_rounding_errors_up`.
+
+## A plain task in NumPy
+
+NumPy computes in float64 by itself. Such a task is plain unless it says so, and its 18 references had the same float32 bytes on an old processor, so `join` admitted that. A plain task has no grain and no doubt, and without a grain [28 of 360 gradients differed](../one-check.md#the-options).
+A plain task's references now end with a digest of NumPy's own products and functions in float64. It does not cover another library's.
+
+**Test.** `test_another_processor_is_turned_away_from_a_plain_task_whose_first_gradients_hide_it`.
