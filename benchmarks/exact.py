@@ -5,7 +5,8 @@ python benchmarks/exact.py speed text-96 llama-512 --kinds fp32 avx2 exact
 python benchmarks/exact.py learning TEXT --model text-96 --kinds fp32 exact --seed 0
 python benchmarks/exact.py hashes --steps 200 --device cuda
 
-A kind is fp32, bf16 (autocast), exact (this device's fastest kernels), or the name of a CPU build.
+A kind is fp32, bf16 (autocast), exact (this device's fastest kernels), quick (those with the products of a
+run from scratch), or the name of a CPU build.
 """
 
 import argparse
@@ -24,6 +25,7 @@ from swarmgrad.tasks.builtin.text_options import TextOptions
 from swarmgrad.tasks.exact import ExactMode
 from swarmgrad.tasks.exact.compute import using
 from swarmgrad.tasks.exact.cpu import BUILDS, CpuKernels
+from swarmgrad.tasks.exact.mode import QuickMode
 
 # Width, layers, vocabulary, rows and context.
 SIZES = {
@@ -67,7 +69,7 @@ def gradient(model, scores_for, windows, kind):
         if kind in BUILDS:
             stack.enter_context(using(CpuKernels(kind)))
         if kind not in ("fp32", "bf16"):
-            stack.enter_context(ExactMode())
+            stack.enter_context(QuickMode() if kind == "quick" else ExactMode())
         with torch.autocast(windows.device.type, torch.bfloat16, enabled=kind == "bf16"):
             loss = loss_of(scores_for, windows)
         return torch.autograd.grad(loss, list(model.parameters()))
@@ -84,7 +86,7 @@ def accuracy(args):
         run = model, lambda tokens: model(tokens, use_cache=False).logits, windows
         truth = gradient(*run, "fp32")
         size = torch.stack([part.double().norm() for part in truth])
-        for kind in "bf16", "exact":
+        for kind in "bf16", "exact", "quick":
             gap = torch.stack(
                 [(a - b).double().norm() for a, b in zip(gradient(*run, kind), truth, strict=True)]
             )

@@ -54,7 +54,7 @@ MODELS = {
 }
 RECIPES = [
     *(Recipe("muon", rate, batches, 0.9, 0.05) for rate, batches in product((0.5, 1, 2), (4, 8))),
-    *(Recipe("muon", rate, 4, 0.9, 0.05, 0.33) for rate in (1, 2)),
+    *(Recipe("muon", rate, 4, 0.9, 0.05, 0.25) for rate in (1, 2)),
     *(Recipe("adamw", rate, 2, 0.9, 0.1) for rate in (0.15, 0.5)),
 ]
 """Their rates are multiples of the model's."""
@@ -160,7 +160,7 @@ def toml(values: dict[str, Any], prefix: str) -> str:
 
 def race(given: argparse.Namespace, run: str, rival: Rival) -> dict[str, object]:
     name, peers, attackers = (*run.split(":"), "0")[:3]
-    expect = {"upload_mbit": RATE_MBIT[0], "round_trip_ms": sum(DELAY_MS)}
+    expect = {"upload_mbit": fmean(RATE_MBIT), "round_trip_ms": sum(DELAY_MS)}
     scenario = toml(options_of(given.folder, name), "task") + toml(expect, "expect") + "\n".join(given.set)
     scenario += "\n" + Case(int(peers), seed=given.seed).scenario()
     if int(attackers):

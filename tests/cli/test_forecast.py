@@ -72,7 +72,9 @@ def test_single_steps_are_foretold_with_their_lines(peers):
     sent = sum(len(send.to) * send.blob.size for _, send, _ in whole + parts if send.blob) / 4 / peers
     size = Codec(floats, 1, precision).size
     foretold = forecast(floats, peers=peers).upload_bytes(1, swarm.run.steps, precision)
-    assert sent == pytest.approx(foretold - size("input") - size("tile") - size("slice"), rel=0.25)
+    assert sent == pytest.approx(
+        foretold - (size("input") + size("tile") + size("slice")) * (1 - 1 / peers), rel=0.25
+    )
 
 
 def test_a_volunteer_is_told_of_the_lines_of_the_expected_swarm(cli, tmp_path, monkeypatch):
@@ -191,7 +193,7 @@ def test_init_says_what_it_chose_and_what_that_will_take(cli, tmp_path):
     run = Home(tmp_path / "home").run()
     assert (run.task.local_steps, run.steps) == (50, 20) and "round of 50 local steps" in said
     assert "8 peers with 2 Mbit/s up, and 100 ms for a gradient" in said
-    assert f"a step takes {run.step_seconds:.2f} s and up to 4 MB of upload, and the run 0:06:1" in said
+    assert f"a step takes {run.step_seconds:.2f} s and about 2 MB of upload, and the run 0:04:" in said
 
 
 def test_a_volunteer_is_told_what_it_will_write_in_a_day(monkeypatch):

@@ -183,7 +183,7 @@ def _foretell(founded: Run, forecast: Forecast) -> None:
     step, upload = forecast.step_seconds(*plan), capacity.amount(forecast.upload_bytes(*plan))
     computing = f"{duration(gradient)} for a gradient" if gradient else "without the time for gradients"
     say(f"Expected for {forecast.peers:,} peers with {forecast.mbit:g} Mbit/s up, and {computing}:")
-    say(f"a step takes {duration(step)} and up to {upload} of upload, and the run {duration(steps * step)}.")
+    say(f"a step takes {duration(step)} and about {upload} of upload, and the run {duration(steps * step)}.")
     if founded.rules.few_train:
         say("To send less, few members will train in a step, each on several batches. The others will check.")
     if gradient:

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from math import ceil, inf
+from math import ceil, inf, log
 from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct, structs
@@ -23,9 +23,9 @@ from swarmgrad.tasks.registry import is_from_scratch
 
 UPLINK_MBIT: dict[Network, float] = {"internet": 20, "private": 1000, "machine": 10_000}
 ROUND_TRIP_SECONDS: dict[Network, float] = {"internet": 0.15, "private": 0.002, "machine": 0.002}
-ROUND_TRIPS = 6
+ROUND_TRIPS = 5
 """In a step."""
-STEP_SECONDS, FLOAT_SECONDS = 0.05, 3e-8
+STEP_SECONDS, FLOAT_SECONDS = 0.03, 1.5e-8
 """Of a peer's processor besides its gradients: in any step, and for each float of the vector."""
 SHORTEST_GRADIENT_SECONDS = 0.01
 MATRIX_SECONDS = 3e-4
@@ -183,15 +183,15 @@ class Forecast:
     def upload_bytes(self, length: int, steps: int, precision: Precision) -> int:
         """A peer sends its input, tiles and slices of that size, and its tile's bundle to each attester.
 
-        Where few train, there are no tiles, and a member sends about three vectors.
+        Where few train, there are no tiles, and a member sends from two vectors among 16 to 4.5 among 1,800.
         """
         size = Codec(self.floats, 1, precision).size
         if length > 1 or self._authors(length, steps)[0] < self.peers:
-            return 2 * size("input") + size("slice")
+            return round((size("input") + size("slice")) * (1 + log(self.peers)) * 0.265)
         bundles = lines.length(self.rules, self.peers, steps) * lines.bundle_bytes(
             self.floats, precision, self.peers
         )
-        return size("input") + bundles + size("tile") + size("slice")
+        return bundles + (size("input") + size("tile") + size("slice")) * (self.peers - 1) // self.peers
 
     def step_seconds(self, length: int, steps: int, precision: Precision) -> float:
         """With rounds of this `length`. Others' work is checked during the exchange."""

@@ -4,7 +4,7 @@ CRITICAL_SCALE, CRITICAL_POWER = 96, 0.462
 """Published for large models: the batch that doubles the tokens needed grows with that need."""
 FEWEST_STEPS = 100
 """Even the smallest lesson takes so many, however large their batches."""
-ADAMW_EXCESS = 1.35
+ADAMW_EXCESS = 1.5
 """From scratch, AdamW needs so many times Muon's tokens."""
 ROUND_KNEE, LOST_ROUNDS = 11, 7
 """R trainers need 1 + R / ROUND_KNEE times the tokens, and about LOST_ROUNDS more rounds."""
