@@ -72,7 +72,7 @@ def test_attackers_in_neighbouring_seats_cut_off_few_peers():
 
 
 @pytest.mark.parametrize("peers", [1200, 4000, 10_000])
-@pytest.mark.parametrize("percent, factor", [(28, 10), (15, 20)])
+@pytest.mark.parametrize("percent, factor", [(28, 10), (20, 14)])
 def test_no_relay_of_a_large_swarm_links_to_more_than_a_multiple_of_its_root(peers, percent, factor):
     found, grid = routes(peers, peers * percent // 100, 100)
     some = range(0, peers, 37)
@@ -88,6 +88,10 @@ def test_no_relay_of_a_large_swarm_links_to_more_than_a_multiple_of_its_root(pee
     first = found.audience(peers - 1, peers - 1, running) & found.links(peers - 1)
     second = (found.audience(relay, peers - 1, running) & found.links(relay) for relay in first)
     assert first.union(*second) == set(grid.place)
+
+
+def test_a_large_swarm_stays_a_star_if_all_but_one_of_its_relays_may_be_hostile():
+    assert routes(1800, 271, 100)[0].star
 
 
 @pytest.mark.parametrize("attack", ["lurk", "purge"])

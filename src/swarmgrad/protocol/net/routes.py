@@ -51,7 +51,9 @@ class Routes:
         """Two cells lie between any two peers, so each has half of the relays."""
         # A gateway has the fewest links if its rows have as many members as its band.
         best = max(sqrt(len(self._relays) / self._per_cell), 1)
-        bands = count // max(round(count / best), 1) if len(grid.place) > STAR_PEERS else count
+        # Where nearly all relays may be hostile, a lone honest one needs its links to everybody.
+        pooling = len(grid.place) > STAR_PEERS and self.width < MAX_RELAYS
+        bands = count // max(round(count / best), 1) if pooling else count
         self._band_of = [column % count * bands // count for column in range(grid.columns)]
         self._bands = [list[PeerId]() for _ in range(bands)]
         for committee in range(count):
