@@ -24,11 +24,11 @@ from swarmgrad.protocol.types.statements import Certified, Proof, Proposal
 
 CORES_PER_MACHINE = 4
 JOB_SECONDS, WRITE_SECONDS = 250e-6, 1.2e-3
-FLOAT_SECONDS = 3.2e-9
+FLOAT_SECONDS = 2e-9
 """To draw, pack and hash one value of a gradient. `Profile.gradient_seconds` is spent on a device."""
 JOB_BYTE_SECONDS: dict[type, float] = {
-    jobs.ClipTile: 2.2e-9,  # With hashing its inputs to their roots.
-    jobs.RemakeTile: 2.2e-9,
+    jobs.ClipTile: 1.4e-9,  # With hashing its inputs to their roots.
+    jobs.RemakeTile: 1.4e-9,
     jobs.ClipSlice: 0.9e-9,
     jobs.Preview: 3.3e-9,
     jobs.Apply: 3.3e-9,
