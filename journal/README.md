@@ -132,6 +132,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [BLS costs](bls-costs.md) | What do certificates cost at 1,000 peers? | review or measurement |
 | [Real lines](real-lines.md) | What does TCP cost that emulated links hide? | current |
 | [Link layer](link-layer.md) | Where does the CPU go, and how do votes pass tensors? | current |
+| [The busiest peer](busiest-peer.md) | How do the messages and links of leaders and relays grow? | current |
 | [Message path](message-path.md) | What does a step cost at 1,000 peers, whatever the model? | review or measurement |
 | [Memory](memory.md) | How does a peer with 1.3B parameters fit a gaming PC? | changed in part |
 | [Checkpoints](checkpoints.md) | When to write one, and how does a slow newcomer get it? | changed in part |

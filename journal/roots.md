@@ -38,7 +38,7 @@ Padding is under 5% for 2, 3, 5, 15, 22, 33 or 37 columns, and about 10% for 44 
 
 A model of under 1,920 floats has narrower runs, so that it fills at least 15 pieces. We began with 32, which made a gradient of 300 floats twelve times as large. With more columns than pieces, some are empty.
 
-**Still open.** BLAKE3's binding gives up the interpreter's lock for each piece. Beside a thread that never stops running Python, a root took 0.7 s, where the digests alone took 0.17 s. One native call for all pieces would end that.
+BLAKE3's binding gave up the interpreter's lock for each piece. Beside a thread that never stops running Python, a root took 0.7 s. [One native call](processor-time.md#after-every-gradient-was-repeated) now hashes all pieces, in 0.9 ms.
 
 ## A test that had passed by luck
 

@@ -9,12 +9,14 @@ Real peers timed each job and each event by their thread's clock, on 9001c29, wi
 
 | Work | Cost |
 |---|---|
-| Drawing, packing and hashing a synthetic gradient | 3.2 ns for a value |
-| A tile, attesting one, a slice, the optimizer | 2.2, 2.2, 0.9 and 3.3 ns for a packed byte that it reads |
+| Drawing, packing and hashing a synthetic gradient | 2 ns for a value |
+| A tile, attesting one, a slice, the optimizer | 1.4, 1.4, 0.9 and 3.3 ns for a packed byte that it reads |
 | A write | 1.2 ms, and 0.4 ns for a byte |
 | A message, at each end | 45 us, and 0.85 ns for a byte of its blob |
 | Handling it | 60 us, 75 for a signature, and 100 ns for a signed byte |
 | A certificate, a proposal | 2 and 4 ms |
+
+The gradient's figure was 3.2 and the tiles' were 2.2, as in the comparisons below. We scaled them by what [native roots and the checksum](processor-time.md#after-every-gradient-was-repeated) gained on real peers, and did not fit the rest again.
 
 ## The model
 
