@@ -125,3 +125,49 @@ hash. Compiling the protocol with mypyc would break the attackers and tests that
 
 No single cost is over a tenth. About 1 to 2% each could come from checking that a gradient is finite while it is packed, from naming a bundle by its parts' digests,
 and from a tile's header that leaves the inputs' signatures to its attester. And three bits would save a quarter of the bytes, for models that [can bear them](rounding.md#how-many-bits).
+
+## After every gradient was repeated
+
+At dda24482 a peer of 128 computed four gradients a step and attested nine tiles. The aims were 0.2 s for a peer and step among 1,000, and 0.75 of `all_reduce` among 128.
+**The second is missed by far, at 0.18, and the first was not measured.** With 32 peers, `perf` put 23% of all time in BLAKE3 and 12% in packing.
+
+| Change | Commit | Measured by | Before | After |
+|---|---|---|---|---|
+| All pieces are hashed in one native call, whose lanes take chunks of any piece | 415942b8 | ms at 10M floats: AVX-512 | 3.8 | 0.9 |
+| | | AVX2, against the library's AVX-512 | 3.8 | 2.2 |
+| The headers of 16 groups are found in one register | 415942b8 | packing: AVX-512 | 4.6 to 5.2 | 3.8 |
+| | | AVX2 | 6.7 | 6.4 |
+| | | 128-bit vectors, a loss on x86 | 19 to 26 | 24 |
+| Both | 415942b8 | ms to attest a tile, 36 real peers x 4M | 8.0, 8.6, 6.3 | 4.4, 3.4, 3.4 |
+| After each gradient, the parameters get a checksum in place of their hash | 23a565e5 | ms at 10M floats | 6.3 | 1.3 |
+| | | ms for a repeated gradient, those peers | 12.5, 10.1, 9.4 | 9.9, 8.3, 9.4 |
+| [Attestations and relayed statements are joined](busiest-peer.md) | 1ffc2199 | events in a step, those peers | 146, 137, 150 | 115, 99, 102 |
+| A capped uplink takes turns four times as long while much is queued | | ms in links, 40 x 4M in `home-attacked` at 0.4 of its rates | 313 | 211 |
+
+Those ran on a busy machine. The last row is one run each, and only the first had a sampler, so it overstates the gain. Much of its time is the lab's emulation, and uplinks without a cap gain nothing.
+
+`benchmarks/processor.py` with 128 peers x 10M, on an idle 32-core machine: dda24482 in turns with itself plus these changes. The figures are ms for a peer and step, over steps 4 to 10.
+The roofline is our estimate, from the parts' times on one core that has the cache and the memory to itself.
+
+| Work | Roofline | Before | After |
+|---|---|---|---|
+| Four gradients of the task | 25 | 83, 97, 81 | 117, 100, 100 |
+| Packing them, their roots, and the checks of memory | 30 | 197, 216, 189 | 150, 134, 126 |
+| Attesting nine tiles, with joining their parts | 45 | 232, 197, 205 | 177, 174, 159 |
+| Its own tile and slices | 10 | 30, 32, 29 | 30, 28, 27 |
+| The optimizer and the state hash | 15 | 54, 59, 53 | 60, 55, 53 |
+| Links: about 60 MB each way, mostly for attesters | 60 | 268, 250, 229 | 254, 233, 221 |
+| The protocol, whose roofline is its signatures | 40 | 222, 229, 200 | 214, 192, 183 |
+| Disk | 5 | 17, 19, 14 | 20, 13, 16 |
+| All | 230 | 1,106, 1,105, 1,004 | 1,029, 934, 890 |
+| Gradients a second | | 24.9, 20.9, 27.2 | 25.4, 28.5, 30.3 |
+
+Each pair gained, but the ranges overlap. `all_reduce` made 162, 158 and 156 in the same runs. Three quarters of that leaves 270 ms. The task and the optimizer, which are nearly all native, took about four times their
+roofline there. So the gradients and the optimizer alone take 280 ms, and no work on messages could reach the aim.
+
+**A wrong guess.** We expected the gains on one core to carry over, which would have nearly halved a repeated gradient. It fell by a seventh, and the task itself became slower. That suggests that 128 peers wait for memory and not for arithmetic, but we did not measure the bandwidth.
+
+Attesters could skip each input's digest, since the root covers every byte that is read. That saves 0.8 ms a tile, but an owner would no longer answer for an input with a wrong digest. We tried it and kept the rule.
+Checking that a gradient is finite while it is packed would save 1.3 ms for each, and was not built.
+
+What is left is in the design. Attesting, with its bytes and signatures, is about half of a step, so shorter lines for tiles would gain most. Among 1,000, each voter's check of every pledge would take 55 ms.
