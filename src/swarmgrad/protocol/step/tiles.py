@@ -22,8 +22,6 @@ INPUT_LIMIT = 0.25
 """In steps. It covers the detour through a relay, where round trips are all of a step."""
 ATTESTER_PATIENCE, SUSPECT_PATIENCE = 3, 1.5
 """In usual waits for an attestation. To ask a second attester costs a whole bundle."""
-MOST_ATTESTERS, LAST_ATTESTERS_LAG = 0.75, 0.4
-"""Once this share has answered, the others have that share of the time which it took."""
 STREAMING_SHARE = 1 / 16
 """Where a gradient's upload takes less of a step, a bundle is not worth a message for each part."""
 SMALL_TILE_BYTES = 16 << 10
@@ -61,11 +59,9 @@ class TileOwner:
         )
         self._attesters = Attesters(stage.view, row, column)
         self._asked: dict[PeerId, float] = {}
-        self._asking, self._hedged = stage.scope.child(), False
         self._fresh: list[Signed] = []
         """The inputs of my tile that are not debts."""
         self._tile: Signed | None = None
-        self._bundle: Blob | None = None
         self._unsent: Blob | None = None
         self._attestations: dict[PeerId, Signed] = {}
         carries = stage.view.state.training.carries
@@ -83,7 +79,7 @@ class TileOwner:
 
     def close(self) -> None:
         """A height's parts refer to each other, so these would wait long for the garbage collector."""
-        self._carry = self._bundle = self._unsent = None
+        self._carry = self._unsent = None
         self._inputs.clear()
 
     def _duty(self, sender: PeerId) -> Duty:
@@ -182,8 +178,8 @@ class TileOwner:
             )
 
     def _send(self, tile: Signed, result: Clipping) -> None:
-        stage, self._tile, self._bundle = self._stage, tile, result.parts[0]
-        self._ask_attesters()
+        stage, self._tile = self._stage, tile
+        self._ask_attesters(tile, result.parts[0])
         if result.blob.size > SMALL_TILE_BYTES:
             # Its attester clips it anyway, and what that saves pays for the carry in the bundle.
             members = [peer for peer in stage.grid.column_members[self._column] if peer not in self._asked]
@@ -206,10 +202,10 @@ class TileOwner:
         stage = self._stage
         stage.outbox.post(self._following, Part(stage.height, self._row, self._column), part, relay=True)
 
-    def _ask_attesters(self) -> None:
-        stage, ctx, tile, bundle = self._stage, self._stage.ctx, self._tile, self._bundle
+    def _ask_attesters(self, tile: Signed, bundle: Blob) -> None:
+        stage, ctx = self._stage, self._stage.ctx
         # Once a block is prepared, no plan will take the tile that another bundle would be for.
-        if not tile or self._attesters.suffice(self._attestations) or "prepared" in stage.marks:
+        if self._attesters.suffice(self._attestations) or "prepared" in stage.marks:
             return
         for late in self._asked.keys() - self._attestations.keys():
             ctx.detector.blame(Duty(late, "attestation"), ctx.exchanges)
@@ -221,9 +217,7 @@ class TileOwner:
         factor = SUSPECT_PATIENCE if any(map(ctx.suspects, hoped)) else ATTESTER_PATIENCE
         usual = ctx.pace.typical("attest", stage.exchanging)
         patience = JITTER_SECONDS + factor * usual + ctx.pace.typical("upload", 0)
-        self._asking.close()
-        self._asking, self._hedged = stage.scope.child(), False
-        self._asking.after(patience, self._ask_attesters)
+        stage.scope.after(patience, lambda: self._ask_attesters(tile, bundle))
 
     def _unreliability(self, peer: PeerId) -> tuple[int, ...]:
         """Each one that is passed over makes a line need more."""
@@ -243,10 +237,6 @@ class TileOwner:
             ctx.pace.record("attest", ctx.now - asked)
             if self._attesters.suffice(self._attestations):
                 self._release()
-            elif not self._hedged and len(self._attestations) >= MOST_ATTESTERS * len(self._asked):
-                self._hedged, took = True, ctx.now - max(self._asked.values())
-                lag = JITTER_SECONDS + LAST_ATTESTERS_LAG * took + ctx.round_trip_seconds
-                self._asking.after(lag + ctx.pace.typical("upload", 0), self._ask_attesters)
 
     def _release(self) -> None:
         stage = self._stage
