@@ -12,7 +12,7 @@ LINE, NEEDED = range(40), Standard(3, 20)
 
 def need(author, **changes):
     """The first of its line is silent, and the next two have signed."""
-    return Need(author, LINE, NEEDED, {1, 2}, {0}, set(LINE[3:]), set(LINE[3:9]), 0)._replace(**changes)
+    return Need(author, LINE, NEEDED, {1, 2}, {0}, set(LINE[3:]), set(LINE[3:9]), False)._replace(**changes)
 
 
 def test_busy_members_are_passed_over_while_others_are_idle():
@@ -26,8 +26,8 @@ def test_what_does_not_fit_under_the_limit_waits_for_the_next_call():
     assert load == {0: 30, 3: 3, 4: 3}
 
 
-def test_with_a_margin_a_gradient_is_settled_although_one_more_stand_in_fails():
-    [peers] = share_out([need(100, margin=2)], inf).values()
+def test_a_contested_gradient_is_settled_although_one_more_stand_in_fails():
+    [peers] = share_out([need(100, contested=True)], inf).values()
     assert NEEDED.is_met(LINE, peers - {0, 3} | {1, 2})
 
 

@@ -26,8 +26,8 @@ class Need(NamedTuple):
     """Those from whom one would come."""
     last_resort: Set[PeerId]
     """Whom to ask if those are too few."""
-    margin: int
-    """More lead, if idle members can give it. Each attacker that is asked would else cost another call."""
+    contested: bool
+    """Each attacker that is asked undoes one check. Without spares, that takes one call after another."""
 
     def recruits(self, load: Counter[PeerId], most: float) -> set[PeerId] | None:
         """None if the reliable with under `most` checks to make are too few."""
@@ -62,8 +62,8 @@ def share_out(needs: Sequence[Need], limit: float) -> dict[PeerId, set[PeerId]]:
         else:
             break
     for need in needs:
-        if need.margin and most <= limit:
-            ample = need.standard._replace(lead=min(need.standard.lead + need.margin, need.standard.certain))
+        if need.contested and most <= limit:
+            ample = need.standard._replace(lead=min(need.standard.lead * 4 // 3 + 1, need.standard.certain))
             spares = need._replace(standard=ample, asked=shares[need.author]).recruits(load, most) or set()
             shares[need.author] |= spares
             load.update(spares)

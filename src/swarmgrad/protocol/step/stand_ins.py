@@ -22,8 +22,6 @@ LULL = 0.2
 """Reports have dried up once none has come for so many checks' times, times the root of their number."""
 QUEUE = 3
 """A first call gives nobody more checks. The overdue may yet report, and the next call comes in time."""
-MANY = 16
-"""Among the stand-ins of so many gradients, one is likely to fail too."""
 OVERDUE = 1.33
 """In checks' times, since a stand-in last got or finished one."""
 
@@ -106,7 +104,7 @@ class StandIns:
         elif coin.drawn:
             # My own machine may be far from most. A coin takes their gradients and a block.
             tossing = ctx.pace.typical("coin", ctx.step_seconds / turns)
-            self._turn = min(max(SLOWER * ctx.gradient_seconds, tossing / 3), tossing)
+            self._turn = min(max(SLOWER * ctx.gradient_seconds, tossing / 2), tossing)
             self._latest = ctx.now + (1 + turns / 4) * self._turn
             self._wait(max(coin.drawn_at + BACKOFF * self._turn - stage.elapsed, 0))
         else:
@@ -183,7 +181,6 @@ class StandIns:
             reach = lines.reach * (1 + self._calls)
             line = list(islice(lines.line(author), None if standard.is_certain else 2 * reach))
             called = self._owing(author, reports.called.get(author, ()))
-            contested = doubted or self._stage.view.few_train or not unreliable.isdisjoint(called)
             yield Need(
                 author,
                 line,
@@ -192,7 +189,5 @@ class StandIns:
                 asked=called | self._owing(author, self._fronts.get(author, ())),
                 reliable={p for p in self._owing(author, line) - unreliable if rota.counts_on(p, author)},
                 last_resort=self._owing(author, line[:reach]),
-                margin=standard.lead // 3 + 1
-                if contested
-                else 2 * (len(unsettled) >= MANY and self._is_long),
+                contested=doubted or self._stage.view.few_train or not unreliable.isdisjoint(called),
             )

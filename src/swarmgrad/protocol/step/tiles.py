@@ -220,10 +220,8 @@ class TileOwner:
         stage.scope.after(patience, lambda: self._ask_attesters(tile, bundle))
 
     def _unreliability(self, peer: PeerId) -> tuple[int, ...]:
-        """To pass over one of a long line costs another bundle, so there only this duty's record counts."""
+        """Each one that is passed over makes a line need more."""
         ctx = self._stage.ctx
-        if not self._stage.view.meshed:
-            return peer in ctx.down, not ctx.is_lively(peer), ctx.detector.count(Duty(peer, "attestation"), 0)
         return peer in ctx.down, ctx.suspects(peer), not ctx.is_lively(peer), ctx.detector.failures(peer)
 
     def on_attestation(self, signed: Signed, attestation: Attestation) -> None:
