@@ -13,6 +13,9 @@ from swarmgrad.node.amending.answers import MOTION
 from swarmgrad.node.amending.drafting import drafts, read_change
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.overview import log
+from swarmgrad.node.overview.public import published
+from swarmgrad.node.overview.watcher import Watcher
 from swarmgrad.protocol.types.amendments import Change
 
 
@@ -83,6 +86,21 @@ def test_a_run_is_retuned_paused_lengthened_and_ended_while_peers_come_and_go(co
 
     more = edited(collective, "100000", "300000")
     assert "0.0007 becomes" in collective.succeed("init", more, "--from", organizer.home)
+
+
+def test_a_long_pause_is_still_explained_to_members_and_spectators(collective, monkeypatch):
+    collective.found()
+    organizer = collective.join("organizer")
+    organizer.advances(3)
+    amend(collective, edited(collective, "100000", "200000"), "--pause")
+    organizer.until(lambda: organizer.events("amended"))
+    monkeypatch.setattr(log, "STALL_SECONDS", -1)
+    monkeypatch.setattr(log, "STALL_STEPS", -1)
+    with closing(Watcher(Home(organizer.home))) as watcher:
+        seen = watcher.look()
+    for shown in seen, published(seen):
+        assert "the organizer has paused the run" in shown.reason
+        assert "steps: 100000 becomes 200000" in shown.amendments[0].changes
 
 
 def test_bad_files_and_killed_commands_change_nothing(collective, cli):

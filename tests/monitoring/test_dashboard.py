@@ -195,6 +195,23 @@ def test_the_first_screen_tells_a_stranger_how_the_run_goes(page, serve, home):
     expect(page.locator("#bans summary").first).to_contain_text("signed by peer")
 
 
+def test_the_page_shows_amendments_as_text(page, serve, home):
+    def amend(route):
+        notice = {"number": 1, "changes": ["<b>new</b> data"], "after_step": 3, "in_effect": True}
+        pending = notice | {"number": 2, "after_step": None, "in_effect": False}
+        route.fulfill(json=route.fetch().json() | {"amendments": [notice, pending]})
+
+    page.goto(serve(home, public=True))
+    expect(page.locator("#figures")).to_be_visible()
+    expect(page.locator("#amended")).to_be_hidden()
+    page.route("**/overview.json", amend)
+    page.reload()
+    expect(page.locator("#amendments li")).to_contain_text(["proposed", "after step 3"])
+    expect(page.locator("#amendments li").last).to_contain_text("<b>new</b> data")
+    expect(page.locator("#amended")).to_be_visible()
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_long_names_fit_a_phone_and_the_banned_lead_no_board(page, serve, home):
     def rename(route):
         seen = route.fetch().json()

@@ -162,6 +162,11 @@ function happening({ time, step, event, peer, reason }) {
   return element("li", "", clock, element("span", "", text, reason ? quiet(": ", element("bdi", "", withCode(reason))) : null));
 }
 
+function amendment({ after_step, in_effect, changes }) {
+  const when = element("time", "quiet", in_effect ? `after step ${count(after_step)}` : "proposed");
+  return element("li", "", when, element("span", "", element("bdi", "", changes.join("; "))));
+}
+
 function notify(text) {
   byId("notice").hidden = !text;
   fill("notice", text, withCode);
@@ -221,6 +226,8 @@ function draw(seen) {
     bans.length ? bans.map((record) => ban(record, seen.check)).reverse() : [element("p", "empty", "Nobody has been banned.")],
   );
   fill("happenings", seen.happenings, (items) => items.map(happening).reverse());
+  byId("amended").hidden = !seen.amendments.length;
+  fill("amendments", seen.amendments, (items) => items.map(amendment).reverse());
   drawCharts(seen);
   window.onresize = () => drawCharts(seen);
 }

@@ -98,14 +98,15 @@ class Log:
         self.juries: dict[int, int] = {}
         """The size of the jury that banned each peer."""
 
-    def condition(self, now: float) -> tuple[Condition, str]:
-        """What the peer last said of itself."""
+    def condition(self, now: float, *, resting: bool = False) -> tuple[Condition, str]:
+        """What the peer last said of itself. A run that is `resting` needs no blocks."""
         if self._condition[0] in ("finished", "failed"):
             return self._condition
         if self._paused:
             return "paused", self._paused
         # Voters that are frozen or overloaded keep their links, so the peer does not miss them.
-        if self._condition[0] == "training" and self._is_stall(waited := now - self._progress_time):
+        waited = now - self._progress_time
+        if self._condition[0] == "training" and not resting and self._is_stall(waited):
             return "paused", f"no block has been committed for {waited:.0f} seconds"
         return self._condition
 

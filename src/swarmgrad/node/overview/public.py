@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from swarmgrad.node.amending.notices import PAUSED
 from swarmgrad.node.overview.report import Ban, Overview
 from swarmgrad.tasks.registry import BUILT_IN
 
@@ -9,7 +10,7 @@ _FIELDS = """
     name run_id ledger_id floats about batch_tokens running condition time last_commit_time
     step steps height loss losses metrics step_seconds seconds_left batches_a_second phases recent_steps
     radius audits rows columns quorum roll hostile fewest_voters dialable dialable_wanted invitations_left
-    gradients cases missing teams
+    gradients cases missing teams amendments
 """
 _NEWS = "joined", "promoted", "left", "evicted", "expired", "readmitted", "accused", "suspended", "banned"
 
@@ -23,7 +24,7 @@ def published(seen: Overview) -> Overview:
         me=None,
         contribution=None,
         resources=None,
-        reason="",
+        reason=PAUSED.partition(",")[0] if seen.reason == PAUSED else "",
         peers=[replace(row, address="") for row in seen.peers],
         bans=[_without_contents(ban) for ban in seen.bans],
         happenings=[replace(news, reason="") for news in seen.happenings if news.event in _NEWS],

@@ -120,7 +120,7 @@ class Watcher:
 
     def _condition(self, process: _Process | None, me: int | None) -> tuple[Condition, str]:
         view = self._chain.view
-        condition, reason = self._log.condition(time.time())
+        condition, reason = self._log.condition(time.time(), resting=bool(view.state.amendments.paused_at))
         if process and self._log.pid not in (None, process.pid):
             condition, reason = "starting", ""
         if condition == "failed":
