@@ -80,5 +80,5 @@ After Ctrl-C in turn, all four also got one run, but its only voter waited for `
 A link's first bytes prove that the caller knows the run's id, so an old line reached nobody. Accepting the old id would link the successor to peers that are still in the old run. So newcomers call under an alias of it, and get a line with a new anchor.
 Only the organizer's answer counts, since any contact could invent a successor. A signature that others could pass on would work while it is down, and was not built.
 
-The used and withdrawn keys go in the successor's run file, 32 bytes each, and followers check them. Unused ones count on the roll only once one of them comes. Counting them from the start would make every successor wait for people who may never join.
+The used and withdrawn keys go in the successor's run file, 32 bytes each, and followers check them. Unused ones first counted on the roll only once one of them came, so that no successor would wait for people who may never join. [That failed both ways](bugs/successor-forgot-the-invited.md).
 Grants of format 3 name no count, so they lapse.

@@ -61,7 +61,7 @@ We guessed that debts would keep even a hostile majority of true gradients harml
 | 18 | the same in turns of 256, chosen | 1,600 | 0.027 ± 0.008 | 0.015 ± 0.003 | 83% |
 | 18 | five without turns | 1,600 | 0.027 ± 0.008 | 0.011 ± 0.003 | 81% |
 
-So turnover matters as much as the share. Most likely that is because debts age while their member has no place, and are waived on its return. A voter that comes and goes may gain the same, which was not tried.
+So turnover matters as much as the share. Most likely that is because debts age while their member has no place, and are waived on its return. Voters that come and go [gained in another way](bugs/leavers-shed-debts.md).
 Probation keeps three places for each seat, since whoever holds most of those gets most of the votes soon after.
 
 ## Watchers

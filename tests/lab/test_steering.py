@@ -12,7 +12,7 @@ from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules.parts import debts
 
 
-@pytest.mark.parametrize("tactic", ["greedy-rounding", "all"])
+@pytest.mark.parametrize("tactic", ["greedy-rounding", "commute", "all"])
 def test_choosing_among_true_values_does_not_steer(tactic):
     found = measure_shift(noisy_swarm(20, 240), TACTICS[tactic])
     assert found.shift < 0.04

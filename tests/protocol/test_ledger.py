@@ -13,6 +13,7 @@ from swarmgrad.node.compute.history import commits
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.state import clock
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import (
     Block,
@@ -25,6 +26,8 @@ from swarmgrad.protocol.types.blocks import (
     Work,
     decode_block,
 )
+from swarmgrad.protocol.types.run import Origin, Passes
+from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.protocol.types.statements import Certified, Checked, Invitations, Presence
 
 
@@ -323,3 +326,42 @@ def test_a_tick_has_bounds(second, seconds):
     chain, _, block = second
     with pytest.raises(Invalid, match="wrong length"):
         ledger.extend(chain.view, ledger.sealed(chain.view, replace(block, seconds=seconds)))
+
+
+def successor_with_spare_invitations():
+    """Of a run with one voter, in which the first three of 200 invited were waiting for their votes."""
+    chain = Chain(4, max_invitations=1000)
+    passes = (Passes(bytes(32), (), 0, 200, 197),)
+    run = replace(chain.view.run, origin=Origin(bytes(32), 10, (), (), former=(1, 2, 3), passes=passes))
+    chain.view = ledger.genesis(run, chain.view.domain.run_id, FakeVerifier())
+    return chain
+
+
+def test_a_successor_seats_nobody_who_was_waiting_for_the_other_invited():
+    chain = successor_with_spare_invitations()
+    assert ledger.foresee(chain.view, map(chain.presence, (1, 2, 3))).membership.waiting == {1, 2, 3}
+
+
+def test_an_old_invitation_does_not_hold_up_a_successors_first_step():
+    chain = successor_with_spare_invitations()
+    view, guest, ticket = chain.view, FakeIdentity(derive("guest")), FakeIdentity(derive("ticket"))
+    grant = chain.identities[0].sign(Domain(bytes(32)).grant(ticket.key, 200))
+    invitation = view.domain.apply(guest, "", (ticket, grant), 200).invitation
+    state = ledger.foresee(view, [view.domain.application_with(guest, "", invitation, view.height)])
+    assert state.membership.waiting == {4} and state.membership.unused_invitations == 196
+    assert View(view.run, view.domain, view.verifier, state).voters_to_begin == 1
+
+
+@pytest.mark.parametrize(("peers", "leavers"), [(20, 3), (100, 15)])
+def test_a_grid_that_the_hostile_can_narrow_by_leaving_does_not_widen_at_their_return(peers, leavers):
+    def columns_after(*entries):
+        chain.commit(*entries)
+        chain.wait(15)
+        return chain.view.grid.columns
+
+    chain = Chain(peers)
+    wide = chain.view.grid.columns
+    narrow = columns_after(*(chain.presence(peer, leaving=True) for peer in range(leavers)))
+    assert columns_after(*map(chain.presence, range(leavers))) == narrow != wide
+    assert len(chain.view.grid.voters) == peers
+    assert columns_after(chain.application()) != narrow

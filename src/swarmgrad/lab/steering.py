@@ -13,7 +13,7 @@ from swarmgrad.lab.attacks.coalition import Coalition, Goal, Sight, Tactic
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.numeric.codec import Clipped
-from swarmgrad.protocol.effects import Effect, Perform
+from swarmgrad.protocol.effects import Effect, Leave, Perform
 from swarmgrad.protocol.jobs import Apply
 from swarmgrad.protocol.rules.parts import speeds
 from swarmgrad.protocol.rules.parts.grid import most_hostile
@@ -36,6 +36,15 @@ class Step(NamedTuple):
 
 def allies_among(peers: int) -> set[int]:
     return set(range(peers - most_hostile(peers), peers))
+
+
+def _commute(simulation: Simulation, step: int, there: int, away: int) -> None:
+    phase = step % (there + away)
+    for host in (simulation.hosts[ally] for ally in sorted(allies_among(len(simulation.hosts)))):
+        if host.peer and phase == there:
+            simulation.feed(host, Leave(for_good=False))
+        elif not host.peer and phase < there:
+            simulation.start(host)
 
 
 def steered_steps(simulation: Simulation, goal: Goal, tactic: Tactic) -> Iterator[Step]:
@@ -74,6 +83,8 @@ def steered_steps(simulation: Simulation, goal: Goal, tactic: Tactic) -> Iterato
             step = steps.pop(0)
             if banned := step.sight.view.state.membership.banned:
                 raise BrokenPromise(f"nobody lied, but these were banned: {banned}")
+            if tactic.commute:
+                _commute(simulation, step.sight.view.state.training.step + 1, *tactic.commute)
             simulation.notes.clear()
             cooked.clear()
             yield step

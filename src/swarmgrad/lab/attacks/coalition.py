@@ -71,6 +71,8 @@ class Tactic:
     """A sender holds back batches that lean this far, to send the bad ones small and the good ones whole."""
     tries: int = 1
     """How many subsets an owner or a leader rounds, to keep the one whose error leans most."""
+    commute: tuple[int, int] | None = None
+    """All stay for so many steps and then leave for so many, which may change the number of columns."""
 
 
 EVERYTHING = Tactic(
@@ -80,6 +82,7 @@ TACTICS = {
     "calm": Tactic(),
     "greedy": Tactic(patience=1 << 30),
     "greedy-rounding": Tactic(patience=1 << 30, tries=64),
+    "commute": Tactic(patience=1 << 30, commute=(8, 4)),
     "rounding": Tactic(tries=64),
     "pulses": Tactic(patience=1, pulses=True),
     "drop-slices": Tactic(drop_slices=2.0),

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from swarmgrad.protocol.rules.membership.resting import lacks_owners, narrowed, preferred_owners
 from swarmgrad.protocol.rules.parts.grid import (
+    Hold,
     Layout,
     capture_odds,
     committee_count,
@@ -47,6 +48,8 @@ FEWEST_WAITING = 3
 """So many of those who wait for a seat train at once, even if they outnumber the voters."""
 TURN_STEPS = 256
 """Where more wait for a seat than there are places, they take turns of so many steps."""
+HOLD_STEPS = 256
+"""How long a grid stays as narrow as departures have made it."""
 NO_ROOM_ON_PROBATION = "too many peers are on probation: try later"
 
 
@@ -526,7 +529,14 @@ def deal_odds(run: Run, deal: int) -> Fraction:
 def _draw(run: Run, state: State, roster: Roster, squeeze: int) -> Layout:
     willing, dialable = set(roster.willing), set(roster.dialable)
     state.membership.deals += 1
-    odds = deal_odds(run, state.membership.deals)
-    return draw_layout(
-        roster.voters, willing, roster.probationers, state.beacon, squeeze, roster.hostile, dialable, odds
+    odds, old, step = deal_odds(run, state.membership.deals), state.membership.layout, state.training.step
+    voters, hostile = roster.voters, roster.hostile
+    hold = (
+        old.hold if old.hold and step < old.hold.until_step and len(voters) <= old.hold.most_seats else None
     )
+    new = draw_layout(
+        voters, willing, roster.probationers, state.beacon, squeeze, hostile, dialable, odds, hold
+    )
+    if len(voters) < len(old.seats) and new.columns != old.columns:
+        return replace(new, hold=Hold(step + HOLD_STEPS, len(voters) + hostile, new.committees, new.columns))
+    return new

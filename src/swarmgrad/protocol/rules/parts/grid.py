@@ -80,6 +80,18 @@ def column_count(peers: int, committees: int) -> int:
     return committees * max(1, peers // committees // max(MIN_TILES, committees))
 
 
+class Hold(Struct, frozen=True):
+    """A grid that departures have narrowed stays so for a while, unless more come than can be hostile.
+
+    Another number of columns voids the slices that are owed, so attackers could come and go to shed theirs.
+    """
+
+    until_step: int
+    most_seats: int
+    committees: int
+    columns: int
+
+
 class Layout(Struct, frozen=True, cache_hash=True):
     """Seats in dealing order: seat i is in committee i mod `committees`."""
 
@@ -93,10 +105,12 @@ class Layout(Struct, frozen=True, cache_hash=True):
     """The most hostile members on the roll at that time. All of them may be seated here."""
     dialable: int = 0
     """How many of the very first seats were dealt as likely relays."""
+    hold: Hold | None = None
 
     @property
     def columns(self) -> int:
-        return column_count(len(self.seats), self.committees)
+        usual = column_count(len(self.seats), self.committees)
+        return min(usual, self.hold.columns // self.committees * self.committees) if self.hold else usual
 
     @property
     def rows(self) -> int:
@@ -114,6 +128,7 @@ def draw_layout(
     hostile: int | None = None,
     dialable: Collection[PeerId] = (),
     odds: Fraction = CAPTURE_ODDS,
+    hold: Hold | None = None,
 ) -> Layout:
     """Deal the willing voters first, so that each committee gets its share of possible owners.
 
@@ -124,8 +139,8 @@ def draw_layout(
     order = sorted(order, key=lambda peer: (peer not in willing, peer not in dialable))
     hostile = most_hostile(len(voters)) if hostile is None else hostile
     limit = min(len(willing), committee_count(len(voters), len(voters), hostile, odds) >> squeeze)
-    committees = committee_count(len(voters), limit, hostile, odds)
-    return Layout(tuple(order), tuple(probationers), committees, len(willing), hostile, len(dialable))
+    committees = committee_count(len(voters), min(limit, hold.committees) if hold else limit, hostile, odds)
+    return Layout(tuple(order), tuple(probationers), committees, len(willing), hostile, len(dialable), hold)
 
 
 def apportion(tiles: int, speeds: Mapping[PeerId, int], most: int) -> Counter[PeerId]:

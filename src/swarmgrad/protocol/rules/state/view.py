@@ -178,8 +178,14 @@ class View:
     @cached_property
     def voters_to_begin(self) -> int:
         """The first step waits for so many voters. It is 0 once that step has been taken."""
-        rules, begun = self.run.rules, self.state.training.step > self.run.start
-        return 0 if begun else max(rules.min_peers, roll.planned_voters(rules, self.state))
+        run, membership = self.run, self.state.membership
+        if self.state.training.step > run.start:
+            return 0
+        # A successor goes on without those whom its earlier run has trained without.
+        inherited = any(membership.inherited_invitations.values()) or membership.delegates
+        if run.start and inherited and run.rules.planned_peers <= len(run.founders):
+            return run.rules.min_peers
+        return max(run.rules.min_peers, roll.planned_voters(run.rules, self.state))
 
     @property
     def meshed(self) -> bool:
