@@ -466,7 +466,12 @@ The third shows its bug with an error three times as large, and so asks more of 
 
 ## Places without a vote
 
-These await a second reader.
+A second reader compared the old and new tests, and ran the new ones.
+The first row is **weaker by design:** two waiting members no longer meet any cap, which `test_the_first_of_many_invited_never_outnumber_the_voters` now tests. The dead one has the same 30 s.
+The second is as strict, since it still fails if the cap is one more or one less. The third hides no fault: it adds only the only voter's own root, and the old line excused that in any step that used it.
+The fourth is as strict. Only the missing pledge differs between its refusal and its acceptance.
+
+That reader also read the changes that amendments made to `test_bad_batches.py`, `test_grid.py`, `test_versions.py`, `test_surroundings.py` and `lab/schedules.py`. They follow new signatures, and change no seed, limit or assertion.
 
 | Test | Change | Why |
 |---|---|---|
