@@ -10,6 +10,7 @@ All figures here are simulated, with one seed unless more are named.
 | `home-attacked`, still with tiles (e16f1825) | 2.2, from that race | 6.1 |
 | The same without owners, with spares (20 steps) | | 15.2, p99 10.4 s |
 | Later, with ample calls among other changes (30 steps) | | 19.5, p99 5.1 s |
+| The same on d7b722ff, with 60 steps of three other seeds | | 19.4, 18.6, 20.8; p99 5.7, 7.2, 5.6 s |
 | `home`, 16 peers | 3.5 | 6.8 |
 | The same with gradients of 10 s | 0.46 | 0.41 |
 | The same with 10,000 floats | 13.7 | 13.2 |
@@ -61,7 +62,7 @@ By our sum, one bad batch in 100 then fails a third of the gradients among 100 m
 | Spares by how many the leaders name as silent | 74% | 121 |
 | **Spares by how many have lately gone** | **94%** | **134** |
 
-The last row is of a later tree, with ample calls and other new waits, so its lead over two fixed spares is not its own. With rounds of an hour for one day it took 93% of the calm steps, against 75% on e16f1825.
+The last row is of a later tree, with ample calls and other new waits, so its lead over two fixed spares is not its own. With rounds of an hour for one day it took 93% of the calm steps, against 75% on e16f1825. With 85% behind NAT it took 90%, where earlier code took 62%.
 Spares cost no rounds, since steps come so much sooner. Dropping the unconfirmed loses more than a third of them, and gives checkers a say in what counts.
 
 `benchmarks/round_share.py peers=100,hostile=0.15,steps=32`:
