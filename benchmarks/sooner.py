@@ -53,8 +53,8 @@ MODELS = {
     "llama": Model("hf", {"batch": 8, "config": LLAMA | {"model_type": "llama"}}, 1000, (1200, 2400), 0.012),
 }
 RECIPES = [
-    *(Recipe("muon", rate, batches, 0.9, 0.05) for rate, batches in product((0.5, 1, 2), (4, 8))),
-    *(Recipe("muon", rate, 4, 0.9, 0.05, 0.25) for rate in (1, 2)),
+    *(Recipe("muon", rate, batches, 0.9, 0.03) for rate, batches in product((0.75, 1.5), (2, 4, 8))),
+    *(Recipe("muon", 3, batches, 0.9, 0.03, 0.14) for batches in (2, 4)),
     *(Recipe("adamw", rate, 2, 0.9, 0.1) for rate in (0.15, 0.5)),
 ]
 """Their rates are multiples of the model's."""

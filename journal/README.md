@@ -51,6 +51,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Spreading](spreading.md) | From whom does a peer get the aggregate? | current |
 | [Overlap](overlap.md) | Should computing overlap the exchange? | changed in part |
 | [Local steps](local-steps.md) | How few bytes do rounds of Muon steps need, and what must a round remember? | changed in part |
+| [What a swarm is worth](worth.md) | How much sooner than one machine does it reach a loss, and what should `init` choose? | current |
 | [Settings of rounds](round-settings.md) | Do the tuned momenta of rounds hold on other models? | current |
 | [Sketches](sketches.md) | Do single steps that send a low-rank sketch beat rounds? | review or measurement |
 | [Fine-tuning](fine-tuning.md) | Why did rounds lose on pretrained models? | current |

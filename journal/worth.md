@@ -1,0 +1,94 @@
+# What a swarm is worth
+
+Four real peers on home links took 379 s to a loss that one core reached in 25 s. `benchmarks/sooner.py` now measures that race, and [Results](../docs/results.md#sooner-than-one-core) has its figures.
+Everything below is one seed. The machine was busy, so times are the processor's and good to about 20%. Losses are held out, on PyTorch's Python sources, and a batch has 1,024 tokens.
+
+## The bound
+
+Five of 16 members train, since each round needs two checkers. The gain over one core is the product of three factors, here for the default `text` model:
+
+| Factor | Before | Now | At most |
+|---|---|---|---|
+| What five trainers teach, in one machine's batches | single steps | 2.3 to 2.8 | 5 |
+| Share of a step that is computing | about a tenth | 0.8 | 1 |
+| A local step's speed over plain PyTorch's | 0.45 | 0.7 | about 1.4, if only the kernels took time |
+
+## `init` had the wrong question
+
+It took rounds only if sending took two seconds. But five round trips take 0.75 s, and the gradient 0.04. It now compares the ways by their *worth* (`node/setup/choice`), which has two parts.
+
+**What a run teaches** (`node/setup/learning`). Some steps are needed however large the batch: 100, and more by a published power of the tokens, taken from memory. Rounds need (1 + R/11)(1 + 7/N) times the tokens, for R trainers and N rounds.
+A cell is how many batches one tuned machine needs for each local step.
+
+| Run | Trainers | Rounds x steps | Measured | Model | Fitted to it |
+|---|---|---|---|---|---|
+| `text` | 5 | 10 x 128, 20 x 64, 80 x 16 | 1.8, 2.3, 2.8 | 1.8, 2.3, 2.8 | yes |
+| Llama of 1.4M | 5 | 20 x 32 | 2.0, by extrapolation | 2.1 | no |
+| An earlier transformer of 160,000 parameters, with two settings that enclose today's | 8, 32, 128 | 100 x 40 | 3.4 to 3.7, 5.1 to 7.3, 4.8 to 9.5 | 4.2, 7.4, 9.1 | no, but the form is from it |
+
+So it is a little hopeful for many trainers. Nothing checks it on a large model, a fine-tune or a script. AdamW needed 1.55 times Muon's tokens on `text`, and far more on the Llama, at one rate each.
+
+**What a step takes** (`node/setup/forecast`). `init` now times a gradient, since one rate of operations was up to three times off. The choice of rounds still uses a formula, so that it does not vary from one founding to the next.
+Our first version was 1.4 to 3.6 times too gloomy. We had told it the slowest uplink, and it counted four vectors where [few trainers](../docs/specification.md#where-few-train) need two. After the fit, these ran on other links:
+
+| Real peers, 20 to 100 Mbit/s | Foretold step, s | Mean step, s |
+|---|---|---|
+| `text`, single steps, 10 peers | 0.91 | 1.03 |
+| `text` of 1.2M, single steps of Muon, 7 peers | 1.17 | 1.11 |
+| A ported script of 1.2M, 5 peers | 1.40 | 1.71 |
+| DistilGPT2's top two blocks, 3 peers | 6.61 | 5.64 |
+
+## The speed of a local step
+
+A Llama of 1.4M needs 17 billion int8 operations for a gradient and Muon's step, or 19 ms at two VNNI instructions a cycle. It took 128 ms, and plain bfloat16 with AdamW 53.
+The multiplying was near its roofline, but only a fifth of the time. Rounding its operands took a seventh, and Python and torch's elementwise operators over half.
+
+| Change | Gain by itself | Bits |
+|---|---|---|
+| One kernel each for layer norms, an embedding's gradient and Muon's iterations | a local step of `text` from 65 to about 47 ms | the same |
+| *Quick products:* one int8 product in place of three forward and two backward | a gradient 1.3 times as fast at width 96, 1.5 at 512 and 1.7 at 1,024, where it then takes 0.57 of bfloat16's time | new runs from scratch only |
+| One native call to round an operand of Muon in single steps | that step 2.2 times as fast at width 128, and 1.2 at 1,024, where float32 products are the rest | the same |
+| A checker evaluates after its check, and not at the start of the step | not measured alone | |
+
+Quick products ended 20 rounds of `text` at 1.230, and fine ones at 1.236. On pretrained SmolLM2 their gradient is 6.0% from float32's, against 1.5% for fine ones and 2.2% for bfloat16. So fine-tunes and scripts keep the fine ones. No long or large run has tried them.
+
+We did not build a replay of recorded operators, which would remove most of Python's half. A missed branch would convict an honest peer.
+Muon's single step of 1.4 s did not recur: three peers on loopback took 0.56 s before the native call, and 0.34 s with AdamW. The forecast had left Muon out.
+
+## The defaults
+
+Five trainers, in one process (`benchmarks/local_rounds.py`). On `text`, 0.065 in loss is twice the tokens.
+
+| `text`, 20 rounds of 64 | Loss |
+|---|---|
+| **The defaults** | **1.230** |
+| Twice the rate; also with an outer momentum of 0.4 | 1.235; 1.239 |
+| Twice the rate and twice the batch, in half the steps | 1.267 |
+| Inner momentum 0.6; 0.9 with an outer one of 0.55 | 1.257; 1.236 |
+| A longer outer step and shorter inner ones; the reverse | 1.279; 1.250 |
+| Three times the rate for all that Muon does not move | 1.245 |
+| 4 bits in place of 2 | 1.232 |
+
+Nothing beat them. But `hf` from scratch had AdamW's rate, and its embeddings begin small. At width 128 a rate of 0.008 with a straight fall reached 3.118, and the default 3.218. At width 256, after 16 rounds of 24:
+
+| Rate of the embeddings, and of Muon | 0.004, 0.004 | 0.008, 0.008 | 0.008, 0.0026 | **0.012, 0.004** | 0.024, 0.004 |
+|---|---|---|---|---|---|
+| Loss | 3.301 | 3.311 | 3.287 | **3.248** | 3.270 |
+
+The bold pair is now the default, as 3 and 1 over the width. No wider model was tried. The rival got the same freedom, and [one-core.jsonl](one-core.jsonl) has all of its runs.
+
+## 1,800 members at 1.3B
+
+The same model, for 32,768 tokens in a gradient on the guessed gaming GPU. A cell is the worth with rounds of 128, and with single steps.
+
+| One machine's tokens | 20 Mbit/s | 100 | 1,000 |
+|---|---|---|---|
+| 26B | **3.5**, 1.1 | 4.3, 3.5 | 4.6, 12 |
+| 300B | 3.6, 2.6 | 4.5, 8.2 | 4.8, 29 |
+
+**The target of 25 is missed.** Rounds are held back by the knee of 11, which published results put near 35 for large models. Single steps need about 5,000 exchanges, and each takes 24 minutes at 20 Mbit/s.
+We also let the model choose the batch of single steps. With 16 to 1,800 members on 20 Mbit/s that never beat rounds, so `init` leaves it alone.
+
+## What went wrong
+
+The first race ran on a processor where PyTorch's bfloat16 was some fifty times slower, and gave no figure. PyTorch's Muon always iterates in bfloat16. The rival now tests for that, and has a Muon in float32.
