@@ -46,7 +46,7 @@ What it costs:
 
 - Members without a vote check nothing, so they add little speed until they are seated: steps get larger and longer.
 - Where few train, newcomers get a quarter of the trainers' places, and probation needs three turns. Nine tenths of an open run's 40 had trained after 26 steps, and 26 had votes after 40. The invited had votes, and so checks to make, after 6.
-- In an open run the voters may grow by a quarter in a layout, where it was a tenth. Neither pace stops somebody with many keys for longer than some dozens of steps.
+- In an open run the voters may grow by a quarter in a layout, where it was a tenth. Neither pace stops somebody with many keys for longer than some dozens of steps. Keys that pass, leave and return together took one layout from 13 seats to 24, at step 21. Those that stayed had the same seats at step 20.
 
 ### Steering
 
