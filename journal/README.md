@@ -77,7 +77,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Juries of newcomers](juries-of-newcomers.md) | Why does a new member's ballot count in full? | current |
 | [Backdoor cures](backdoor-cures.md) | How few lies plant a backdoor in single steps, and what will keep them out? | changed in part |
 | [Lines](lines.md) | How is every gradient confirmed without a certificate for each, and at what cost? | current |
-| [Late lines](late-lines.md) | How does a large swarm get by with four computations of each gradient? | current |
+| [Late lines](late-lines.md) | How does a large swarm get by with four computations of each gradient? | changed in part |
 | [Steps far apart](far-steps.md) | What does a step of 1,000 attacked peers wait for, and what is its bound? | current |
 | [Attacks on lines](attacks-on-lines.md) | What can 15% do to lines, pledges and the coin, or with true values alone? | current |
 | [Trial cost](trial-cost.md) | How few can judge a case, and who must wait? | changed in part |

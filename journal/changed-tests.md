@@ -533,3 +533,12 @@ These await a second reader. The same seeds now draw other trainers.
 |---|---|---|
 | `test_rounds.py`: a large swarm bans the liars | Its three steps for a ban count from the first in which a liar trains | It took for granted that one trains at step 2 |
 | The attack `Frame` | It forges its report, and no longer its job's result | It doubted its own false result and computed again, so a step could end before it had signed anything |
+
+## After late lines were scattered
+
+These await a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_hostile_lines.py`: a leader swamps an author | Seeds 0 to 3 in place of 0 | With other stand-ins, seed 0 no longer showed the bug that was open then |
+| The attacker `PlayDead`, in `test_late_lines.py` and its random faults | It reads only the coin of its own block of pledges | It asked for its line under other coins, where it now has none, and crashed |

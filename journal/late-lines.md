@@ -3,6 +3,8 @@
 An early line is known before its gradient is, so a liar can wait for a good one, and the lead must withstand every step of the run. A swarm of 100 then computes each gradient 11 times, and one of 1,000 does so 16 times.
 [The race](backdoor-cures.md) chose the remedy: fix the root first, and draw the line afterwards. This is how it was built, and where it departs from that design.
 
+**Status: changed in part.** [Steps far apart](far-steps.md) has today's ring, calls and account, and what they make on 1,000 real peers.
+
 ## What it gains
 
 `benchmarks/late_lines.py` simulates `far`, with eight peers to a core, in a run that is planned for a million steps. Each cell is early lines, then late ones, from one seed and 9 to 11 steps. Attackers are 15%.
@@ -88,7 +90,7 @@ And a step that needs new batches fails all its pledges, of which at most f vote
 
 ## Not shown
 
-- Attackers who pledge and then check nothing cost stand-ins at every step, as they do on early lines. The ledger does not remember them.
+- Attackers who pledge and then check nothing cost stand-ins at every step, as they do on early lines. The ledger has since come to remember them.
 - A pledge takes 117 bytes of a block, and every voter checks its signature. At 1,000 members that is 117 kB and about 75 ms a step.
 - With streamed data, a checker learns which batch it needs only from the coin.
 - Runs of rounds, tasks that are not exact and tiles keep early lines.
