@@ -123,7 +123,7 @@ def test_newcomers_behind_nat_are_heard_when_all_lose_the_handover_with_their_po
 
 
 def test_a_member_without_a_seat_links_to_the_relays_through_which_voters_poll_it(monkeypatch):
-    monkeypatch.setattr(membership, "_room_without_votes", lambda _: 0)
+    monkeypatch.setattr(membership, "CONTRIBUTORS_PER_SEAT", 0)
     swarm = WatchedSwarm(40, rules={"mesh_peers": 4})
     swarm.advance(1)
     admit(swarm, 1, dialable=False)

@@ -30,7 +30,6 @@ def test_a_peer_resumes_from_stripes_that_were_taken_in_a_swing(monkeypatch, tmp
     monkeypatch.syspath_prepend(tmp_path)
     sgd = OptimizerSpec("sgd", 0.3, 0.97, weight_decay=0)
     monkeypatch.setattr(simulation, "default_optimizer", lambda *_: sgd)
-    monkeypatch.setattr("swarmgrad.tasks.founding.rare_batches.SECONDS", 0)
     swarm = WatchedSwarm(4, task="wide_bowl:make", options={}, rules={"checkpoint_steps": 12})
     assert stripes.first_step(swarm.run, 12) == 11
     swarm.advance(14)
