@@ -58,6 +58,19 @@ The last gap is within the noise. Two more were measured on the way, as rounds o
 Keeping the tiles and letting the line share their upload was not built. It has the same bytes and two more hops.
 Ordering the slices where everybody trains too would have deleted `step/slices.py`. It gave 1.34 a second against 1.30, in one run of 6 steps with a third more bytes, which shows nothing. So both remain.
 
+## Real peers
+
+`wide_area.py run home-attacked --steps 20` ran on an idle 32-core machine, with the two commits in turn. The figures are of seeds 41, 42 and 43.
+
+| Commit | Gradients a second | Median step, s | p99, s | Honest work used | Upload, MB | A gradient is ready after, s |
+|---|---|---|---|---|---|---|
+| 5bb052e, which only samples its checks | 9.3, 10.1, 9.5 | 8.0, 7.2, 7.8 | 12.3, 12.9, 13.8 | 91 to 92% | 25 | 0.45 to 0.48 |
+| 533d9f57 | 12.7, 13.3, 12.7 | 6.1, 6.0, 6.3 | 7.1, 7.2, 7.8 | 99.5 to 100% | 20 to 21 | 1.8 to 1.9 |
+| nearly the same, simulated over 13 steps | 17.4, 18.6, 18.8 | 4.5, 4.2, 4.2 | 7.3, 5.4, 6.0 | 100% | 17 to 18 | 0.65 |
+
+So the aim of 15 is missed. Two-thirds of the gap to the simulator pass before any input can leave: there each peer has four cores, and here 100 compute their batches on 32.
+The last three steps of each run took 5.2 to 5.8 s, so a longer run may do better. We have not traced the further 3 MB.
+
 ## Attacks
 
 Median steps with 15 attackers and seed 42, over 7 to 9 steps. Calm steps took 3.8 to 3.9 s.
