@@ -8,9 +8,11 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.schedules import FewSchedule
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.jobs import Queue
 from swarmgrad.protocol.rules.training import confirmations, gradients
 from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.types.statements import Input
 
 ATTACKS = [*sorted(BUILT_IN), *(f"{colluders.__name__}:{kind.__name__}" for kind in colluders.ALL)]
 
@@ -98,3 +100,18 @@ def test_an_attack_breaks_no_promise(attack):
 @pytest.mark.parametrize("seed", range(12))
 def test_a_schedule_of_faults(seed):
     FewSchedule(seed).run()
+
+
+def test_an_archive_holds_each_input_of_its_own_that_counts_although_it_is_killed_as_it_sends_it():
+    swarm = swarm_of(6, archive=True)
+    words = swarm.sent(Input)
+    for _ in range(6):
+        swarm.advance(2, swarm.hosts)
+        words.clear()
+        assert swarm.run_until(lambda: bool(words), 10)
+        host = words[0][0]
+        host.queues[Queue.DISK].clear()  # Its disk is too slow for these, while its word is on the way.
+        swarm.wait(0.02)
+        swarm.restart([host])
+    swarm.advance(2, swarm.hosts)
+    assert len(list(simulated_records(swarm).steps())) >= 14

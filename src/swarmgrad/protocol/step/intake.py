@@ -108,13 +108,17 @@ class Intake:
         if ctx.me not in stage.view.authors:
             return
         audience = sorted({ctx.me, *stage.router.routes.audience(ctx.me, ctx.me, ctx.links.__contains__)})
-        if own and self._is_due(own):
-            self._own = own
-            for column, blob in enumerate(own.inputs) if ctx.options.archive else ():
-                ctx.forever.run(Archive(stage.step, ctx.sign(own.statement(stage.height, column)), blob))
-            stage.outbox.post(audience, ctx.sign(own.statement(stage.height, 0)))
-        else:
+        if not (own and self._is_due(own)):
             stage.outbox.post(audience, Abstain(stage.height))
+            return
+        self._own, word = own, ctx.sign(own.statement(stage.height, 0))
+        if not ctx.options.archive:
+            stage.outbox.post(audience, word)
+            return
+        # My word alone can make the inputs count, so it waits until the disk has them all.
+        for column, blob in enumerate(own.inputs[1:], 1):
+            stage.scope.run(Archive(stage.step, ctx.sign(own.statement(stage.height, column)), blob))
+        stage.scope.run(Archive(stage.step, word, own.inputs[0]), lambda _: stage.outbox.post(audience, word))
 
     def _is_due(self, made: Contribution) -> bool:
         """It may be from before a new layout."""
