@@ -542,3 +542,11 @@ These await a second reader.
 |---|---|---|
 | `test_hostile_lines.py`: a leader swamps an author | Seeds 0 to 3 in place of 0 | With other stand-ins, seed 0 no longer showed the bug that was open then |
 | The attacker `PlayDead`, in `test_late_lines.py` and its random faults | It reads only the coin of its own block of pledges | It asked for its line under other coins, where it now has none, and crashed |
+
+## After a returning peer began to read its ledger before a break
+
+This awaits a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_stopping_around_breaks.py`: after a short or a long break | The peer signals itself when it opens its store within the event loop, no longer at the first opening | A peer now looks for amendments first. So the signal came before the break, in every run, and the peer rightly ended with status 0 while the test waited for the break. It was no race |

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 from datetime import datetime
+from math import ceil
 
 import pytest
 from msgspec.structs import replace
@@ -124,7 +125,9 @@ def test_a_volunteer_sees_the_costs_and_can_decline_before_anything_is_fetched(c
     volunteer.until(lambda: "Duration" in volunteer.output)
     shown = volunteer.output
     assert "1,000,000 parameters" in shown and "Memory" in shown and "Disk" in shown
-    assert "Upload    about 1 MB in all" in shown
+    run = Home(collective.folder / "organizer").run()  # Its pace was measured on this machine.
+    seconds, period = min((run.steps * run.step_seconds, "all"), (24 * 3600, "a day"))
+    assert f"Upload    about {ceil(125 * seconds / 1e6)} MB in {period}" in shown
 
 
 def test_a_clock_that_is_briefly_in_another_month_frees_no_upload(clock, tmp_path):

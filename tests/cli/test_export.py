@@ -50,7 +50,7 @@ def test_an_export_says_when_its_step_is_not_the_runs_last(trained, cli, tmp_pat
     assert "not the run's last step, 40" in cli("export", trained, tmp_path / "m")
 
 
-@pytest.mark.parametrize("moment", ["task", "latest_model"])
+@pytest.mark.parametrize("moment", ["task_at", "latest_model"])
 def test_an_export_beside_a_peer_that_prunes_is_of_its_latest_step(trained, cli, monkeypatch, moment):
     """The newest checkpoint appears, and all before it goes, while the command is under way."""
     (later := trained.parent / "later").mkdir()
@@ -64,9 +64,9 @@ def test_an_export_beside_a_peer_that_prunes_is_of_its_latest_step(trained, cli,
         with closing(Store(trained)) as store:
             store.delete_packs("checkpoint", 32)
             store.delete_packs("aggregate", 33)
-        return getattr(original, "func", original)(reader, *arguments)
+        return original(reader, *arguments)
 
-    monkeypatch.setattr(offline.Reader, moment, property(prune) if moment == "task" else prune)
+    monkeypatch.setattr(offline.Reader, moment, prune)
     assert "Wrote step 40" in cli("export", trained, trained.parent / "m")
 
 

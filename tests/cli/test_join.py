@@ -245,7 +245,7 @@ def test_an_unfit_machine_takes_no_seat_and_keeps_its_invitation(collective):
     organizer, (invite,) = collective.join("organizer"), collective.invite()
     assert "bowl is not installed" in refusal(collective.join("a", invite, PYTHONPATH=""))
     assert not (collective.folder / "a").exists()
-    assert "off the run's reference" in refusal(collective.join("a", invite, SKEW="1.5"))
+    assert "not reproduce the run's" in refusal(collective.join("a", invite, SKEW="1.5"))
     organizer.advances()
     collective.join("b", invite).takes_part()
 

@@ -34,7 +34,8 @@ def watch(event, arguments):
         relay = os.environ.get("SWARMGRAD_SIGNALS")
         select.select([int(relay)] if relay else [], [], [], 5)
     if event == "sqlite3.connect" and returning and moment.startswith("after a"):
-        terminate()
+        if sys.modules["asyncio"]._get_running_loop():  # It also reads its ledger before the break.
+            terminate()
 
 if returning and moment == "after exec":
     terminate()
