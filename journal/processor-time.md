@@ -4,7 +4,7 @@
 
 After the new codec, the carries and the debts, 128 peers x 10M floats on one machine made 45 to 60 gradients a second where the release
 (a9ad0b6) made 71 to 103. The aims were 1.5 times the rate of gloo's `all_reduce`, and half of the release's processor time at 1,000 x 1M.
-Neither was reached. [The results](../docs/results.md#speed) have the final figures.
+Neither was reached. [That version's results](earlier-speeds.md#one-machine) have the final figures.
 
 ## The roofline
 

@@ -25,6 +25,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 
 ## Limits of the design
 
+- [An honest checker that is late twice is out for 128 steps](late-checker-is-out-for-long.md)
 - [`leave` could answer while the peer's own request to join was pending](leave-overtakes-a-request-to-join.md)
 - [Liars in a large model in float64 are not banned, and could veto steps without end](acquitted-liars-veto-steps.md)
 - [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)

@@ -1,0 +1,78 @@
+# Speeds of earlier versions
+
+**Status: superseded** by [today's results](../docs/results.md#speed). These versions checked single steps only by samples.
+
+## Version 0.2.0 against 0.1.0
+
+Calm peers on one machine with 32 AMD EPYC cores. The two versions took turns, three times each, and a cell is the range. Other work shared the host, so compare the rows rather than read them alone.
+
+| Case | Code | Goodput | Median step, s | A peer's upload in a step, MB |
+|---|---|---|---|---|
+| 8 peers, 10M floats, 20 steps | 0.2.0 at 3ce1cfa, since squashed into 44d9136 | 8.4 to 10.4 | 0.79 to 0.93 | 22 to 23 |
+| | 0.1.0 at dad6e3a | 13.5 to 16.0 | 0.49 to 0.58 | 20 |
+| 24 peers, 1M floats, 40 steps | 0.2.0 | 50 to 67 | 0.34 to 0.48 | 3.5 |
+| | 0.1.0 | 96 to 137 | 0.17 to 0.25 | 2.2 |
+
+```sh
+swarmgrad local --task synthetic --peers 8 --floats 10000000 --steps 20 --dir runs/speed    # then read report.json there
+```
+
+## Version 0.1.0 against the first release
+
+Each peer is a process on AMD EPYC virtual machines, with the `synthetic` task and 10M floats unless a row says otherwise. The *release* is the first one, a9ad0b6, and 3977592 is of version 0.1.0.
+The two took turns on the same machines, unless a row says *earlier*. A cell is the range over the seeds, and [the journal](wide-area.md#every-run-of-3977592) has each run. None broke a promise.
+
+### Home links
+
+100 peers share 24 cores. Their uplinks of 20 to 100 Mbit/s, round trips of 100 to 200 ms and NAT are emulated, and a third of the pairs behind NAT cannot punch.
+The links would allow 40 to 50 gradients a second. Each row has three seeds of 20 steps. From step 4 on, the attackers take duties and drop them.
+
+| Case | Code | Goodput | Median step, s | p99, s | Longest, s | Honest work used |
+|---|---|---|---|---|---|---|
+| `home-attacked`: 85% of the honest behind NAT, 15 attackers | 3977592 | **8.4 to 9.7** | 7.0 to 9.0 | 13 to 18 | 20 | 90% |
+| | release, earlier | 0.17 to 0.59 | 42 to 363 | 519 to 949 | 967 | 71 to 87% |
+| `home-nat`: no attackers | 3977592 | 14.4 to 16.2 | 5.5 to 6.1 | 8 to 12 | 13 | 94 to 95% |
+| | release, earlier | 2.0 to 3.8 | 25 to 45 | 34 to 48 | 49 | 91 to 96% |
+| `home`: all dialable | 3977592 | 19.5 to 21.7 | 4.3 to 4.8 | 5.1 to 6.2 | 6.3 | 94% |
+| | release | 11.0 to 12.5 | 7.2 to 8.4 | 8.6 to 9.7 | 9.8 | 90 to 91% |
+
+Under attack the release was stopped after 25 minutes, at steps 12, 4 and 5. The worst run of 3977592 is 14 times its best, and the aim was 6. In `home-nat` it was
+stopped after 11 to 19 steps. With all dialable the gain is 1.6 to 1.8 times, and the aim was 3.
+
+```sh
+python benchmarks/wide_area.py run home-attacked --seeds 3     # on one machine. Several take `scenario` and swarm.py
+```
+
+### 1,000 peers and more
+
+The peers share 128 cores on 32 machines, at four sites 80 ms apart, and the processors set the pace. In `far`, gradients take 1.5 to 2.5 s. `far-attacked` adds 150 attackers
+of every kind that each version has. Of the honest, 10% are ten times slower, 5% are killed and restarted, and 2% freeze together. *CPU* is seconds for a peer and step, without its gradient.
+
+| Case | Code | Runs x steps | Goodput | Median step, s | p99, s | Longest, s | Honest work used | CPU |
+|---|---|---|---|---|---|---|---|---|
+| `far-attacked` | 3977592 | 3 x 20 | 57 to 68 | 10.0 to 10.7 | 18 to 29 | 30 | 84 to 85% | 0.53 to 0.63 |
+| | release | 3 x 20 | 56 to 67 | 9.2 to 9.6 | 28 to 45 | 46 | 86 to 87% | 0.46 to 0.57 |
+| `far` | 70c8c36 | 1 x 12 | 146 | 6.4 | 7.2 | 7.2 | 97% | 0.31 |
+| 1M floats, instant gradients | b8e0847 | 2 x 20 | 343 to 389 | 2.4 to 2.8 | 4.2 to 4.4 | 4.4 | 96 to 97% | 0.15 to 0.17 |
+| | release, earlier | 1 x 20 | 417 | 2.3 | 3.3 | 3.4 | 99% | 0.11 |
+| 1,800 peers x 4M floats, instant gradients | 4817ba2 | 1 x 8 | 185 | 7.3 | 18 | 18 | 94% | 0.33 |
+
+The aims were four times the release's goodput under attack, where the two are level, and half of its CPU at 1M floats. Under attack a punctual peer kept about 65% of its calm rate on 70c8c36, and the aim was 90%.
+
+### One machine
+
+128 peers share 32 cores with AVX2. Commit aedc14b took three turns of 20 steps with the release, and is **13% slower**. On another machine it took three with the first working version,
+and is 6.7 times as fast. The aim was 1.5 times `all_reduce`, which has no protection, disk or optimizer. [The journal](processor-time.md) says where the time goes.
+
+| Code | Goodput | Median step, s | CPU |
+|---|---|---|---|
+| aedc14b | 88 to 91 | 1.35 to 1.42 | 0.29 to 0.30 |
+| release | 103 to 111 | 1.14 to 1.23 | 0.21 to 0.23 |
+| gloo's `all_reduce`, 3 steps | 149 to 159 | 0.81 to 0.85 | 0.17 to 0.18 |
+| aedc14b, on the other machine | 94 to 101 | 1.24 to 1.29 | 0.26 to 0.28 |
+| the first working version, 26b212b, there | 14.5 to 15.2 | 8.3 to 8.8 | 1.9 to 2.0 |
+
+```sh
+swarmgrad local --task synthetic --peers 128 --floats 10000000 --steps 20
+python benchmarks/reference.py --method all_reduce --peers 128 --floats 10000000 --steps 3
+```
