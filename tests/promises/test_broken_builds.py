@@ -91,6 +91,11 @@ MUTANTS = {
         trials.local_steps,
         {"round-audit", "signs-its-gradient"},
     ),
+    "last_batch_left_out": Mutant(
+        [Edit("tasks/base.py", "for seed in seeds:", "for seed in seeds[:-1]:")],
+        trials.few_train,
+        {"trains-on-state", "gradient-audit", "signs-its-gradient"},
+    ),
     "tiles_passed_unseen": Mutant(
         [
             Edit(

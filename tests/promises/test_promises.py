@@ -26,6 +26,7 @@ TRIED = {
     trials.absent_archive: {*ARCHIVED, "saved-steps"},
     trials.lost_exhibits: {*ARCHIVED, "ban-evidence"},
     trials.local_steps: {*ARCHIVED, "round-audit", "ban-evidence"},
+    trials.few_train: {*ARCHIVED, "saved-steps"},
     trials.storm: {*ARCHIVED, "no-honest-ban", "ban-evidence"},
     trials.wrong_tiles: {*ARCHIVED, "ban-evidence"},
     trials.allied_tiles: ARCHIVED,

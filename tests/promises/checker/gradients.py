@@ -56,6 +56,11 @@ class Notes:
         notes = self.on_published(seed, step)
         return {n["peer"]: n["time"] for n in notes if effort is None or n["share"] == effort / FULL_EFFORT}
 
+    def finishers(self, spec: GradientSpec) -> dict[int, float]:
+        """When each peer had first computed every batch of a gradient."""
+        each = [self.computers(seed.hex(), spec.step, spec.effort) for seed in spec.batch_seeds]
+        return {peer: max(times[peer] for times in each) for peer in set(each[0]).intersection(*each)}
+
 
 def _used(view: View, work: Work) -> set[GradientSpec]:
     return {
@@ -104,7 +109,7 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
         for spec in _used(view, work):
             if (peer := folders[view.state.membership.members[spec.peer].key]) not in history.attackers:
                 trained.expect(
-                    peer in notes.computers(spec.batch_seed.hex(), spec.step, spec.effort),
+                    peer in notes.finishers(spec),
                     f"peer {peer}'s gradient for step {spec.step} is not from the published parameters",
                 )
         deadline = applied.get(step, inf) + history.skew
@@ -113,8 +118,7 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
         due = max(min(len(hostile), LATE_LEAD), 1)
         for spec in () if alone else _used(view, work):
             author = folders[view.state.membership.members[spec.peer].key]
-            computers = notes.computers(spec.batch_seed.hex(), spec.step, spec.effort)
-            others = {peer for peer, time in computers.items() if time < deadline} - {author}
+            others = {peer for peer, time in notes.finishers(spec).items() if time < deadline} - {author}
             audited.expect(
                 _checked(author, others, history.attackers, due, pledged=spec.peer in view.pledged),
                 f"step {step} was applied when only {sorted(others)} had checked peer {author}'s gradient",
@@ -161,19 +165,21 @@ def signed(swarm: Swarm, history: History) -> Verdict:
                 state = hashes[spec.step - 1]
                 if spec not in slices:
                     parameters = np.fromfile(swarm.states / state, np.float32)
-                    true = task.contribution(parameters, spec.batch_seed, spec.effort, spec.step)
+                    seeds = spec.batch_seeds
+                    each = [task.contribution(parameters, seed, spec.effort, spec.step) for seed in seeds]
+                    true = sum(each[1:], each[0]) / np.float32(len(each))
                     slices[spec] = step.codec.encode(settled(run, true), spec.rounding_key)
                 verdict.expect(
                     bytes(given.packed) == bytes(slices[spec][column])
                     and given.statement.state_hash.hex() == state,
                     f"peer {given.peer} signed another gradient for step {step.step}",
                 )
-                piece = spec.batch_seed, column, len(step.slices)
+                pieces = [(seed, column, len(step.slices)) for seed in spec.batch_seeds]
                 verdict.expect(
-                    piece not in used and step.step - spec.step <= OLDEST_INPUT_STEPS,
+                    len(set(pieces) - used) == spec.batches and step.step - spec.step <= OLDEST_INPUT_STEPS,
                     f"step {step.step} used a stale or spent input of peer {given.peer}",
                 )
-                used.add(piece)
+                used.update(pieces)
     return verdict
 
 

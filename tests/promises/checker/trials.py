@@ -226,15 +226,20 @@ def lost_exhibits(swarm: Swarm) -> list[Verdict]:
 
 def local_steps(swarm: Swarm) -> list[Verdict]:
     """In a run of rounds no lie may count at all, not even the first."""
-    faults = fault("restart", 3, 0.03, 1), fault("pause", 6, 0.03, 2), fault("resume", 6, 1, 2)
-    swarm.start(40, "sign-flip", ("[task]", {"local_steps": 4}), *faults, archive=True)
+    _start_archived(swarm, "sign-flip", 7, 40, ("[task]", {"local_steps": 4}))
     return conclude_archived(swarm)
 
 
-def _start_archived(swarm: Swarm, attack: str, founders: int, steps: int) -> None:
+def few_train(swarm: Swarm) -> list[Verdict]:
+    """Each gradient is the mean of several batches, and there are no tiles."""
+    _start_archived(swarm, "sign-flip", 8, 40, ("[rules]", {"few_train": True}))
+    return conclude_archived(swarm)
+
+
+def _start_archived(swarm: Swarm, attack: str, founders: int, steps: int, *tables: Table) -> None:
     swarm.founders = founders
     faults = fault("restart", 3, 0.03, 1), fault("pause", 6, 0.03, 2), fault("resume", 6, 1, 2)
-    swarm.start(steps, attack, *faults, archive=True)
+    swarm.start(steps, attack, *tables, *faults, archive=True)
 
 
 def _archived(swarm: Swarm, attack: str, founders: int = 8, steps: int = 40) -> list[Verdict]:
