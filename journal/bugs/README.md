@@ -13,6 +13,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Floods delayed restarts and trials, and a neighbour can still take much of a processor](floods-delay-restarts.md)
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
 - [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
+- [Where few train, attackers can supply most of a step's inputs](hostile-trainers-are-most-of-a-step.md)
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)
 - [Members never found each other, and an expired one is still not called](members-never-dialled.md)

@@ -65,6 +65,7 @@ def test_a_run_is_retuned_paused_lengthened_and_ended_while_peers_come_and_go(co
     assert "steps: 100000 becomes 200000" in amend(collective, file, "--resume")
     b.advances(3)
     b.process.kill()
+    b.wait()
     peers.append(b := collective.join("b"))
     peers.append(newcomer := collective.join("d", *collective.invite()))
     newcomer.takes_part().advances()

@@ -55,7 +55,7 @@ def test_the_run_goes_on_through_an_upgrade_and_a_laggard_is_told_what_to_instal
     assert "install swarmgrad 9.1" in collective.succeed("status", "--home", laggard.home)
     peers["a"].advances(20)
     lives.append(laggard := collective.join("f", PYTHONPATH=release))
-    laggard.until(lambda: laggard.events("resumed") and laggard.events("applied")[-1]["share"])
+    laggard.takes_part().until(lambda: any(event["share"] for event in laggard.events("applied")[-1:]))
 
     hashes = {}
     for event in (event for peer in lives for event in peer.events("applied")):

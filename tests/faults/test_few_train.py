@@ -115,3 +115,12 @@ def test_an_archive_holds_each_input_of_its_own_that_counts_although_it_is_kille
         swarm.restart([host])
     swarm.advance(2, swarm.hosts)
     assert len(list(simulated_records(swarm).steps())) >= 14
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two of four trainers can be hostile")
+def test_most_inputs_of_each_step_are_honest():
+    swarm = swarm_of(14, hostile=[12, 13], attack="accomplice")
+    for _ in range(300):
+        swarm.advance(1)
+        work = [block.work for block in swarm.checker.blocks if block.work][-1]
+        assert sum(map(work.share_of, range(12))) > work.share_of(12) + work.share_of(13)
