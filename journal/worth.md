@@ -7,11 +7,17 @@ Everything below is one seed. The machine was busy, so times are the processor's
 
 Five of 16 members train, since each round needs two checkers. The gain over one core is the product of three factors, here for the default `text` model:
 
-| Factor | Before | Now | At most |
+| Factor | The calm race | `init` expected | At most |
 |---|---|---|---|
-| What five trainers teach, in one machine's batches | single steps | 2.3 to 2.8 | 5 |
-| Share of a step that is computing | about a tenth | 0.8 | 1 |
-| A local step's speed over plain PyTorch's | 0.45 | 0.7 | about 1.4, if only the kernels took time |
+| What five trainers teach, in one machine's batches for each local step | 2.2 | 2.8 | 5 |
+| A local step's speed over plain PyTorch's: about 95 ms against 46 | 0.48 | 0.75 | |
+| Share of a step that is computing | 0.88 | 0.9 | 1 |
+| Their product | **0.92** | about 1.9 | |
+
+That processor lacked VNNI. On one with it, a local step took about 42 ms and plain bfloat16 27 to 34 for a batch, from which we estimate 1.1 to 1.4. Even at equal speeds 16 members would only just reach 2, so the lines and the rounds' extra tokens are the bound, and the exchange is not.
+Two attackers left four rounds in most steps, and doubled five of 35.
+
+**So the worth that `init` prints was twice too high there,** although its time was only 21 to 25% too low. It takes plain PyTorch's speed as a fixed share of the exact one's, and should time that too. Its model of rounds was also fitted on runs a third as long.
 
 ## `init` had the wrong question
 
@@ -71,9 +77,9 @@ Five trainers, in one process (`benchmarks/local_rounds.py`). On `text`, 0.065 i
 
 Nothing beat them. But `hf` from scratch had AdamW's rate, and its embeddings begin small. At width 128 a rate of 0.008 with a straight fall reached 3.118, and the default 3.218. At width 256, after 16 rounds of 24:
 
-| Rate of the embeddings, and of Muon | 0.004, 0.004 | 0.008, 0.008 | 0.008, 0.0026 | **0.012, 0.004** | 0.024, 0.004 |
-|---|---|---|---|---|---|
-| Loss | 3.301 | 3.311 | 3.287 | **3.248** | 3.270 |
+| Rate of the embeddings, and of Muon | 0.004, 0.004 | 0.008, 0.008 | 0.008, 0.0026 | **0.012, 0.004** | 0.024, 0.004 | 0.04, 0.004 |
+|---|---|---|---|---|---|---|
+| Loss | 3.301 | 3.311 | 3.287 | **3.248** | 3.270 | 3.372 |
 
 The bold pair is now the default, as 3 and 1 over the width. No wider model was tried. The rival got the same freedom, and [one-core.jsonl](one-core.jsonl) has all of its runs.
 
@@ -92,3 +98,4 @@ We also let the model choose the batch of single steps. With 16 to 1,800 members
 ## What went wrong
 
 The first race ran on a processor where PyTorch's bfloat16 was some fifty times slower, and gave no figure. PyTorch's Muon always iterates in bfloat16. The rival now tests for that, and has a Muon in float32.
+The second race had time only for the two runs of `text`.
