@@ -63,7 +63,7 @@ Any share of the odds that are left is safe, if each failure is charged what it 
 
 The ledger takes both. Calm stretches add up to one run, so waiting costs the account about a factor of e. In `lie_odds.py`, which now plays against the ledger's own account, a lie counted in at most 0.74% of 20,000 runs.
 
-Bans now count against the hostile, down to half, and each admission undoes one. Marks do not, since a flaky honest machine looks the same. The marked leave the ring, as nobody counted on them.
+Neither bans nor marks count against the hostile, since a flaky honest machine looks the same. [Bans did](bugs/bans-shorten-late-lines.md) while the runs on this page were made. The marked leave the ring, as nobody counted on them.
 
 ## A question for 32 machines
 

@@ -98,15 +98,12 @@ def test_the_lead_falls_after_a_burst_and_again_once_the_run_has_been_calm():
     assert (leads[0], leads[-1]) == (8, 6)
 
 
-def test_bans_lower_the_hostile_by_half_at_most_and_admissions_bring_them_back(swarm):
-    def at_large(banned, admitted):
-        old, state = swarm.views[-1], swarm.views[-1].state.draft()
-        state.membership.banned.update(range(banned))
-        state.membership.members += state.membership.members[:admitted]
-        return View(old.run, old.domain, old.verifier, state).at_large
-
-    assert [at_large(banned, 0) for banned in (0, 2, 6)] == [6, 4, 3]
-    assert [at_large(2, admitted) for admitted in (1, 2, 9)] == [5, 6, 6]
+def test_bans_take_no_hostile_out_of_a_ring_since_they_may_have_hit_faulty_machines(swarm):
+    old, state, block = swarm.views[2], swarm.views[2].state.draft(), swarm.blocks[2]
+    state.membership.banned.update(pledge.signer for pledge in block.pledges[:3])
+    view, after = View(old.run, old.domain, old.verifier, state), state.draft()
+    pledging.enter(view, after, replace(block, pledges=block.pledges[3:]), vouched=False)
+    assert after.training.pledges.lots[0].ring == (37, 6)
 
 
 def test_late_lines_share_the_work_evenly_and_scatter_the_stand_ins():

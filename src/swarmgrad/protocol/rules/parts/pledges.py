@@ -120,8 +120,6 @@ class Pledges(Struct, frozen=True):
     """Authors that an interlude of this exchange has refuted. It goes on without the tiles of their rows."""
     favour: int = 0
     """Positive while most of the last leaders have found that pledges save time."""
-    honest: int = 0
-    """At least so many of all who were ever admitted are."""
 
     def failing(self, authors: Collection[PeerId]) -> "Pledges":
         """No more are charged than can have been lies."""

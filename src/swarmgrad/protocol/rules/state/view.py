@@ -340,18 +340,8 @@ class View:
         """By a late line. Rounds are checked while they are trained."""
         if self.few_train:
             return 0
-        late = self.state.training.pledges.account.lead(len(self.lines.regulars), self.at_large)
+        late = self.state.training.pledges.account.lead(len(self.lines.regulars), self.hostile)
         return max(self.lines.confirming.lead - late, 0)
-
-    @property
-    def at_large(self) -> int:
-        """The most hostile in a late ring. Each ban takes off one, and each admission may bring one back.
-
-        Bans take off half at most, in case faulty machines were among them.
-        """
-        membership = self.state.membership
-        left = len(membership.members) - len(membership.banned) - self.state.training.pledges.honest
-        return min(max(left, (self.hostile + 1) // 2), self.hostile)
 
     @cached_property
     def pledging(self) -> bool:

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from swarmgrad.protocol.rules.parts.lines import SLOW_ONE_IN
 from swarmgrad.protocol.rules.parts.pledges import MOST_FAVOUR, Lot, Pledges
-from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import bounds, gradients, silence
@@ -68,7 +67,7 @@ def enter(view: View, state: State, block: Block, *, vouched: bool) -> None:
     for word in () if vouched else words.values():
         require(shorten(view, word), "a pledge that could not be refuted")
         view.check_signed(word)
-    lot = Lot(state.height, bitmap.pack(authors), bitmap.pack(_checkers(view, authors)), view.at_large, words)
+    lot = Lot(state.height, bitmap.pack(authors), bitmap.pack(_checkers(view, authors)), view.hostile, words)
     state.training.pledges = replace(state.training.pledges, lots=(*state.training.pledges.lots, lot))
 
 
@@ -106,7 +105,6 @@ def conclude(view: View, state: State, opinion: int = 0) -> None:
     state.training.pledges = Pledges(
         pledges.account.aged(max(run.steps, view.state.training.step + 1) - run.start),
         favour=max(-MOST_FAVOUR, min(pledges.favour + opinion, MOST_FAVOUR)),
-        honest=max(pledges.honest, roll.size(view.state) - roll.hostile(run.rules, view.state)),
     )
 
 
