@@ -536,7 +536,10 @@ These await a second reader. The same seeds now draw other trainers.
 
 ## After late lines were scattered
 
-These await a second reader.
+A second reader accepted both, and ran them. The first is stricter: seed 0 stays, with the same assertion.
+`PlayDead` still acts on the one coin that decides its pledge, and its test still demands the charge and the accusation.
+
+That reader also accepted that `test_handovers.py` sets `CONTRIBUTORS_PER_SEAT` to 0, where it patched the deleted `_room_without_votes`. Both leave no place without a vote, and the test still asserts that its member has no seat.
 
 | Test | Change | Why |
 |---|---|---|
