@@ -626,3 +626,16 @@ By reading, a hostile leader can keep back a spare presence for `absence_blocks`
   the archived ones have eight peers.
 - One run failed `verify` on all six peers. The source had been edited between the run and the check. To check
   a tree that is changing, put a copy of the package on `PYTHONPATH`.
+
+## Eight swarms, with and without tiles
+
+Each had 8 to 14 real peers with attackers, and faults at random instants on one, two, half or all of the honest peers. A fault is one kill, restart, pause, partition or harm to a disk.
+
+| Who trains | Attacks | Steps | Faults | Of those, on disks |
+|---|---|---|---|---|
+| Few, single steps | `two-blocks`, `false-pieces`, `renege`, `hog` | 2,200 | 187 | 31 |
+| Few, rounds | `tease` | 500 | 50 | 0 |
+| Everybody | `sign-flip`, `stall`, `cry-wolf` | 1,500 | 125 | 23 |
+
+The four runs without faults on disks kept archives. Every verdict held but `contributors`, [where few train](bugs/hostile-trainers-are-most-of-a-step.md). The longest step took 9.8 s.
+The checker at first followed only a gradient's first batch, so `signs-its-gradient` failed falsely. It now follows all, and the same record passes.
