@@ -553,3 +553,8 @@ This awaits a second reader.
 | Test | Change | Why |
 |---|---|---|
 | `test_stopping_around_breaks.py`: after a short or a long break | The peer signals itself when it opens its store within the event loop, no longer at the first opening | A peer now looks for amendments first. So the signal came before the break, in every run, and the peer rightly ended with status 0 while the test waited for the break. It was no race |
+
+## A fixture that ended before its second ban
+
+This awaits a second reader. The swarm of `test_seals.py` supplies a ledger with two bans, but ended four steps after its newcomer was seated. That is now step 11, when one trial is still open, and its ban follows within three steps.
+The fixture now waits up to two simulated seconds for both bans. Its seed and all assertions are the same.

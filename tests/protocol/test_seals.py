@@ -67,6 +67,7 @@ def swarm(tmp_path_factory):
         newcomer = swarm.join(Profile())
         swarm.leave([swarm.hosts[6]], 60)
         assert swarm.run_until(lambda: newcomer.number in swarm.checker.view.grid.voters, 120)
+        assert swarm.run_until(lambda: len(swarm.checker.view.state.membership.banned) == 2, 2)
         swarm.advance(4, swarm.hosts[:1])
     swarm.commits = list(commits(swarm.hosts[0].store))
     swarm.views = [ledger.genesis(swarm.run, swarm.run_id, FakeVerifier())]
