@@ -88,3 +88,14 @@ def test_no_steps_are_given_up_unasked(released, answers):
     with pytest.raises(UserError, match="swarmgrad migrate"):
         automatic.migrate_if_safe(home)
     assert needs_migration(home)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="under seven members, none counts as hostile")
+def test_one_of_six_cannot_lead_another_to_an_invented_step(released, answers):
+    liar, member = (Home(released / "rounds" / "peers" / str(number)) for number in range(2))
+    migrate(liar)
+    true = liar.run()
+    forged = replace(true, checkpoint=digest(b"invented"), origin=replace(true.origin, step=true.start + 1))
+    answers[liar.identity().key] = forged.encode()
+    automatic.migrate_if_safe(member)
+    assert member.run().checkpoint == true.checkpoint
