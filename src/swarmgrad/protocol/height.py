@@ -233,12 +233,13 @@ class Height:
 
     @property
     def _absent(self) -> set[PeerId]:
-        stage = self.stage
-        return (
-            stage.ctx.down
-            | self._sitting_out(stage.round)
-            | (stage.view.silent - stage.ctx.links - {stage.ctx.me})
-        )
+        """Behind NAT, only the ledger tells me who has gone. A long step is worth some minutes' doubt."""
+        stage, ctx, view = self.stage, self.stage.ctx, self.stage.view
+        away = view.grid.voters & view.state.membership.away
+        # If the others are no quorum, some of those who are away must be back before anything commits.
+        if stage.is_long or len(view.grid.voters) - len(away) < view.quorum:
+            away = view.silent
+        return ctx.down | self._sitting_out(stage.round) | (away - ctx.links - {ctx.me})
 
     @property
     def _may_have_failed(self) -> bool:
