@@ -227,3 +227,12 @@ def test_init_says_when_one_machine_would_be_quicker(cli, tmp_path, expect, pays
     said = cli("init", tmp_path / "run.toml", "--home", tmp_path / "home", "--address", "127.0.0.1:7433")
     worth = float(said.partition("is worth ")[2].split()[0])
     assert (1 < worth < 16 / 3) == pays == ("would be quicker" not in said)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="plain PyTorch's speed is assumed")
+def test_the_worth_is_within_30_percent_of_a_real_race():
+    """Sixteen peers on home links trained `text` 0.92 times as soon as one of their cores."""
+    task = TaskSpec("text", {"batch": 16, "context": 64})
+    expected = Expectation(peers=16, gradient_seconds=0.095)
+    race = Forecast(expected, "internet", Rules(), task, [TensorSpec("w", (382, 1000), "trained")])
+    assert race.worth(32, 100, Precision(2, 2, 2)) < 1.3 * 0.92
