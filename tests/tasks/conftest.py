@@ -49,6 +49,9 @@ def install(tmp_path, monkeypatch):
         path = site / relative
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(source.encode())
+        # Python would reuse the bytecode of a file of the same size from the same second.
+        for cached in path.parent.glob(f"__pycache__/{path.stem}.*.pyc"):
+            cached.unlink()
         monkeypatch.syspath_prepend(site)
         names.add(relative.split("/")[0].removesuffix(".py"))
 
