@@ -482,7 +482,7 @@ That reader also read the changes that amendments made to `test_bad_batches.py`,
 
 ## Attestations in one message
 
-These await a second reader.
+A second reader compared the old and new tests, and accepted both. The first keeps its old seed, and allows no failed round in any of the four. The second only follows the new message.
 
 | Test | Change | Why |
 |---|---|---|
@@ -515,7 +515,8 @@ A second reader, who wrote none of these changes, found:
 
 ## After rounds lost their tiles
 
-These await a second reader.
+A second reader compared the old and new tests, and accepted them. The first still requires a forged tile. The third computes each input again, and the last two only add checks.
+The deleted test also restarted a member between rounds, which is now left to the random schedules.
 
 | Test | Change | Why |
 |---|---|---|
@@ -527,7 +528,7 @@ These await a second reader.
 
 ## After trainers were no longer chosen by rows
 
-These await a second reader. The same seeds now draw other trainers.
+The same seeds now draw other trainers. A second reader accepted both: a ban still has three steps from the first lie, and `Frame` now signs its false root without delay.
 
 | Test | Change | Why |
 |---|---|---|

@@ -8,20 +8,25 @@ import pytest
 from msgspec import structs
 
 from swarmgrad.errors import Invalid
+from swarmgrad.lab.attacks.base import Attack
+from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.shift import shifts
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.jobs import Contribution
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts.debts import endings
 from swarmgrad.protocol.rules.training import confirmations, roots
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
+from swarmgrad.protocol.step.intake import Intake
 from swarmgrad.protocol.step.planner import Planner
+from swarmgrad.protocol.step.slicer import VERSIONS
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Piece
-from swarmgrad.protocol.types.statements import Tile
+from swarmgrad.protocol.types.statements import Input, Plan, Tile
 
 HOSTILE = 1, 2, 3
 
@@ -139,3 +144,57 @@ def test_a_root_allows_only_one_input_for_each_column(floats, columns):
         assert not any(
             is_input(data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]) for at in range(blob.size)
         )
+
+
+class Uneven(Attack):
+    def plan(self, columns):
+        return columns[0][1:], *columns[1:]
+
+    def statement(self, statement):
+        if isinstance(statement, Plan):  # Its honest code would not spread this.
+            self.send(self.victims, self.sign_as_twin(statement))
+        return statement
+
+
+def test_no_honest_leader_inherits_a_plan_with_a_part_of_a_gradient():
+    swarm = swarm_of(attack=f"{__name__}:Uneven")
+    plans = swarm.sent(Plan)
+    swarm.advance(20)
+    uneven = {host.number for host, _, plan in plans if len(set(plan.columns)) > 1}
+    assert uneven and uneven <= set(HOSTILE)
+
+
+class Namesakes(Attack):
+    """Plans a root for each trainer, and as one signs many roots that begin like it."""
+
+    word = None
+
+    def plan(self, columns):
+        return tuple(tuple((author, b"n" * 16) for author, _ in column) for column in columns)
+
+    def statement(self, statement):
+        self.word = statement if isinstance(statement, Input) else self.word
+        return statement
+
+    def hears(self, received):
+        plan = statement_in(received.message)
+        if isinstance(plan, Plan) and self.word and plan.columns[0][0][1] == b"n" * 16:
+            for number in range(40):
+                word = self.sign_as_twin(structs.replace(self.word, root=b"n" * 31 + bytes([number])))
+                self.send_later(0.05, Send(self.victims[:1], word, None, "control"))
+            self.word = None
+        return True
+
+
+def test_a_plan_does_not_let_a_trainer_fill_a_member_with_roots(monkeypatch):
+    offered, kept, on_word = set(), set(), Intake.on_word
+
+    def counting(intake, signed, given, *opens):
+        taken = on_word(intake, signed, given, *opens)
+        offered.add(given.root)
+        kept.add(len(intake.roots_of(signed.signer)))
+        return taken
+
+    monkeypatch.setattr(Intake, "on_word", counting)
+    swarm_of(attack=f"{__name__}:Namesakes").advance(20)
+    assert sum(root.startswith(b"n" * 16) for root in offered) == 40 and max(kept) <= VERSIONS

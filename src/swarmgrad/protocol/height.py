@@ -201,6 +201,8 @@ class Height:
         current = plan.round <= stage.round and signed.signer == stage.view.leader(plan.round)
         if not current or len(plan.columns) != stage.grid.columns or (self._plan and self._plan[0] == signed):
             return
+        if stage.view.few_train and len(set(plan.columns)) > 1:
+            return  # No step could come of it, and the next leader might inherit it.
         stage.signatures.verify(signed, plan)
         if self._plan is None or plan.round > self._plan[1].round:
             self._plan = signed, plan

@@ -6,6 +6,7 @@ on, since each opens under that root. So no owner, tile or attester stands betwe
 
 from collections import defaultdict
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import NamedTuple
 
 from swarmgrad.crypto.hashing import Blob
@@ -125,8 +126,8 @@ class Intake:
         sizes = [self._stage.codec.size("input")] * self._stage.grid.columns
         return made.spec == self._reports.spec(made.spec.peer) and [b.size for b in made.inputs] == sizes
 
-    def on_word(self, signed: Signed, given: Input) -> bool:
-        """Whether I take inputs under this word's root."""
+    def on_word(self, signed: Signed, given: Input, opens: Callable[[], bool] = lambda: False) -> bool:
+        """Whether I take inputs under this word's root. `opens` checks an input that came with it."""
         stage, ctx, author = self._stage, self._stage.ctx, signed.signer
         known = self._words.get(author, {})
         if known.get(given.root) == signed:
@@ -136,7 +137,8 @@ class Intake:
         require(bounds.is_lean_word(signed, given), "a padded input")
         stage.signatures.verify(signed, given)
         planned = (author, given.root[:FINGERPRINT_BYTES]) in self._planned
-        if given.root in known or (len(known) >= VERSIONS and not planned):
+        # Anybody can make up roots that begin like a planned one, but no inputs for them.
+        if given.root in known or (len(known) >= VERSIONS and not (planned and opens())):
             return given.root in known
         self._words[author][given.root], self._fed_at = signed, ctx.now
         self._reports.add(signed)
@@ -163,9 +165,9 @@ class Intake:
         column = self.columns.get(piece.column)
         if not column or (author, given.root[:FINGERPRINT_BYTES]) in column.held:
             return
-        if self.on_word(piece.word, given):
-            right = roots.is_input(stage.codec, author, given, piece.column, piece.path, blob.data)
-            require(right, "an input that is not under its root")
+        opens = partial(roots.is_input, stage.codec, author, given, piece.column, piece.path, blob.data)
+        if self.on_word(piece.word, given, opens):
+            require(opens(), "an input that is not under its root")
             self._take(sender, given.root, [(piece, blob)])
 
     def _take(self, sender: PeerId, root: bytes, pieces: list[tuple[Piece, Blob]]) -> None:
