@@ -549,7 +549,7 @@ That reader also accepted that `test_handovers.py` sets `CONTRIBUTORS_PER_SEAT` 
 
 ## After a returning peer began to read its ledger before a break
 
-This awaits a second reader.
+A second reader accepted this as equally strict.
 
 | Test | Change | Why |
 |---|---|---|
@@ -557,5 +557,5 @@ This awaits a second reader.
 
 ## A fixture that ended before its second ban
 
-This awaits a second reader. The swarm of `test_seals.py` supplies a ledger with two bans, but ended four steps after its newcomer was seated. That is now step 11, when one trial is still open, and its ban follows within three steps.
+A second reader accepted this: it is as strict on seals, and looser on when the ban comes. The swarm of `test_seals.py` supplies a ledger with two bans, but ended four steps after its newcomer was seated. That is now step 11, when one trial is still open, and its ban follows within three steps.
 The fixture now waits up to two simulated seconds for both bans. Its seed and all assertions are the same.
