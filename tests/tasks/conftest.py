@@ -56,7 +56,7 @@ def install(tmp_path, monkeypatch):
         names.add(relative.split("/")[0].removesuffix(".py"))
 
     yield write
-    for name in [name for name in sys.modules if name.split(".")[0] in names]:
+    for name in [name for name in sys.modules if name.split(".")[0] in names - {"__main__"}]:
         del sys.modules[name]
 
 

@@ -127,8 +127,7 @@ def test_a_volunteer_may_install_the_founders_files_among_libraries(
 
 
 @pytest.mark.parametrize("names", [b"absent", b"../site", b"a.b", b"\xff", b"__main__"])
-def test_a_digest_that_names_impossible_helpers_is_refused(install, names, monkeypatch):
-    monkeypatch.setitem(sys.modules, "__main__", sys.modules["__main__"])  # Later tests need it back.
+def test_a_digest_that_names_impossible_helpers_is_refused(install, names):
     install("ported.py", SCRIPT)
     install("__main__.py", "")
     with pytest.raises(UserError, match="differs from the run's"):
