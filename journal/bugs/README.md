@@ -23,7 +23,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
 - [Three hangs or exits were never explained](unexplained-hangs.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
-- [Under seven members, one liar can lead a migration to another model](one-liar-leads-a-small-migration.md)
 - [`init` can overstate a swarm's worth twofold](worth-is-too-hopeful.md)
 
 ## Limits of the design

@@ -1,5 +1,7 @@
 """`join` brings a folder forward by itself, where that can neither lose a step nor rest on one liar."""
 
+import shlex
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -8,8 +10,11 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.migration import automatic
 from swarmgrad.node.migration.procedure import migrate, needs_migration
+from swarmgrad.node.setup.bootstrap import Superseded
+from swarmgrad.protocol.rules.parts.grid import quorum
 
 
 class Waits(Exception):
@@ -90,12 +95,51 @@ def test_no_steps_are_given_up_unasked(released, answers):
     assert needs_migration(home)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="under seven members, none counts as hostile")
-def test_one_of_six_cannot_lead_another_to_an_invented_step(released, answers):
-    liar, member = (Home(released / "rounds" / "peers" / str(number)) for number in range(2))
-    migrate(liar)
-    true = liar.run()
-    forged = replace(true, checkpoint=digest(b"invented"), origin=replace(true.origin, step=true.start + 1))
+@pytest.fixture
+def six(released):
+    return [Home(released / "rounds" / "peers" / str(number)) for number in range(2)]
+
+
+def forge(home, steps):
+    migrate(home)
+    true = home.run()
+    origin = replace(true.origin, step=true.start + steps)
+    return true, replace(true, checkpoint=digest(b"invented"), origin=origin)
+
+
+@pytest.mark.parametrize("steps", [0, 1])
+def test_one_of_six_can_neither_lead_another_to_an_invented_model_nor_stop_it(six, answers, steps):
+    liar, member = six
+    true, forged = forge(liar, steps)
     answers[liar.identity().key] = forged.encode()
+    for _ in range(2):
+        automatic.migrate_if_safe(member)
+        assert member.run() == true
+
+
+def test_a_quorum_of_six_is_followed_and_fewer_only_by_the_owners_command(six, answers, capsys):
+    other, member = six
+    own, later = forge(other, 1)
+    migrate(member)
+    voters = [own.founders[peer].key for peer in stored_view(member).grid.voters]
+    needed = quorum(len(voters))
+    keys = [key for key in voters if key != member.identity().key][:needed]
+    answers |= dict.fromkeys(keys[1:], later.encode())
     automatic.migrate_if_safe(member)
-    assert member.run().checkpoint == true.checkpoint
+    assert member.run() == own
+    *command, offer = shlex.split(capsys.readouterr().out.rpartition("run: ")[2])
+    assert command == ["swarmgrad", "migrate", str(member.path), "--follow"]
+    assert Path(offer).read_bytes() == later.encode()
+    answers[keys[0]] = later.encode()
+    automatic.migrate_if_safe(member)
+    assert member.run() == later
+
+
+def test_a_liar_that_names_yet_another_successor_stops_nobody(six, answers, monkeypatch):
+    async def fetch(*_):
+        raise Superseded(None)
+
+    monkeypatch.setattr(automatic, "fetch_run", fetch)
+    answers[six[0].identity().key] = b"any"
+    automatic.migrate_if_safe(six[1])
+    assert not needs_migration(six[1])

@@ -33,6 +33,7 @@ _SENTENCES = {
     "amended": "Amendment {number} is in effect.",
     "lapsed": "The pending amendment was withdrawn, or found no quorum in time.",
     "upgraded": "Revision {revision} of the rules holds after step {step}.",
+    "offered": "{advice}",
     "snapshot": "Going on from the signed state of step {step}.",
     "forked": "Two blocks follow step {step}: {blocks[0]} and {blocks[1]}.",
     "downloading": "Downloading the model of step {step}.",

@@ -101,9 +101,10 @@ class Steward:
 
     async def _look_for_the_others(self) -> None:
         """While a migrated run has no block. Only a new start can move the folder to another."""
+        ask_owner = automatic.asking_owner(self._home, lambda text: self.shell.note("offered", advice=text))
         while not self._for_good and (search := automatic.search_from(self._home, self._ctx.view)):
             await asyncio.sleep(automatic.RETRY_SECONDS)
-            if await search.better() and not self._ctx.view.state.height:
+            if await search.better(ask_owner) and not self._ctx.view.state.height:
                 self._break_reason = "other members have migrated to another run"
                 self.shell.stop()
 

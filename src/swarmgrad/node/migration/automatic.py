@@ -1,34 +1,44 @@
 """Migrating at `join`, where that can neither lose a saved step nor rest on a liar's word.
 
-A folder follows the successor that more members have than can be hostile. Failing that, it founds its own
-only if it has a seat in its last block. Such a successor needs a quorum of the last voters, all stopped at
-that step, so the old run can have saved no later one.
+A folder follows a successor that enough members vouch for, and leaves any other to its owner. Failing that,
+it founds its own only if it has a seat in its last block. Such a successor needs a quorum of the last voters,
+all stopped at that step, so the old run can have saved no later one.
 """
 
+import shlex
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
-from swarmgrad.errors import UserError
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.migration.old_runs import ModelIsBehind
 from swarmgrad.node.migration.procedure import migrate, needs_migration, open_old
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Contact
-from swarmgrad.node.setup.bootstrap import Directions, ask_for_directions, fetch_run
+from swarmgrad.node.setup.bootstrap import Directions, Superseded, ask_for_directions, fetch_run
+from swarmgrad.node.storage.files import write_durably
 from swarmgrad.node.succession.changes import changed_settings
 from swarmgrad.node.succession.checks import held_ancestors
 from swarmgrad.node.succession.swap import exclusive
-from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.rules.parts.grid import most_hostile, quorum
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.run import Member, Run, decode_run
 from swarmgrad.terminal import say
 
 RETRY_SECONDS = 5.0
+
+
+class Offer(NamedTuple):
+    """A successor that other members have. The best sorts first."""
+
+    rank: tuple[int, bool, bytes]
+    data: bytes
+    holders: list[Contact]
 
 
 class Search(NamedTuple):
@@ -39,13 +49,33 @@ class Search(NamedTuple):
     contacts: list[Contact]
     """A member may have two addresses, the ledger's and the invitation's."""
     hostile: int
+    voters: set[bytes]
     changes: Callable[[Run], Iterable[str]]
     """Of settings, beyond what a migration makes. Only an owner can agree to any."""
     own: bytes = b"\xff" * 32
     """The id of the successor that the folder has, which has no block yet."""
 
-    async def better(self) -> bytes | None:
-        """Its run file. It starts later, or has blocks, or else has the lower id."""
+    def _vouch(self, members: Iterable[Contact]) -> bool:
+        """A roll too small to allow for a liar may still have one, so there it takes a step's quorum."""
+        keys = {each.key for each in members}
+        if self.hostile:
+            return len(keys) > self.hostile
+        return len(keys & self.voters) >= quorum(len(self.voters))
+
+    async def better(self, ask_owner: Callable[[Offer], None]) -> bytes | None:
+        """The run file of the best that enough members vouch for."""
+        offers = sorted([offer async for offer in self._offers()])
+        for offer in offers:
+            with suppress(UserError):
+                if self._vouch(offer.holders) and not any(self.changes(decode_run(offer.data))):
+                    return offer.data
+        for offer in offers:
+            if not self._vouch(offer.holders):
+                ask_owner(offer)
+        return None
+
+    async def _offers(self) -> AsyncIterator[Offer]:
+        """Each starts later than the folder's own, or has blocks, or else has a lower id."""
         answers: dict[bytes, Directions] = {}
         holders: defaultdict[bytes, list[Contact]] = defaultdict(list)
         untried = self.contacts
@@ -54,16 +84,35 @@ class Search(NamedTuple):
             for key in asked.keys() & answers.keys():
                 holders[answers[key].invite.run_id].append(asked[key])
             untried = [each for each in untried if each != asked.get(each.key)]
-        best, rank = None, (-self.step, True, self.own)
         for run_id, members in holders.items():
             if len(members) > self.hostile and run_id != self.own:
-                with suppress(UserError):
+                with suppress(UserError, Invalid, Superseded):
                     run = decode_run(data := await fetch_run(run_id, members))
                     start = run.origin.lineage.get(self.run_id, -1) if run.origin else -1
                     begun = sum(bool(answers[each.key].invite.anchor) for each in members) > self.hostile
-                    if (-start, not begun, run_id) < rank and not any(self.changes(run)):
-                        best, rank = data, (-start, not begun, run_id)
-        return best
+                    if (rank := (-start, not begun, run_id)) < (-self.step, True, self.own):
+                        yield Offer(rank, data, members)
+
+
+def asking_owner(home: Home, tell: Callable[[str], None]) -> Callable[[Offer], None]:
+    """It saves the run file and names the command that follows it. A prompt would let a liar stop `join`."""
+    saved: dict[bytes, bytes] = {}
+
+    def ask(offer: Offer) -> None:
+        holder = offer.holders[0]
+        path = home.path / f"offer-{holder.key.hex()[:32]}.bin"
+        if saved.get(holder.key) != offer.data:
+            with suppress(OSError):
+                write_durably(path, offer.data)
+                if holder.key not in saved:
+                    command = shlex.join(["swarmgrad", "migrate", str(home.path), "--follow", str(path)])
+                    tell(
+                        f"Too few vouch for the migration of the member at {holder.address[:60]!r}. "
+                        f"If you trust it with the model, you can stop this peer and run: {command}"
+                    )
+                saved[holder.key] = offer.data
+
+    return ask
 
 
 def _callable_members(home: Home, members: Sequence[Member]) -> tuple[list[Contact], int]:
@@ -92,10 +141,9 @@ def search_from(home: Home, view: View) -> Search | None:
     if old[0].run_blob().digest != run.origin.run_id:
         return None
     members = [each for peer, each in enumerate(run.founders) if peer not in run.origin.banned]
-    changes = partial(changed_settings, run)
-    return Search(
-        run.origin.run_id, run.start, *_callable_members(home, members), changes, view.domain.run_id
-    )
+    whom, changes = _callable_members(home, members), partial(changed_settings, run)
+    voters = {run.founders[peer].key for peer in view.grid.voters}
+    return Search(run.origin.run_id, run.start, *whom, voters, changes, view.domain.run_id)
 
 
 def migrate_if_safe(home: Home) -> None:
@@ -104,7 +152,7 @@ def migrate_if_safe(home: Home) -> None:
         if needs_migration(home):
             with open_old(home, home) as old:
                 whom, changes = _callable_members(home, old.members), partial(_changes, home)
-                search: Search | None = Search(home.run_blob().digest, old.steps, *whom, changes)
+                search: Search | None = Search(home.run_blob().digest, old.steps, *whom, old.voters, changes)
                 may_found = home.identity().key in old.voters
         else:
             view, may_found = stored_view(home) if held_ancestors(home) else None, False
@@ -113,9 +161,11 @@ def migrate_if_safe(home: Home) -> None:
         return
     first = search.contacts[0].address if search.contacts else "127.0.0.1:1"
     network, told = home.settings().network or addresses.locate(first), False
+    ask_owner = asking_owner(home, say)
     while True:
         with addresses.runner(network) as runner:
-            followed = runner.run(search.better())
+            # Until it has founded its own, a folder cannot tell that an offer is another run.
+            followed = runner.run(search.better((lambda _: None) if may_found else ask_owner))
         try:
             if (followed or may_found) and migrate(home, followed, _tell, None if followed else search.step):
                 say(f"This folder has been migrated, and goes on after step {home.run().start:,}.")
