@@ -10,9 +10,9 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 2. [Foundations](foundations.md): the three choices that the rest stands on.
 3. [Topology](topology.md): why a step goes through a grid.
 4. [The roll](roll.md): who may vote, and why a swarm pauses when too many sleep.
-5. [Exact arithmetic](exact-arithmetic.md): what lets an audit compare hashes.
-6. [Checked rounds](checked-rounds.md): how work is checked before it counts.
-7. [Backdoor cures](backdoor-cures.md): why the sampled audits of single steps failed, and what has replaced them.
+5. [Exact arithmetic](exact-arithmetic.md): what lets a check compare hashes.
+6. [Backdoor cures](backdoor-cures.md): why checking only samples failed.
+7. [Lines](lines.md): how every gradient is checked before it counts.
 8. [Steering by choice](steering.md): what attackers can do without a lie.
 9. [Recovery](recovery.md): how lost disks forked the ledger, and the rule that ended it.
 10. [Lifecycle](lifecycle.md): how volunteers come and go during long steps.
@@ -24,7 +24,6 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | current | The decision holds, although details may have moved |
 | changed in part | Some of it holds. A note under its title says what does not |
 | reversed | The product now does otherwise. A note under its title links to the replacement |
-| design not built | A plan. Its first lines say how much of it exists |
 | review or measurement | What was found in the code of its day. Its list of open points may be out of date |
 
 | Entry | Question | Status |
@@ -83,7 +82,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Trial cost](trial-cost.md) | How few can judge a case, and who must wait? | changed in part |
 | **Checking the protocol** | | |
 | [Model checking](model-checking.md) | Do the locking and membership rules hold? | changed in part |
-| [Lifecycle](lifecycle.md) | How soon must a sleeper's seat go, and when may a peer vote or stop? | built, except for the load |
+| [Lifecycle](lifecycle.md) | How soon must a sleeper's seat go, and when may a peer vote or stop? | current |
 | [Days and nights](nights.md) | What did whole simulated days show, and how few can make a step? | current |
 | [Beats](beats.md) | How do seats change while a step is computed, and what may its 180 leaders do? | current |
 | [Recovery](recovery.md) | When may a peer that lost its disk vote again? | changed in part |
@@ -99,7 +98,6 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Library review](library-review.md) | Do we use SQLite, PyTorch and the cryptography as their manuals say? | review or measurement |
 | [Review of the fixes to optimizers](review-of-optimizer-fixes.md) | Do braking, rounds and the room for fitted models survive new tasks? | review or measurement |
 | [Review of the fixes to data and scripts](review-of-data-fixes.md) | Do ordinary corpora and scripts still work, and as fast? | review or measurement |
-| [Review of the fixes to optimizers](review-of-optimizer-fixes.md) | Do braking, the room for fitted models and the best step hold for new tasks? | review or measurement |
 | [Independent check](independent-check.md) | Do real processes keep the promises under faults? | review or measurement |
 | [Changed tests](changed-tests.md) | Is each changed or replaced test as strict as before? | review or measurement |
 | [Running the tests](running-the-tests.md) | Why did the suite fill the disk, and how is it staged? | current |
@@ -129,7 +127,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Scaling figures](scaling-figures.md) | What did very large runs cost before local rounds? | review or measurement |
 | [Cost model](cost-model.md) | What does a step cost at sizes that we cannot run? | review or measurement |
 | [The wide-area benchmark](wide-area.md) | How far can the simulator be trusted, and what bounds 1,000 peers? | review or measurement |
-| [Earlier speeds](earlier-speeds.md) | How fast were the versions that checked only samples? | superseded |
+| [Earlier speeds](earlier-speeds.md) | How fast were the versions that checked only samples? | review or measurement |
 | [What the simulator charges for](simulated-costs.md) | What does a real peer spend, and how near does the simulator come? | review or measurement |
 | [Processor time](processor-time.md) | Where does the CPU go, and how near is `all_reduce`? | review or measurement |
 | [BLS costs](bls-costs.md) | What do certificates cost at 1,000 peers? | review or measurement |

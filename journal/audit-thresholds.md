@@ -1,6 +1,6 @@
 # How far apart are honest gradients?
 
-**Reversed.** The thresholds chosen here have given way to those of [claims](claims.md), and `honest_gaps.py` as it was is in a9ad0b6.
+**Reversed.** Checks now have [no thresholds at all](one-check.md), and `honest_gaps.py` as it was is in a9ad0b6.
 
 An audit compares a signed slice with a recomputation, in units of `Codec.gap`. Honest peers must stay under
 the first threshold for a whole run, and a bias of 0.1% should pass it. Before this, all we had was one batch

@@ -1,6 +1,6 @@
 # What may an audit let pass?
 
-**The tolerance is gone,** with its wobble and rooms: see [one check](one-check.md). The code and scripts that this names are in dda24482.
+**Changed in part.** The tolerance is gone, with its wobble and rooms: see [one check](one-check.md). The code and scripts that this names are in dda24482.
 
 **Changed in part.** [The halt is gone](bugs/one-fault-lets-liars-halt.md), and an owner that crashes with its disk intact [is not suspended](bugs/crashed-owner-suspended.md). The two kinds of audit still hold, and the inexact one has gained [near misses](bugs/rounding-suspends-honest-peers.md) and [room for fitted models](fitted-models.md), but [a bias within its tolerance can plant a backdoor](bugs/backdoor-within-tolerance.md).
 

@@ -1,6 +1,6 @@
 # Room for a model that fits its data
 
-**The tolerance is gone,** with its wobble and rooms: see [one check](one-check.md). The code and scripts that this names are in dda24482.
+**Reversed.** The tolerance is gone, with its wobble and rooms: see [one check](one-check.md). The code and scripts that this names are in dda24482.
 
 In a task that is not exact, [a sure softmax keeps its rounding errors](bugs/fitted-models-suspend-honest-peers.md) while its gradient shrinks. An audit needs their size, and no nudge shows it.
 
