@@ -1,6 +1,6 @@
 # Fitting 1.3B parameters on a gaming PC
 
-**Changed in part.** The disk now comes to 53 GB, partly because owners [save their tiles' inputs](bugs/crash-loses-a-tiles-inputs.md) and peers [keep their best step](divergence.md#the-best-step). [Wider carries](bugs/steering-by-choice.md) and [being the only relay](bugs/lone-relay-outgrows-the-forecast.md) take more memory than is given here.
+**Changed in part.** The disk now comes to 53 GB, partly because peers [keep their best step](divergence.md#the-best-step). [Wider carries](bugs/steering-by-choice.md) and [being the only relay](bugs/lone-relay-outgrows-the-forecast.md) take more memory than is given here.
 
 The aim was 12 GB of GPU, 16 GB of RAM and 40 GB of disk. For the example's 1.317B floats that is 9.1, 12.1 and 30.4 bytes each, and
 the libraries take about 1.1 of the RAM. **Nothing here has run on a GPU.**

@@ -1,6 +1,6 @@
 # A gradient that cannot arrive in time
 
-**Changed in part.** Deferred gradients still hold. Owners now do [write each bundle to disk](bugs/crash-loses-a-tiles-inputs.md), so a crash alone [gets none suspended](bugs/crashed-owner-suspended.md).
+**Changed in part.** Deferred gradients still hold. Only an archive keeps its tiles' inputs on disk, and a crash [gets no owner suspended](bugs/crashed-owner-suspended.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # What may a trial cost?
 
-**Changed in part.** The juries, examiners and rota still hold. Owners now [save their inputs](bugs/crashed-owner-suspended.md), redraws [count towards a hung jury](bugs/step-waited-for-a-case.md), and the accused [no longer makes an exhibit again](claims.md#exact-tasks-compare-digests).
+**Changed in part.** The juries, examiners and rota still hold. Redraws [count towards a hung jury](bugs/step-waited-for-a-case.md), and the accused [no longer makes an exhibit again](claims.md#exact-tasks-compare-digests).
 
 ## The problem
 
