@@ -206,3 +206,23 @@ def test_checkers_on_late_lines_fetch_their_batches_although_the_authors_have_go
     checks = Counter(fields["peer"] for _, fields in events(swarm, "checked") if fields["step"] == step)
     assert gone and all(checks[author] >= 3 for author in gone)
     assert ctx.view.state.training.pledges.account.failed == 0
+
+
+def waiting(swarm, state):
+    return Counter(np.frombuffer(batches.inherited(swarm.run, batches.unused(state)), ">u4").tolist())
+
+
+def test_few_trainers_use_all_that_is_dealt_despite_liars_and_a_crash(streaming):
+    liars = [Profile(parts=parts_for("sign-flip", first_step=3, settings={}, allies=(14, 15))) for _ in "ab"]
+    swarm = streaming([*(Profile() for _ in range(14)), *liars], 20, 200, few_train=True)
+    assert reaches(swarm, 2)
+    swarm.crash(swarm.hosts[13])
+    assert reaches(swarm, 40, hosts=swarm.hosts[:13])
+    dataset, used, left = swarm.run.task.dataset, Counter(), 0
+    for view, work in simulated_records(swarm).works():
+        shards = (batches._shard_in_turn(swarm.run, dataset, n) for n in range(view.state.training.dealt))
+        assert used + waiting(swarm, view.state) == Counter(number for shard in shards for number in shard)
+        specs = (gradients.due(view, peer, b"") for peer in view.authors if work.share_of(peer))
+        used.update(dataset.batch(seed).number for spec in specs for seed in spec.batch_seeds)
+        left += len(view.state.training.lanes[0].left)
+    assert left and events(swarm, "suspended")

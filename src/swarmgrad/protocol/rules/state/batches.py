@@ -105,7 +105,7 @@ def _from_hands(run: Run, dataset: Dataset, state: State, earlier: Picks) -> Cal
     following = dict(zip(holders, holders[1:] + holders[:1], strict=True))
     spares = (number for turn in count(state.training.dealt) for number in _shard_in_turn(run, dataset, turn))
     taken = set(_held(earlier))
-    unused_spares = islice(spares, _spares(earlier), None)
+    unused_spares = islice(spares, len(_spares(earlier)), None)
 
     def pick(peer: PeerId, turn: int) -> Pick:
         if len(taken) == supply:
@@ -135,8 +135,9 @@ def _left_over(picks: Picks) -> set[int]:
     return {pick.place for each in picks.values() for pick in each if pick.misses}
 
 
-def _spares(picks: Picks) -> int:
-    return sum(pick.holder is None and not pick.misses for each in picks.values() for pick in each)
+def _spares(picks: Picks) -> list[int]:
+    spares = (pick for each in picks.values() for pick in each if pick.holder is None and not pick.misses)
+    return [int.from_bytes(pick.number) for pick in spares]
 
 
 def _held(picks: Picks) -> list[tuple[PeerId, int]]:
@@ -145,15 +146,17 @@ def _held(picks: Picks) -> list[tuple[PeerId, int]]:
 
 def strike_off(run: Run, state: State, picks: Picks) -> None:
     """Take a step's new batches out of the hands, used or not, or its leader could shift the next draw."""
-    width, coming = _NUMBER.itemsize, b""
-    held = _held(picks)
-    for holder, place in sorted(held, reverse=True):
+    width, coming = _NUMBER.itemsize, list[int]()
+    for holder, place in sorted(_held(picks), reverse=True):
         hand, at = state.training.hands[holder], place * width
         state.training.hands[holder] = hand[:at] + hand[at + width :]
-    spares = _spares(picks) * width
-    while run.task.dataset and len(coming) < spares:
-        coming += _next_shard(run, run.task.dataset, state)
-    state.training.returned += coming[spares:]
+    if dataset := run.task.dataset:
+        # Those of a trainer that has been put out of the step leave gaps among them.
+        for number in _spares(picks):
+            while number not in coming:
+                coming += np.frombuffer(_next_shard(run, dataset, state), _NUMBER).tolist()
+            coming.remove(number)
+        state.training.returned += np.array(coming, _NUMBER).tobytes()
 
 
 def hand_on(before: Lane, settled: Lane, picks: Picks, *, few_train: bool) -> Lane:
