@@ -74,6 +74,7 @@ def after_step(view, named):
     state = view.state.draft()
     state.height, state.training.step = state.height + 1, state.training.step + 1
     state.training.draw = state.height.to_bytes(16)
+    state.membership.seen = [state.height] * len(state.membership.seen)
     silence.note(view, state, replace(Work((), (), b""), silent=bitmap.pack(named)), view.authors)
     return with_fields(view, state=state)
 
@@ -97,3 +98,16 @@ def test_a_member_whom_the_others_pass_over_owes_no_check_however_many_are_slow(
     view = with_fields(view, state=view.state.draft())
     view.state.training.efforts = dict.fromkeys(range(3), (4, 0))
     assert silence.owing(view, view.authors) == set(range(3, 8))
+
+
+def test_one_long_pause_is_one_miss():
+    swarm = WatchedSwarm(8, rules={"few_train": True})
+    swarm.advance(2)
+    swarm.pause(host := swarm.hosts[7])
+    swarm.advance(40)
+    assert swarm.checker.view.state.training.silences[7].strikes == silence.STRIKE
+    swarm.resume(host)
+    swarm.advance(4, swarm.hosts)
+    swarm.notes.clear()
+    swarm.advance(2 * silence.FIRST_STEPS)
+    assert 7 in swarm.checker.view.lines.regulars and swarm.noted("checked", host)

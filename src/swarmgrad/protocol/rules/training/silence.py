@@ -52,6 +52,10 @@ def note(view: View, state: State, work: Work, confirmed: Iterable[PeerId]) -> N
     records, step = training.silences, training.step
     for peer in records.keys() - view.grid.voters:
         del records[peer]
+    for peer in records.keys() - state.membership.away:
+        # Whoever has not voted since its miss stays out, or one long pause would count as several.
+        if (record := records[peer]).until == step and state.membership.seen[peer] <= record.since:
+            records[peer] = record._replace(until=step + 1)
     room = view.hostile - len(timed_out(state))
     for peer in sorted(owed, key=view.lines.place.__getitem__):
         strikes, until, since = records.pop(peer, Silence(0, 0, 0))
