@@ -12,44 +12,17 @@ from unittest.mock import patch
 import numpy as np
 
 from swarmgrad.lab.attacks import drift_direction
+from swarmgrad.lab.attacks.choosy import choosing, leans
 from swarmgrad.lab.steering import allies_among
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.jobs import Apply
 from swarmgrad.protocol.rules.state import batches
 from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.protocol.step.intake import Intake
-from swarmgrad.protocol.step.planner import Planner
 
 peers, steps, tactic = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3]
 swarm = WatchedSwarm(peers, rules={"few_train": True}, options={"floats": 1024, "noise": 1e6})
 allies, direction, start = allies_among(peers), drift_direction(swarm.run), swarm.task.initial().copy()
-contributed, plan = Intake.contributed, Planner.plan
 views, shifts, drawn = {}, [], {}
-
-
-def lean(view, peer):
-    spec, codec = gradients.due(view, peer, b""), view.codec()
-    true = swarm.task.mean(start, spec.batch_seeds, spec.effort, spec.step)
-    if tactic != "rounding":
-        return float(true @ direction) * (tactic == "batches")
-    packed = enumerate(codec.encode(true, spec.rounding_key))
-    return (
-        sum(codec.decode("input", c, own) @ codec.take(c, direction) for c, own in packed) - true @ direction
-    )
-
-
-def withhold(intake, own):
-    ctx = intake._stage.ctx
-    contributed(intake, None if own and ctx.me in allies and lean(intake._stage.view, ctx.me) < 0 else own)
-
-
-def pick(planner):
-    columns, view = plan(planner), planner._stage.view
-    if not columns or planner._stage.ctx.me not in allies:
-        return columns
-    ranked = sorted(((lean(view, part[0]), part) for part in columns[0]), reverse=True)
-    kept = (part for place, (worth, part) in enumerate(ranked) if worth >= 0 or place < view.min_contributors)
-    return (tuple(sorted(kept)),) * len(columns)
 
 
 def watch(host, effect):
@@ -70,8 +43,7 @@ def watch(host, effect):
 
 swarm.observers.append(watch)
 with (
-    patch.object(Intake, "contributed", withhold),
-    patch.object(Planner, "plan", pick),
+    choosing(allies, lambda stage, peer: leans(swarm.task, start, direction, stage.view, peer)[tactic]),
     patch.object(batches, "ATTEMPTS", int(sys.argv[4]) if sys.argv[4:] else batches.ATTEMPTS),
 ):
     swarm.advance(steps, seconds=1e6)
