@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
+from math import cos, pi, sin, tau
 
 from swarmgrad.lab.simulator import Host
 from swarmgrad.lab.watched import WatchedSwarm
@@ -17,6 +18,10 @@ class Habits:
     members: int = 60
     day_seconds: float = 86_400
     awake_share: float = 0.5
+    swing: float = 1.0
+    """So many times more are awake at the best hour than at the worst."""
+    founders: int = 0
+    """The first so many, the organizer among them, never wake again."""
     unannounced_share: float = 0.5
     """Of the members, those who switch off without notice. Their links die silently."""
     hidden_share: float = 0.0
@@ -33,14 +38,29 @@ class Habits:
         return range(self.members - (most_hostile(self.members, self.hostile_percent) if self.attack else 0))
 
 
+def _bedtime(habits: Habits, chance: random.Random) -> float:
+    """As a share of the day. Long stays smooth the swing, so bedtimes must swing by more."""
+    arc = pi * habits.awake_share
+    depth = (habits.swing - 1) / (habits.swing + 1) * arc / sin(arc)
+    if not 0 <= depth <= 1:
+        raise ValueError(f"stays of that length cannot make a swing of {habits.swing:g}")
+    while True:
+        share = chance.random()
+        if not depth or chance.uniform(0, 1 + depth) < 1 + depth * cos(tau * share):
+            return share
+
+
 def timeline(habits: Habits, seconds: float) -> list[tuple[float, int, str]]:
     """When each honest member does what, in the words of a scenario. Those whose night it is leave at 0."""
     chance, day, events = random.Random(habits.seed), habits.day_seconds, []
     for number in habits.honest:
-        bedtime = chance.uniform(0, day)
+        bedtime = day * _bedtime(habits, chance)
         way = "kill" if number < habits.unannounced_share * len(habits.honest) else "leave"
         if bedtime > habits.awake_share * day:
             events.append((0.0, number, "leave"))
+        if number < habits.founders:
+            events += [(bedtime, number, way)] * (bedtime <= habits.awake_share * day)
+            continue
         for night in (bedtime + count * day for count in range(int(seconds / day) + 2)):
             events += [(night - habits.awake_share * day, number, "restart"), (night, number, way)]
     return sorted(event for event in events if 0 <= event[0] <= seconds)
