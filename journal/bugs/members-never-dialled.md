@@ -1,4 +1,4 @@
-# Members never found each other, and an expired one is still not called
+# Members never found each other
 
 **Found by** independent tests of recovery and of the volunteer's client. Each was a stall, with the other side running at an address that somebody knew.
 
@@ -11,8 +11,9 @@
 
 **Cost.** A few more dials, which back off as the others do. So an organizer that has been away for a day may wait over an hour for its call, unless it joins with a renewed invitation.
 
-**Open.** An expired member that is in nobody's invitation is still not called.
+An expired member that is in nobody's invitation was still not called. So while the ledger shows nobody present who can be dialled, members dial the 12 latest of those that are off the roll.
+The ledger does not tell expiry from leaving for good, so those who left get these dials too.
 
 **Tests.** tests/cli/test_finding_the_run.py.
 
-For what is left, `test_the_only_dialable_member_is_called_after_it_has_expired[1]` in `tests/faults/test_stalls.py` is expected to fail. Its other case shows that a contact is called.
+`test_the_only_dialable_member_is_called_after_it_has_expired` in `tests/faults/test_stalls.py` has a contact and a member that is none.

@@ -168,7 +168,7 @@ def test_leavers_stay_until_their_heir_has_saved_the_block_that_seats_it(peers, 
     assert goes_on(swarm, 30)
 
 
-@pytest.mark.parametrize("relay", [0, pytest.param(1, marks=known("nobody dials an expired member"))])
+@pytest.mark.parametrize("relay", [0, 1])
 def test_the_only_dialable_member_is_called_after_it_has_expired(monkeypatch, relay):
     """The invitations name peers 0 and 2."""
     monkeypatch.setattr(wires, "CONTACTS", 1)

@@ -98,6 +98,10 @@ class Neighbourhood:
             # Having no invitation, an organizer that has lost its ledger knows nobody to call.
             absent = view.dialable.intersection(view.state.membership.away_since)
             wanted |= {peer for peer in absent if view.state.membership.members[peer].key == view.run.inviter}
+        if view.dialable <= view.state.membership.away | view.state.membership.banned:
+            # One that has expired has nobody to call either.
+            expired = view.dialable & former - view.state.membership.banned
+            wanted.update(sorted(expired, key=view.state.membership.seen.__getitem__)[-GUEST_LINKS:])
         wanted -= {ctx.me, *view.state.membership.banned}
         self.addresses.sweep()
         members = [self.addresses.member(peer) for peer in sorted(wanted)]
