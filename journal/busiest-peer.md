@@ -57,4 +57,4 @@ A pooled run of the same case had not ended after twice the processor time, and 
 
 With 320 members, of whom 41 honest and 48 lurking were dialable, five steps took 112 s when pooled and 102 s in a star, and the last three took 25 s and 24 s. That is one seed.
 
-**Still open.** In the simulated 1,100, the busiest peer had 891 links after its second step, where one layout explains about 400. A peer also links to its neighbours in a coming layout, which is the likely cause. No larger swarm was simulated.
+**Still open.** In the simulated 1,100, the busiest peer had 891 links after its second step, where one layout explains about 400. A peer also links to its neighbours in a coming layout, which is the likely cause. Among 1,800 the busiest had 1,443 links and read 23,165 messages, so both aims are missed well before 10,000.

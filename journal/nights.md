@@ -35,4 +35,5 @@ Steps at the floor are slow for another reason. The hostile may be 15 of the 39,
 - With 85% behind NAT the routes are a star, so a relay's links and messages grow with the swarm and not with its square root.
 - The benchmark's calm steps come first, when attackers have not been banned and late lines have not begun. So its share flatters a run under attack, and only the longest gap says much there.
 - When 40 members woke beside 20, with two attackers, the next steps used 17, 31, 39, 50 and 58 gradients. That meets the aim, but was not tried with newcomers.
-- A daily swing, a run without its founders, 100 real peers and 10,000 simulated ones were not tried.
+- [Very short days lose the quorum](bugs/quick-turnover-loses-the-quorum.md). That hid what a swing and the founders' going cost by themselves.
+- Under `unpunishable`, 300 members took 16 CPU minutes for their first five simulated ones, and were stopped. 10,000 were not tried.

@@ -16,7 +16,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Where few train, attackers can supply most of a step's inputs](hostile-trainers-are-most-of-a-step.md)
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)
-- [Members never found each other, and an expired one is still not called](members-never-dialled.md)
+- [Members who come and go within minutes take the quorum with them](quick-turnover-loses-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
 - [A SIGTERM as a break begins or ends kills the peer, or is lost](sigterm-around-a-break.md)
 - [Training resumes slowly after faults](slow-resumption.md)

@@ -145,3 +145,18 @@ def test_a_small_committee_behind_nat_that_loses_its_majority_costs_at_most_one_
         for peer in sorted(committee)[len(committee) // 2 :]:
             swarm.crash(swarm.hosts[peer], power=True)
         assert swarm.advance(1, seconds=600) < 2 * calm
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="silence frees a seat only after minutes")
+def test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute(monkeypatch):
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 4)
+    swarm = WatchedSwarm(17, gradient=3600, rules={"hostile_percent": 8}, options={"floats": 64})
+    swarm.wait(5)
+    swarm.leave(swarm.hosts[12:], 60)
+    swarm.wait(200)
+    for turn in range(5):
+        swarm.restart([swarm.hosts[12 + turn]])
+        swarm.crash(swarm.hosts[turn], power=True)
+        swarm.wait(10)
+    blocks = len(swarm.checker.blocks)
+    assert swarm.run_until(lambda: len(swarm.checker.blocks) > blocks, 120)
