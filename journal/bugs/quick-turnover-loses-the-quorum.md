@@ -16,6 +16,7 @@ Which wait lost the race in each run was not traced. One suspect is the respite 
 
 A trace of 60 members without attack shows another. A layout that was ready waited 140 s for the step, while the voters awake fell from 28 to 24, and 22 were needed. For most of that time the ledger had only 3 of the 32 as away.
 
-**Open.** No fix was tried. With a day of two hours under `last-moment`, blocks mostly went on, but no step came for 27 steps' time, which is not explained. A shorter silence is no free cure, since hostile leaders could feign it more easily. `init` counts how many are awake, but not how quickly they change.
+**Open.** No fix was tried. With a day of two hours under `last-moment`, blocks mostly went on, but no step came for 27 steps' time, which is not explained.
+A quorum and every committee's majority were awake, yet nobody checked anything for up to 500 s at a time. `benchmarks/nights.py --hidden-share 0.85 --attack last-moment --gradient-seconds 30 --day-seconds 7200` stalls after step 12, and takes three CPU minutes. A shorter silence is no free cure, since hostile leaders could feign it more easily. `init` counts how many are awake, but not how quickly they change.
 
 **Test.** `test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute` in `tests/faults/test_nights.py` is expected to fail.
