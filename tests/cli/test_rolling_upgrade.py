@@ -1,34 +1,13 @@
 """Real peers go over to a release with another rule, one by one, while they train."""
 
-import shutil
+import runpy
 from contextlib import closing
 from pathlib import Path
 
-import swarmgrad
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 
-
-def next_release(folder):
-    """A copy of the package. Its rules have another field in the state, and shorter steps."""
-    package = shutil.copytree(Path(swarmgrad.__file__).parent, folder / "swarmgrad")
-    (folder / "swarmgrad-9.1.dist-info").mkdir()
-    (folder / "swarmgrad-9.1.dist-info/METADATA").write_text("Name: swarmgrad\nVersion: 9.1\n")
-    state, old = package / "protocol/rules/state/state.py", "    trials: Trials\n"
-    new = f"{old}    novelty: int | UnsetType = UNSET\n"
-    state.write_text(
-        state.read_text().replace(old, new).replace("import Struct", "import UNSET, UnsetType, Struct")
-    )
-    with (package / "protocol/rules/revisions.py").open("a") as file:
-        file.write(
-            "KNOWN += 1\n"
-            "UPGRADES[KNOWN] = lambda state: setattr(state, 'novelty', 1)\n"
-            "_divisor = View.divisor\n"
-            "View.divisor = lambda view, *given: (\n"
-            "    _divisor(view, *given) * (1.1 if view.state.revision.number >= KNOWN else 1)\n"
-            ")\n"
-        )
-    return str(folder)
+next_release = runpy.run_path(Path(__file__).parents[1] / "promises/checker/release.py")["next_release"]
 
 
 def test_the_run_goes_on_through_an_upgrade_and_a_laggard_is_told_what_to_install(collective):

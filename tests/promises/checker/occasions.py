@@ -1,0 +1,256 @@
+"""Faults, and the delicate moments in a run's life at which they strike."""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import cycle
+from random import Random
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+
+from checker.hosts import Host, Site, shell, until
+from checker.release import next_release
+from checker.swarm import toml
+from swarmgrad.signup import invitation
+
+FAULTS = "kill", "stop", "freeze", "sleep", "cut", "one-way", "break", "power", "old-disk", "empty-disk"
+WAYS = {"all": (False, 1), "few": (True, 1), "rounds": (False, 4)}
+"""`few_train` and `local_steps`."""
+LONG_STEP_PACE, SIGN_UPS = 50, 2
+
+
+def together(*jobs: Callable[[], object]) -> None:
+    with ThreadPoolExecutor(len(jobs)) as pool:
+        list(pool.map(lambda job: job(), jobs))
+
+
+def strike(host: Host, fault: str, seconds: float) -> None:
+    """One fault, from its start to its end."""
+    if (fault == "old-disk" and not host.copy.exists()) or (fault == "empty-disk" and not host.invitation):
+        fault = "power"
+    host.note("fault", kind=fault, seconds=seconds)
+    match fault:
+        case "freeze":
+            host.send(SIGSTOP)
+            time.sleep(seconds)
+            host.send(SIGCONT)
+        case "sleep":  # Its links close meanwhile, and its network is back only after it has woken.
+            with host.site.cut_off([host]):
+                host.send(SIGSTOP)
+                time.sleep(16 + seconds)
+                host.send(SIGCONT)
+                time.sleep(1)
+        case "cut" | "one-way":
+            with host.site.cut_off([host], one_way=fault == "one-way"):
+                time.sleep(1 + seconds)
+        case "break":
+            host.command("pause")
+            time.sleep(seconds)
+            host.command("resume")
+        case _:
+            host.cut_power() if fault == "power" else host.stop(SIGTERM if fault == "stop" else SIGKILL)
+            if fault.endswith("disk"):
+                host.replace_folder(by_copy=fault == "old-disk")
+            time.sleep(seconds)
+            host.start()
+
+
+class Load:
+    def __init__(self, site: Site, way: str, attacks: list[str], seed: int) -> None:
+        self.site, self.way, self.draw, self._attacks = site, way, Random(seed), cycle(attacks)
+        self.organizer, self._hostile = site.add(dialable=True), 0
+
+    def _run_file(self, rate: float, *, founding: bool = False) -> str:
+        few, steps = WAYS[self.way]
+        tables = [("[optimizer]", {"learning_rate": rate})]
+        tables += [("[rules]", {"checkpoint_steps": 8} | ({} if steps > 1 else {"few_train": few}))]
+        tables += [("[task]", {"name": "paced:make", "local_steps": steps})] * founding
+        (file := self.site.folder / "run.toml").write_text(f'name = "load"\nsteps = 100000\n{toml(tables)}')
+        return str(file)
+
+    def _organize(self, *words: object) -> str:
+        with self.organizer.folder_lock:
+            result = self.organizer.command(*words)
+        assert not result.returncode, result.stderr
+        return result.stdout
+
+    def found(self, peers: int, dialable: int) -> bool:
+        """Half of those behind NAT can punch no link to each other."""
+        site, self._hostile = self.site, peers * 15 // 100
+        site.pace.write_text("1")
+        site.note("founded", rounds=WAYS[self.way][1] > 1)
+        self._organize("init", self._run_file(0.01, founding=True), *self.organizer.address)
+        for line in self._organize("invite", "--count", peers - self._hostile - 1).split():
+            site.add("join", line, dialable=len(site.hosts) < dialable)
+        site.drop((site.hosts[dialable::2], site.hosts[dialable::2]))
+        for host in site.hosts:
+            host.start()
+        return self.settle()
+
+    def _replace_liars(self) -> None:
+        banned = {event["peer"] for host in self.site.honest for event in host.said("banned")}
+        for liar in self.site.liars:
+            if liar.member in banned:
+                liar.retired = True
+                liar.stop()
+        for _ in range(missing := self._hostile - len(self.site.liars)):
+            (liar := self.site.add(next(self._attacks))).start()
+            until(lambda liar=liar: liar.look("status") or liar.member is not None, poll_s=1)
+        for liar in self.site.liars:
+            if missing or not liar.alive:  # It learns of its allies as it starts.
+                liar.stop()
+                liar.release = self.site.release
+                liar.start()
+
+    def settle(self) -> bool:
+        """With no fault left and no help, every honest host must apply new steps."""
+        site, began, due = self.site, time.time(), self.site.step + 3
+        well = until(
+            lambda: site.step >= due and all(h.step >= due and h.said("applied") for h in site.honest)
+        )
+        site.note("settled", well=well, began=began, behind=[h.number for h in site.honest if h.step < due])
+        for host in site.honest:
+            if not well or host.member is None:
+                host.look("status")
+        if well:
+            self._replace_liars()
+            for host in self.draw.sample(site.honest, 4):
+                host.send(SIGSTOP)
+                shell(f"sleep 0.05; rm -rf '{host.copy}' && cp -a '{host.home}' '{host.copy}'")
+                host.send(SIGCONT)
+        return well
+
+    def _faults(self, most: int = 4, *spared: Host) -> list[Callable[[], None]]:
+        """No more disks go back at once than one, since the liars use up the rest of the tolerance."""
+        hosts = [host for host in self.site.honest if host not in spared]
+        return [
+            partial(
+                strike, host, self.draw.choice(FAULTS[:-2] if n else FAULTS[-3:]), self.draw.uniform(0, 6)
+            )
+            for n, host in enumerate(self.draw.sample(hosts, min(len(hosts), self.draw.randint(2, most))))
+        ]
+
+    def _upon(self, host: Host, *kinds: str) -> None:
+        known = len(host.said(*kinds))
+        self.site.note("moment", kind=kinds[0], met=until(lambda: host.said(*kinds)[known:], 30, 0.003))
+
+    def mixture(self) -> None:
+        together(*self._faults(7))
+
+    def partition(self) -> None:
+        """Neither half has a quorum."""
+        self.site.note("fault", kind="partition")
+        with self.site.cut_off(self.draw.sample(self.site.present, len(self.site.present) // 2)):
+            together(partial(time.sleep, 18), *self._faults(2))
+
+    def blackout(self) -> None:
+        together(*(partial(strike, host, "power", self.draw.uniform(0, 3)) for host in self.site.honest))
+
+    def pruning(self) -> None:
+        def trap(host: Host, fault: str) -> None:
+            host.trap.touch()
+            self.site.note("moment", kind="pruning", met=until(lambda: not host.trap.exists(), 40))
+            strike(host, fault, 0)
+            host.trap.unlink(missing_ok=True)
+
+        until(lambda: self.site.step > 100)
+        hosts = self.draw.sample(self.site.honest, 3)
+        together(*(partial(trap, host, self.draw.choice(["kill", "power"])) for host in hosts))
+
+    def _arrival(self, host: Host) -> None:
+        """It loses power as it takes a snapshot, and a source dies as it tries again."""
+        until(lambda: self.site.step > 100)
+        host.start()
+        self._upon(host, "snapshot")
+        strike(host, "power", 0)
+        self._upon(host, "downloading", "loaded")
+        source = self.draw.choice([each for each in self.site.honest if each.address])
+        together(partial(strike, source, "kill", 2), *self._faults(2, host, source))
+
+    def snapshot(self) -> None:
+        self._arrival(self.site.add("join", self._organize("invite")))
+
+    def watcher(self) -> None:
+        self._arrival(self.site.add("watch", self._organize("invite", "--watch")))
+
+    def _amend(self, *words: str) -> None:
+        began, result = time.time(), self.organizer.command("amend", *words)
+        self.site.note("amend", began=began, code=result.returncode, error=result.stderr[-400:])
+
+    def _await_amendment(self, since: float) -> None:
+        hosts = self.site.honest
+        until(lambda: any(e["time"] > since for host in hosts for e in host.said("amended", "lapsed")))
+
+    def amendment(self) -> None:
+        """The organizer loses power as soon as it has been told that the ledger has the amendment."""
+        began = time.time()
+        self._amend(self._run_file(self.draw.uniform(0.002, 0.02)))
+        together(partial(strike, self.organizer, "power", 3), *self._faults(4, self.organizer))
+        self._await_amendment(began)
+
+    def pause(self) -> None:
+        """The organizer pauses the run, and faults change who is there for the draw that follows."""
+        began = time.time()
+        self._amend("--pause")
+        self._await_amendment(began)
+        together(lambda: time.sleep(4) or self._amend("--resume"), *self._faults(4, self.organizer))
+
+    def sign_up(self) -> None:
+        """One more comes than the key admits, while the organizer is down."""
+        key = self._organize("invite", "--delegate", "--per-day", SIGN_UPS, "--uses", SIGN_UPS)
+        jobs = [partial(strike, self.organizer, "power", 8), *self._faults(3, self.organizer)]
+        hosts = [self.site.add("join", invitation(key)) for _ in range(SIGN_UPS + 1)]
+        for host in hosts:
+            host.start()
+        together(lambda: self._upon(hosts[0], "asking") or strike(hosts[0], "power", 0), *jobs)
+        until(lambda: sum(h.look("status") or h.member is not None for h in hosts) >= SIGN_UPS, poll_s=1)
+        time.sleep(5)
+        for host in hosts:
+            host.look("status")
+            if host.member is None:
+                host.retired = True
+                host.stop()
+                host.note("refused")
+        self.site.note("signed-up", admitted=sum(not host.retired for host in hosts), due=SIGN_UPS)
+
+    def seats(self) -> None:
+        """Within one long step, two give up their seats and return, and others fail."""
+        self.site.pace.write_text(str(LONG_STEP_PACE))
+        time.sleep(3)
+        leavers = self.draw.sample(self.site.honest, 2)
+        together(*(partial(strike, host, "stop", 5) for host in leavers), *self._faults(2, *leavers))
+        self.site.pace.write_text("1")
+
+    def upgrade(self, away: int = 0) -> None:
+        """The liars never declare the release. Faults strike between the two checkpoints that decide."""
+        site, absent = self.site, self.draw.sample(self.site.honest[1:], away)
+        if site.release:
+            return self.mixture()
+        site.release = next_release(site.folder / "release")
+        for host in absent:
+            host.note("fault", kind="stop")
+            host.stop(SIGTERM)
+        hosts = [host for host in site.honest if host not in absent]
+        for host in hosts:
+            host.release = site.release
+            strike(host, self.draw.choice(["kill", "stop", "power"]), 0)
+            until(partial(host.said, "applied"), 3)
+        for kind in "upgrading", "upgraded":
+            met = until(lambda kind=kind: any(host.said(kind, "upgraded") for host in hosts))
+            site.note("moment", kind=kind, met=met)
+            together(*self._faults(3, *absent)[bool(away) :])
+        for host in absent:
+            host.release = site.release
+            host.start()
+        return None
+
+    def upgrade_at_floor(self) -> None:
+        """So many are away that only the fewest voters are left."""
+        floor = 3 * (self._hostile + -(-self._hostile // 6)) + 1
+        self.upgrade(max(sum(host.role != "watch" for host in self.site.present) - floor, 0))
+
+
+OCCASIONS = (
+    "mixture", "amendment", "seats", "pruning", "snapshot", "watcher", "upgrade", "sign_up", "pause",
+    "partition", "blackout",
+)  # fmt: skip
