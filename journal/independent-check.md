@@ -639,3 +639,19 @@ Each had 8 to 14 real peers with attackers, and faults at random instants on one
 
 The four runs without faults on disks kept archives. Every verdict held but `contributors`, [where few train](bugs/hostile-trainers-are-most-of-a-step.md). The longest step took 9.8 s.
 The checker at first followed only a gradient's first batch, so `signs-its-gradient` failed falsely. It now follows all, and the same record passes.
+
+## Faults at delicate moments
+
+The trials use `swarmgrad local`, which has no amendment, upgrade, sign-up or watcher. So [the load](../tests/promises/README.md#under-load-at-delicate-moments) uses the volunteers' own commands.
+Its peers keep 64 steps and 64 blocks, so that they prune within a minute. It has no archive, since that would spare newcomers their snapshots, and so it cannot judge promise 3.
+
+Its first three runs, on cf8abce7, had 14 peers and some newcomers, 2,240 steps and 172 faults. Four verdicts failed, each through a fault of the load itself.
+
+| Verdict | Cause | Now |
+|---|---|---|
+| `same-state` for skipped steps, and `progress` once | After an old folder had come back, the recorder read its shorter log from the former end. No two hashes differed, and the peer that seemed stuck was training | It finds the end at each start |
+| `progress` once | The task read its speed from a variable that the load changed, and a peer rightly stopped over hidden state | The machine is slowed, outside the task |
+| `only-published` | The later steps of a round are not on published parameters | Only its first is asked |
+| `amendment` | `amended` has the step at which a peer heard, which is later for one that catches up | `same-state` shows that all changed at one step |
+
+`upgraded` takes its step in the same way, so a peer that catches up may print too late a step for the new rules.
