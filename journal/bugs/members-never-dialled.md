@@ -13,7 +13,8 @@
 
 An expired member that is in nobody's invitation was still not called. So while the ledger shows nobody present who can be dialled, members dial the 12 latest of those that are off the roll.
 The ledger does not tell expiry from leaving for good, so those who left get these dials too.
+That missed a last dialable voter that dies, since no block can then show it as absent. So one whose link is down counts as absent too.
 
 **Tests.** tests/cli/test_finding_the_run.py.
 
-`test_the_only_dialable_member_is_called_after_it_has_expired` in `tests/faults/test_stalls.py` has a contact and a member that is none.
+`test_the_only_dialable_member_is_called_after_it_has_expired` in `tests/faults/test_stalls.py` has a contact and a member that is none. The test after it has the dead voter.

@@ -180,3 +180,16 @@ def test_the_only_dialable_member_is_called_after_it_has_expired(monkeypatch, re
     )
     swarm.start(back := swarm.hosts[relay])
     assert swarm.run_until(lambda: swarm.contributed(back), 40)
+
+
+def test_an_expired_member_is_called_once_the_last_dialable_voter_has_died(monkeypatch):
+    """No block can show that voter as absent, since the others cannot find each other."""
+    monkeypatch.setattr(wires, "CONTACTS", 1)
+    swarm = training(8, hidden=range(3, 8), rules={"expiry_days": 10 / roll.DAY_SECONDS})
+    swarm.leave(swarm.hosts[1:3], 60)
+    assert swarm.run_until(lambda: not swarm.checker.view.state.membership.away_since, 300)
+    swarm.advance(10)
+    swarm.crash(swarm.hosts[0])
+    swarm.restart(swarm.hosts[3:])
+    swarm.start(back := swarm.hosts[1])
+    assert swarm.run_until(lambda: swarm.contributed(back), 60)

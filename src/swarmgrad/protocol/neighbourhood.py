@@ -98,7 +98,7 @@ class Neighbourhood:
             # Having no invitation, an organizer that has lost its ledger knows nobody to call.
             absent = view.dialable.intersection(view.state.membership.away_since)
             wanted |= {peer for peer in absent if view.state.membership.members[peer].key == view.run.inviter}
-        if view.dialable <= view.state.membership.away | view.state.membership.banned:
+        if view.dialable <= view.state.membership.away | view.state.membership.banned | ctx.down:
             # One that has expired has nobody to call either.
             expired = view.dialable & former - view.state.membership.banned
             wanted.update(sorted(expired, key=view.state.membership.seen.__getitem__)[-GUEST_LINKS:])
