@@ -132,3 +132,11 @@ def test_three_liars_among_twenty_prove_nothing_to_a_member_from_a_time_of_four(
     with pytest.raises(Invalid, match="too few"):
         prove([19], [17, 18, 19], roll=4, handovers=[crowd, *further])
     prove([19], range(13, 20), roll=4, handovers=[crowd])
+
+
+def test_liars_that_sat_one_after_another_do_not_add_up(prove):
+    """Each was one of seven, and left before the next came."""
+    handovers = [(range(6), [*range(6), liar], 10 * liar) for liar in (6, 7, 8)]
+    prove([0], [0, 1, 8], roll=6, handovers=handovers)
+    with pytest.raises(Invalid, match="too few"):
+        prove([6], [6, 7, 8], roll=6, handovers=handovers)

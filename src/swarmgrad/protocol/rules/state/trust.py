@@ -102,7 +102,7 @@ def witnesses(trust: Trust, offer: Base, members: float = inf) -> list[Commit]:
             groups.append(voters)
             trusted.update(voters)
             # Those whom it seats may be many, and then nearly a third of them faulty.
-            rolls.append((frozenset(trusted), max(rolls[-1][1], len(voters) - quorum(len(voters)))))
+            rolls.append((rolls[0][0].union(voters), max(rolls[-1][1], len(voters) - quorum(len(voters)))))
     for commit in checkable(offer.commits[1:], members):
         if new := trusted.intersection(_signers(commit)) - signed:
             signed |= new
