@@ -87,6 +87,10 @@ A shorter wait for tiles cuts part of the tail and loses gradients. It was not t
 
 The way on is fewer bundles: [late lines for tiles](backdoor-cures.md#rounds-and-tiles) would take 4 or 5.
 
+## A second question for 32 machines
+
+Where [few train](crews.md) there are no tiles, and so no bundles. Is that quicker in `far-attacked`, does it hold at 1,000 real peers, and how does it compare with 5bb052e on the same machines?
+
 ## What lost, or was not built
 
 | Idea | Why not |
