@@ -7,6 +7,8 @@ import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.step.checker import Checker
+from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Poll, Routed, read_sent
 
@@ -77,6 +79,42 @@ def test_a_relay_that_has_slept_for_hours_is_dialled_as_soon_as_it_is_back(monke
     assert swarm.run_until(lambda: relay.number not in swarm.checker.view.state.membership.away, 120)
     swarm.wait(5)
     assert all(host.number in relay.links for host in hidden)
+
+
+@pytest.fixture
+def pledging(monkeypatch):
+    """Each gradient outlasts several leaders."""
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 10)
+    swarm = WatchedSwarm(27, gradient=70, options={"floats": 64})
+    swarm.advance(2, seconds=1500)
+    assert swarm.checker.view.pledging
+    return swarm
+
+
+def test_a_long_step_does_without_a_coin_that_never_comes(pledging, monkeypatch):
+    monkeypatch.setattr(Coin, "on_part", lambda *_: None)
+    pledging.advance(1, seconds=8 * 70)
+
+
+def test_a_long_step_replaces_a_checker_that_votes_but_never_reports(pledging, monkeypatch):
+    note = Checker._note
+
+    def shirk(self, author, root):
+        if self._stage.ctx.me != 5 or author == 5:
+            note(self, author, root)
+
+    monkeypatch.setattr(Checker, "_note", shirk)
+    pledging.advance(1, seconds=7 * 70)
+
+
+def test_a_coin_outlasts_its_keepers(pledging):
+    pledging.wait(100)
+    view = pledging.checker.view
+    key = view.state.training.key
+    pledging.leave([pledging.hosts[peer] for peer in key.keepers[: key.needed + 1]], 60)
+    pledging.wait(10)
+    assert view.pledged and pledging.checker.view.opened > view.opened
+    assert all(host.peer._cell.coin.drawn for host in pledging.hosts if host.peer)
 
 
 def at_the_floor(members, awake, **options):

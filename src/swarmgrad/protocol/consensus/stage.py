@@ -63,6 +63,10 @@ class Stage:
         """It ends with the height being decided."""
         self.started: float = ctx.now - (earlier.marks.get("gradient", earlier.elapsed) if earlier else 0)
         self._joined_late = view.height > view.opened
+        self.resumes = bool(view.state.training.cast)
+        """The step's work began before this exchange did, or before I came."""
+        self.coins: dict[int, bytes] = earlier.coins if earlier else {}
+        """By the height of their pledges. Too few keepers may be left to toss them again."""
         self.waits = Waits()
         self.marks: dict[str, float] = {}
         """When each part of the step ended, in seconds from the start.
@@ -115,6 +119,11 @@ class Stage:
     def is_long(self) -> bool:
         """The step has beats, and so hostile leaders get many turns in it."""
         return self.elapsed >= MIN_TICK_SECONDS
+
+    @property
+    def is_inherited(self) -> bool:
+        """Others have led this step before. A wait that each leader began anew might never end."""
+        return bool(self.round or self.view.state.training.cast)
 
     @property
     def exchanging(self) -> float:

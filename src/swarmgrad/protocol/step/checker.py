@@ -67,6 +67,7 @@ class Checker:
         if self._after_a_gradient and not self._duties:
             self._duties += islice(filter(stage.view.authors.__contains__, stage.view.lines.before(me)), 1)
         self.review()
+        self._report()
 
     def follow(self) -> None:
         """Call after an interlude. I stand in at once for those whom the beats show to be gone."""

@@ -44,7 +44,10 @@ class Coin:
         self._held: list[Callable[[], None]] = []
         self.drawn_at = 0.0
         """When I learnt the last coin, in seconds from the exchange's start."""
-        self._coins: dict[int, bytes] = {}
+        self.pledged_at: dict[int, float] = {}
+        """Likewise when I learnt of each lot."""
+        known = enumerate(stage.coins.get(lot.height) for lot in self._lots)
+        self._coins = {lot: coin for lot, coin in known if coin}
         self._parts: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
         """By lot and the keeper's place."""
         self._verdicts: dict[tuple[int, int], bool] = {}
@@ -106,6 +109,7 @@ class Coin:
         stage, ctx = self._stage, self._stage.ctx
         self.tosses.clear()
         for lot in range(len(self._lots)):
+            self.pledged_at.setdefault(lot, stage.elapsed)
             if part := ctx.keeper.part(stage.view, ctx.me, self._message(lot)):
                 signed = stage.outbox.tell_leader(CoinPart(stage.view.height, lot, part), lot)
                 for ahead in range(1, 1 if lot in self._coins else TOSSERS):
@@ -150,7 +154,7 @@ class Coin:
             stage.router.spread(signed.signer, signed)
 
     def _learn(self, lot: int, coin: bytes) -> None:
-        self._coins[lot] = coin
+        self._coins[lot] = self._stage.coins[self._lots[lot].height] = coin
         self.drawn_at = self._stage.elapsed
         if self._fresh and lot == 0:
             self._stage.time("coin", self.drawn_at)

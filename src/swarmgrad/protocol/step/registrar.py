@@ -58,6 +58,8 @@ class Registrar:
             return ()
         if used is None and count < (hoped := len(view.likely_contributors - ctx.down)):
             usual = 0 if view.pledged else min(stage.elapsed, 2 * ctx.gradient_seconds)
+            if stage.is_inherited:
+                usual = min(usual, stage.marks.get("gradient", usual))
             lag = max(
                 usual + LAG * usual - stage.elapsed, ctx.round_trip_seconds * (2 if view.pledged else 0.5)
             )
@@ -73,6 +75,6 @@ class Registrar:
         """Whether late lines may yet come, so that a call along early ones would waste many gradients."""
         stage, ctx, coin = self._stage, self._stage.ctx, self._reports.coin
         if coin.is_lacking:
-            patience = PLEDGE_ROUND_TRIPS * ctx.round_trip_seconds + ctx.gradient_seconds
-            return not self._has_waited("coin", patience)
+            left = max(coin.pledged_at.values(), default=0) + ctx.gradient_seconds - stage.elapsed
+            return not self._has_waited("coin", PLEDGE_ROUND_TRIPS * ctx.round_trip_seconds + max(left, 0))
         return coin.expected and stage.view.pledging and not (coin.drawn or awaited)

@@ -22,6 +22,8 @@ LULL = 0.2
 """Reports have dried up once none has come for so many checks' times, times the root of their number."""
 QUEUE = 3
 """A first call gives nobody more checks. The overdue may yet report, and the next call comes in time."""
+INHERITING_SECONDS = 1.0
+"""In a long step, the reports that reach a new leader this soon are old ones."""
 OVERDUE = 1.33
 """In checks' times, since a stand-in last got or finished one."""
 
@@ -40,12 +42,17 @@ class StandIns:
         self._duties: defaultdict[PeerId, list[PeerId]] = defaultdict(list)
         """The authors of those of them who have yet to finish."""
         self._finished_at = self._lull = 0.0
+        self._led, self._fresh_from = (0, 0), 0.0
+        """The height and the round that I last led, and when the reports that I inherited were all here."""
         self._leads: Set[tuple[int, int]] | None = None
         self._read = self._finished = 0
 
     def _follow(self) -> None:
         """Each coin or higher lead brings new duties, so the clock starts again."""
-        reports = self._reports
+        stage, ctx, reports = self._stage, self._stage.ctx, self._reports
+        if self._led != (stage.view.height, stage.round):
+            self._led = stage.view.height, stage.round
+            self._fresh_from = ctx.now + stage.is_long * (INHERITING_SECONDS + ctx.round_trip_seconds)
         if self._leads != (leads := reports.coin.leads):
             self._leads, self._due, self._turn, self._read = leads, inf, 0.0, 0
             self._fronts, self._duties = Rota(self._stage, reports.coin).fronts(), defaultdict(list)
@@ -57,7 +64,8 @@ class StandIns:
             authors = self._duties.get(peer := signed.signer)
             if authors and not any(self._owing(author, [peer]) for author in authors):
                 del self._duties[peer]
-                self._finished_at = self._stage.ctx.now
+                if ctx.now >= self._fresh_from:
+                    self._finished_at = ctx.now
         self._read = len(reports.seen)
 
     @property
@@ -100,12 +108,14 @@ class StandIns:
         own = (1 if stage.view.few_train else turns) * ctx.gradient_seconds
         if self._turn or not self._enough_have_reported():
             if awaited and self._due == inf:
-                self._wait(max(ctx.step_seconds, own))
+                since = max(stage.marks.get("slice", stage.elapsed), coin.drawn_at)
+                self._wait(max(since + max(ctx.step_seconds, own) - stage.elapsed, 0))
         elif coin.drawn:
             # My own machine may be far from most. A coin takes their gradients and a block.
             tossing = ctx.pace.typical("coin", ctx.step_seconds / turns)
             self._turn = min(max(SLOWER * ctx.gradient_seconds, tossing / 2), tossing)
-            self._latest = ctx.now + (1 + turns / 4) * self._turn
+            late = max(stage.elapsed - coin.drawn_at - turns * self._turn, 0) * (ctx.now < self._fresh_from)
+            self._latest = ctx.now - late + (1 + turns / 4) * self._turn
             self._wait(max(coin.drawn_at + BACKOFF * self._turn - stage.elapsed, 0))
         else:
             usual = stage.elapsed
@@ -114,10 +124,13 @@ class StandIns:
                 usual = min(
                     usual, max(own, stage.marks.get("inputs" if stage.view.few_train else "tiles", usual))
                 )
-            self._turn = max(usual / turns, TIMER_SLACK_SECONDS)
+            # Checks that were done before I began tell nothing of their time.
+            least = (ctx.gradient_seconds or ctx.step_seconds / turns) * stage.resumes
+            self._turn = max(usual / turns, least, TIMER_SLACK_SECONDS)
             trying = any(case.panels for case in stage.view.state.trials.cases.values())
-            self._wait(max(usual + usual / sqrt(4 * turns) + trying * self._turn - stage.elapsed, 0))
-            self._latest = self._due + turns // 4 * self._turn
+            left = usual + usual / sqrt(4 * turns) + trying * self._turn - stage.elapsed
+            self._wait(max(left, 0) if self._expected else 0)
+            self._latest = self._due + turns // 4 * self._turn + min(left, 0) * (ctx.now < self._fresh_from)
         self._lull = LULL * sqrt(turns) * self._turn
         if ctx.now + TIMER_SLACK_SECONDS >= self._due and self._calls < MAX_CALLS:
             self._call(unsettled())
@@ -126,11 +139,13 @@ class StandIns:
         """While reports still come in. A needless stand-in would be busy as the next step begins."""
         now, before, expected = self._stage.ctx.now, self._finished, len(self._expected)
         done = self._finished = expected - len(self._duties)
+        if now < self._fresh_from:
+            return self._fresh_from - now
         if now < self._latest and self._duties and self._is_long:
             lull = (now if 3 * done < 2 * expected else self._finished_at) + self._lull
             return min(lull, self._latest) - now
         pouring = 4 * done < 3 * expected and FLOWING * (done - before) >= expected
-        return self._turn / 2 * (pouring and self._is_long)
+        return self._turn / 2 * (pouring and self._is_long and self._finished_at >= self._fresh_from)
 
     @property
     def _is_long(self) -> bool:
@@ -159,7 +174,7 @@ class StandIns:
 
     def _unreliable(self, unsettled: Mapping[PeerId, bytes]) -> set[PeerId]:
         """The overdue, and the losing side of each dispute, since liars sign nothing against each other."""
-        reports, found = self._reports, self._expected - self._reports.checking
+        reports, found = self._reports, self._expected - self._reports.checking | self._stage.view.missing
         overdue = self._stage.ctx.now - OVERDUE * self._turn
         for author, root in unsettled.items():
             # A call ends the duties that it does not name.

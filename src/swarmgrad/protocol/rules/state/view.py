@@ -464,6 +464,12 @@ class View:
         )
 
     @cached_property
+    def missing(self) -> frozenset[PeerId]:
+        """Voters that have left, or that no block has shown for two ticks. Two leaders can feign it."""
+        membership, horizon = self.state.membership, clock.ticks_ago(self.state, 1)
+        return frozenset(p for p in self.grid.voters if p in membership.away or membership.seen[p] < horizon)
+
+    @cached_property
     def silent(self) -> frozenset[PeerId]:
         """Voters that are away, and have not been heard for minutes."""
         membership, horizon = self.state.membership, clock.ticks_ago(self.state, clock.ABSENCE_TICKS)
