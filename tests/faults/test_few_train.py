@@ -4,13 +4,14 @@ import numpy as np
 import pytest
 
 from swarmgrad.lab.attacks import BUILT_IN, colluders
+from swarmgrad.lab.attacks.choosy import choosing
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.schedules import FewSchedule
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.jobs import Queue
 from swarmgrad.protocol.rules.training import confirmations, gradients
-from swarmgrad.protocol.step.planner import Planner
+from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.types.run import Rules
 from swarmgrad.protocol.types.statements import Input
 
@@ -78,17 +79,22 @@ def test_a_batch_that_its_trainer_withholds_is_soon_used_by_another(local_steps)
     assert {0, 4} <= delays <= {0, 4, 8, 12}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its batches are rounded afresh")
-def test_a_gradient_that_is_left_out_comes_back_with_its_rounding_error(monkeypatch):
-    swarm, plan = swarm_of(14), Planner.plan
-    victim = min(swarm.checker.view.authors)
-    with monkeypatch.context() as picky:
-        picky.setattr(Planner, "plan", lambda me: (columns := plan(me)) and tuple(c[1:] for c in columns))
-        swarm.advance(1, swarm.hosts)
-    (root,) = {note["root"] for note in swarm.noted("checked") if note["peer"] == victim}
-    swarm.advance(8)
-    later = (confirmations.unpack(block.work.roots) for block in swarm.checker.blocks[1:] if block.work)
-    assert root in {used[:8].hex() for roots in later for used in roots.values()}
+@pytest.mark.parametrize("role", ["trainer", "slow trainer", "leader"])
+def test_whoever_leaves_out_gradients_by_choice_runs_out_of_turns(role, monkeypatch):
+    swarm = swarm_of(7, options={"floats": 64})
+    slow = {6} if role == "slow trainer" else ()  # It owes no checks, so no leader can name it as silent.
+    monkeypatch.setattr(Contributor, "_fit_round", lambda own: own._ctx.me in slow and own._announce(4))
+
+    def lean(stage, peer):
+        disliked = gradients.due(stage.view, peer, b"").rounding_key[0] % 2
+        return -1 if disliked and (peer == 6) != (role == "leader") else 0
+
+    with choosing({6}, lean):
+        swarm.advance(300)
+    works = list(simulated_records(swarm).works())
+    assert (works[-1][0].effort(6) == 4) == bool(slow)
+    unused = sum(not work.share_of(peer) for view, work in works for peer in view.authors)
+    assert 3 < unused <= 16
 
 
 @pytest.mark.parametrize("attack", ATTACKS)
@@ -117,10 +123,13 @@ def test_an_archive_holds_each_input_of_its_own_that_counts_although_it_is_kille
     assert len(list(simulated_records(swarm).steps())) >= 14
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two of four trainers can be hostile")
-def test_most_inputs_of_each_step_are_honest():
-    swarm = swarm_of(14, hostile=[12, 13], attack="accomplice")
-    for _ in range(300):
-        swarm.advance(1)
-        work = [block.work for block in swarm.checker.blocks if block.work][-1]
-        assert sum(map(work.share_of, range(12))) > work.share_of(12) + work.share_of(13)
+def test_an_honest_member_has_made_every_input_although_attackers_are_half_of_the_trainers():
+    swarm = swarm_of(14, hostile=[12, 13], attack="accomplice", options={"floats": 64})
+    swarm.advance(300)
+    made = {(n["step"], n["peer"], n["root"]) for h in swarm.hosts[:12] for n in swarm.noted("checked", h)}
+    crowded = 0
+    for view, work in simulated_records(swarm).works():
+        used, roots = set(filter(work.share_of, range(14))), confirmations.unpack(work.roots)
+        assert {(view.state.training.step + 1, p, roots[p][:8].hex()) for p in used & {12, 13}} <= made
+        crowded += 2 * len(used & {12, 13}) >= len(used)
+    assert crowded

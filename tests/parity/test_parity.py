@@ -22,6 +22,7 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.numeric.model import learning_rate
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.types.run import Rules
 
 torch = pytest.importorskip("torch")
 pytest.importorskip("transformers")
@@ -41,19 +42,25 @@ CPU = torch.device("cpu")
 
 
 def batch_seeds(records):
-    """For each step, the batch of each peer."""
+    """For each step, the batch of each peer, or those of the few trainers that counted."""
     return [
-        [gradients.due(view, peer, b"").batch_seed for peer in range(PEERS)] for view, _ in records.works()
+        [
+            seed
+            for peer in (filter(work.share_of, sorted(view.authors)) if view.few_train else range(PEERS))
+            for seed in gradients.due(view, peer, b"").batch_seeds
+        ]
+        for view, work in records.works()
     ]
 
 
-def simulated_swarm(name, monkeypatch, folder):
+def simulated_swarm(name, monkeypatch, folder, peers=PEERS, few_train=False):
     problem, usual = PROBLEMS[name], simulation.default_optimizer
     monkeypatch.setattr(
         simulation, "default_optimizer", lambda *given: replace(usual(*given), learning_rate=problem.rate)
     )
-    profiles, task = [Profile() for _ in range(PEERS)], {"task": "zoo:make", "options": {"problem": name}}
-    swarm = Simulation(profiles, SEED, steps=problem.steps, precision=Precision(), **task)
+    profiles, task = [Profile() for _ in range(peers)], {"task": "zoo:make", "options": {"problem": name}}
+    rules = Rules(few_train=few_train)
+    swarm = Simulation(profiles, SEED, steps=problem.steps, precision=Precision(), rules=rules, **task)
     assert swarm.run_until(lambda: any(note.event == "finished" for *_, note in swarm.notes[-2:]), 3600)
     assert not [note for *_, note in swarm.notes if note.event in ("banned", "suspended")]
     model = swarm.hosts[swarm.notes[-1][1]].engine.model
@@ -121,3 +128,20 @@ def test_the_exported_model_is_as_good_as_one_processs(name, monkeypatch, tmp_pa
         other = [[derive("other", len(losses), seed) for seed in seeds] for seeds in batches]
         losses.append(loss(train_alone(problem, replace(run, seed=1000 + len(losses)), other)))
         print(f"PARITY {name}: one process with another seed {losses[-1]:.4g}")
+
+
+def test_few_trainers_end_where_one_process_does(monkeypatch, tmp_path):
+    name = "MixedScales"
+    run, batches, tensors = simulated_swarm(name, monkeypatch, tmp_path, 6, few_train=True)
+    assert set(map(len, batches)) == {6}
+    exported = build(problem := PROBLEMS[name](), run)
+    exported.load_state_dict(tensors)
+
+    def distance(other):
+        ours, theirs = (torch.nn.utils.parameters_to_vector(m.parameters()) for m in (exported, other))
+        return float((ours - theirs).detach().norm())
+
+    way, gap = distance(build(problem, run)), distance(train_alone(problem, run, batches))
+    halved = distance(train_alone(problem, run, [seeds[::2] for seeds in batches]))
+    print(f"PARITY few train: {gap / way:.2%} of the way, and {halved / way:.2%} with half of the batches")
+    assert gap < 0.05 * way and gap < halved / 3

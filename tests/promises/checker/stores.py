@@ -94,9 +94,13 @@ def archives(swarm: Swarm, history: History) -> list[Verdict]:
 
 
 def limits(swarm: Swarm, history: History) -> list[Verdict]:
-    """The radius keeps to its bounds, and each slice is mostly of honest inputs, with none of the banned."""
+    """The radius keeps to its bounds, and each slice is mostly of honest inputs, with none of the banned.
+
+    Few trainers can all be attackers. So there *every* input must be one that an honest peer has computed.
+    """
     bounded, mixed = Verdict("radius"), Verdict("contributors")
     bans = {event["peer"]: event["height"] for _, event in history.of("banned")}
+    repeated = {(event["step"], event["peer"], event["root"]) for _, event in history.of("checked")}
     radii = []
     with open_records(swarm.directory) as records:
         for step in records.steps():
@@ -105,8 +109,13 @@ def limits(swarm: Swarm, history: History) -> list[Verdict]:
             for part in step.slices:
                 peers = [given.peer for given in part.inputs]
                 hostile = history.attackers.intersection(peers)
+                honest = len(peers) > 2 * len(hostile)
+                if step.view.few_train:
+                    theirs = {(g.peer, g.statement.root[:8].hex()) for g in part.inputs if g.peer in hostile}
+                    honest = all((step.step, *made) in repeated for made in theirs)
+                    honest &= 3 * len(peers) > min(step.view.places, len(step.view.grid.voters))
                 mixed.expect(
-                    len(set(peers)) == len(peers) > 2 * len(hostile) and not hostile & banned,
+                    honest and len(set(peers)) == len(peers) and not hostile & banned,
                     f"step {step.step}, slice {part.column} has the inputs of {peers}",
                 )
     for step, (before, radius) in enumerate(pairwise(radii), 2):

@@ -308,7 +308,8 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     credit.earn(view, state, work)
     pledging.conclude(view, state, 1 if work.pledging else -1)
     dealings.renew(view, state)
-    silence.note(view, state, work, roots)
+    unused = silence.count_unused(view, state, work, view.leader(block.round))
+    silence.note(view, state, work, roots, unused)
     return membership.count_confirmed(view.run.rules, state, roots, work)
 
 

@@ -14,9 +14,13 @@ def count(counts: dict[PeerId, int], members: Iterable[PeerId]) -> None:
         counts[peer] = counts.get(peer, 0) + 1
 
 
-def excess(counts: Mapping[PeerId, int], members: Collection[PeerId]) -> dict[PeerId, int]:
+def halved(counts: Mapping[PeerId, int]) -> dict[PeerId, int]:
+    return {peer: times // 2 for peer, times in counts.items() if times > 1}
+
+
+def excess(counts: Mapping[PeerId, int], members: Collection[PeerId], spare: int = 0) -> dict[PeerId, int]:
     """By how much each member is over the allowance, if it is. Under a third of them can be."""
     found = sorted((counts[peer] for peer in counts.keys() & members), reverse=True)
     third = (len(members) - 1) // 3
-    allowance = 2 * found[third] if third < len(found) else 0
+    allowance = spare + (2 * found[third] if third < len(found) else 0)
     return {peer: counts[peer] - allowance for peer in counts.keys() & members if counts[peer] > allowance}

@@ -28,6 +28,8 @@ SLOW_ONE_IN = 4
 """With more slow members than this, a line that passed over them would hardly ever gain its lead."""
 SILENT_ONE_IN = 4
 """Those who are out for silence may still train at one step in so many, since they may have recovered."""
+SPARE_MISSES = 3
+"""Each unused gradient of a trainer beyond these, and beyond the usual allowance, halves its turns."""
 NEWCOMER_SHARE = 4
 """Members on probation train out of turn, in up to one place of so many, since they need rounds to pass."""
 

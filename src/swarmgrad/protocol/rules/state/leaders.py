@@ -40,8 +40,9 @@ def leader_order(state: State, voters: frozenset[PeerId], *, owners_are_scarce: 
     able = [peer for peer in everybody if peer not in state.membership.away] or everybody
     oldest = max(0, state.height - LIVELY_BLOCKS)
     # A leader knows its beacon first, and could give up each turn whose beacon it dislikes.
-    failing = forfeits.excess(state.lost_turns, voters)
-    unreliable = {peer for peer, turns in failing.items() if turns > SPARE_TURNS}
+    unreliable = set(forfeits.excess(state.lost_turns, voters, SPARE_TURNS))
+    # It could also leave out each trainer whose rounding error it dislikes. A step's worth may be chance.
+    unreliable.update(forfeits.excess(state.training.omissions, voters, round(state.training.turnout)))
     # A rest counts from its second block, since the last leader may have chosen to cause it.
     unreliable.update(state.training.resting.keys() - state.training.missed.keys(), state.lapsed())
     unreliable.update(() if owners_are_scarce else state.training.speeds.laggards)

@@ -256,6 +256,9 @@ class Training(_Part, kw_only=True):
     """Those who therefore stand at the end of every line at this step, and seldom train."""
     slow: set[PeerId] = set()
     """In a run of rounds, those who train but stand at the end of every line."""
+    unused: dict[PeerId, int] = {}
+    omissions: dict[PeerId, int] = {}
+    """Where few train, the gradients that steps have done without, by their trainer and by their leader."""
     turnover: float = 0.0
     """How many checkers have lately gone in the course of a step."""
     speeds: Speeds = Speeds()

@@ -14,13 +14,14 @@ from swarmgrad.crypto.keys import Verifier
 from swarmgrad.numeric.aggregation import rule_named
 from swarmgrad.numeric.braking import widening
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.protocol.rules.parts import radius
+from swarmgrad.protocol.rules.parts import forfeits, radius
 from swarmgrad.protocol.rules.parts.certificates import Certificates
 from swarmgrad.protocol.rules.parts.debts import Dues
 from swarmgrad.protocol.rules.parts.exchange import Terms
 from swarmgrad.protocol.rules.parts.grid import Grid, Layout, grid_of, quorum, tolerated
 from swarmgrad.protocol.rules.parts.lines import (
     SILENT_ONE_IN,
+    SPARE_MISSES,
     SPARES_AT,
     Lines,
     Standard,
@@ -374,7 +375,15 @@ class View:
             return kept
         training = self.state.training
         absent = self.terms.away.union(training.excluded if training.step % SILENT_ONE_IN else ())
+        # Only once `silence` has taken it out of the lines, or the trainers would be unevenly spaced.
+        passed = {peer for peer, over in self.withholders.items() if training.step % (1 << over)}
+        absent |= passed - self.lines.regulars
         return kept | choose_trainers(self.lines, able - kept, absent, vacant)
+
+    @cached_property
+    def withholders(self) -> dict[PeerId, int]:
+        """How many more of each voter's gradients went unused than chance explains."""
+        return forfeits.excess(self.state.training.unused, self.grid.voters, SPARE_MISSES)
 
     @property
     def parts(self) -> int:

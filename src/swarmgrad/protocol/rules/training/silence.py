@@ -5,8 +5,9 @@ all the hostile among the rest. journal/one-turn.md has the reasons.
 """
 
 from collections.abc import Iterable
-from itertools import islice
+from itertools import filterfalse, islice
 
+from swarmgrad.protocol.rules.parts import forfeits
 from swarmgrad.protocol.rules.parts.lines import SLOW_ONE_IN
 from swarmgrad.protocol.rules.state.state import Silence, State
 from swarmgrad.protocol.rules.state.view import View
@@ -20,6 +21,8 @@ FIRST_STEPS, GROWTH, LONGEST_STEPS = 8, 16, 1024
 """The time out grows with each miss in a row."""
 TURNOVER_STEPS = 4
 """Departures are averaged over about so many steps, and one step adds at most one to the average."""
+MEMORY_TURNS = 32
+"""Counts of unused gradients halve once each member has led so often, or the oldest would stand out."""
 NOTICE_BLOCKS = 12
 """An honest leader comes within so many. Until then the hostile may know the draw, and could pick a line."""
 
@@ -43,7 +46,20 @@ def owing(view: View, confirmed: Iterable[PeerId]) -> set[PeerId]:
     return set(authors.union(*fronts) & lines.regulars) - _slow(view, view.state)
 
 
-def note(view: View, state: State, work: Work, confirmed: Iterable[PeerId]) -> None:
+def count_unused(view: View, state: State, work: Work, leader: PeerId) -> list[PeerId]:
+    """The trainers that a step lacks. Others round their batches afresh, so each miss may be a choice."""
+    training = state.training
+    unused = sorted(filterfalse(work.share_of, view.authors)) if view.few_train else []
+    forfeits.count(training.unused, filter(view.grid.voters.__contains__, unused))
+    forfeits.count(training.omissions, [leader] * len(unused))
+    if not training.step % (MEMORY_TURNS << len(view.grid.voters).bit_length()):
+        training.unused, training.omissions = map(forfeits.halved, (training.unused, training.omissions))
+    return unused
+
+
+def note(
+    view: View, state: State, work: Work, confirmed: Iterable[PeerId], unused: Iterable[PeerId] = ()
+) -> None:
     """Call once the step is counted."""
     training, owed, named = state.training, owing(view, confirmed), set(bitmap.unpack(work.silent))
     require(named <= owed and not work.silent.endswith(b"\0"), "a silent member that owed nothing")
@@ -57,13 +73,16 @@ def note(view: View, state: State, work: Work, confirmed: Iterable[PeerId]) -> N
         if (record := records[peer]).until == step and state.membership.seen[peer] <= record.since:
             records[peer] = record._replace(until=step + 1)
     room = view.hostile - len(timed_out(state))
-    for peer in sorted(owed, key=view.lines.place.__getitem__):
+    withheld = view.lines.regulars.intersection(unused, view.withholders)
+    named |= withheld
+    for peer in sorted(owed | withheld, key=view.lines.place.__getitem__):
         strikes, until, since = records.pop(peer, Silence(0, 0, 0))
         if step >= until and peer not in named:
             strikes -= 1
         elif step >= until and room > 0:
             # A miss counts only with a time out, or one long pause would add up to many.
             steps, strikes = FIRST_STEPS * GROWTH ** min(strikes // STRIKE, 8), strikes + STRIKE
+            steps = max(steps, FIRST_STEPS << view.withholders.get(peer, 0))
             room, until, since = room - 1, step + min(steps, LONGEST_STEPS), state.height
         if strikes > 0:
             records[peer] = Silence(strikes, until, since)
