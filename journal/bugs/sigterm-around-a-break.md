@@ -20,13 +20,15 @@ A lost signal is worse: the peer stays until it gets another, and would take par
 **Fix.** `cli/signals.py`. Once the peer has left, SIGTERM, SIGINT and SIGHUP go into a pipe. They are blocked just before `execv`, and the new program sets its handler, raises what the pipe holds, and unblocks them.
 The mask alone is not enough: the peer's other threads block nothing, so one of them takes the signal, and Python never gets to run the handler. Python's own C handler writes to the pipe from any thread.
 
-**What remains.** A thread that is ended by `execv` in the microseconds between taking a signal and writing it loses that signal. To close this, every thread would have to block it, and the programs that a task starts would inherit that mask.
-
 **Test.** `tests/cli/test_stopping_around_breaks.py` failed at the three moments.
 
 ## The last instant
 
-**Open.** The full CI once lost the signal that the test sends from within `execv`. By reading, another thread had taken it, and was ended before its handler ran. A busy machine widens that window.
-Closing it takes every thread to block the signal, also those that libraries start. That was not tried. A second signal ends the peer.
+The full CI once lost the signal that the test sent from within `execv`. By reading, another thread had taken it, and was ended before its handler ran.
 
-The test aimed at that instant, and so failed by chance. `test_a_sigterm_that_another_thread_has_just_taken_ends_the_peer` now sends it to a thread that never runs a handler, which stands in for a starved one, and is expected to fail. "before exec" lets the handler run first, and must pass.
+**Fix.** The handlers are removed before the signals are blocked. Until then the kernel prefers the main thread, which runs the handler before it goes on. After that no thread has anything to run: the kernel ends the process, or keeps the signal for the new program once the other threads are gone.
+To block the signals in every thread would have kept the status too, but the programs that a task or `--then` starts would inherit that mask.
+
+**Cost.** In that instant the peer ends by the signal, and not with status 0. It has left by then. A container's first process is immune to such signals, so there a second one may be needed.
+
+**Test.** `test_a_sigterm_that_another_thread_has_just_taken_ends_the_peer`, in which a handler that never returns stands in for a starved thread.

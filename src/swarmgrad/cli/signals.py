@@ -25,9 +25,15 @@ class Relay:
                 signal.signal(number, lambda caught, _: os.write(self._writer, bytes([caught])))
 
     def hand_over(self) -> None:
-        """Call just before `execv`, which keeps the mask and any signal that is pending."""
-        # Other threads block nothing, and Python may get no turn to run a handler for them.
-        signal.set_wakeup_fd(self._writer)
+        """Call just before `execv`, which keeps the mask and any signal that is pending.
+
+        The other threads block nothing, and `execv` could end one before its handler has run. So there is
+        no handler from now on, and until they are gone the kernel itself ends the process.
+        """
+        signal.set_wakeup_fd(self._writer)  # Python may get no further turn to run a handler.
+        for number in STOPS:
+            if signal.getsignal(number) != signal.SIG_IGN:
+                signal.signal(number, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_BLOCK, STOPS)
         os.set_inheritable(self._reader, True)
         os.environ[_PIPE] = str(self._reader)
