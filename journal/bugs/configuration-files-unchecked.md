@@ -12,7 +12,11 @@
 
 **A file that only a volunteer has** is now refused, if it lies beside the code or in the working folder. A cache must pass, so the run file has the names of all that the founder's two processes read, and a peer [knows when its own task ran](lacked-file-is-never-compared.md).
 
-**Open.** A file that native code opens, or that only the founder has, is covered only by the machine's test, which misses a setting for rare batches. A build that does without a setting looks like one that has yet to write its checkpoint. Such a volunteer's gradient never counts, but it is suspended once, and then stops with advice. `test_so_is_a_volunteer_that_lacks_a_settings_file` is expected to fail.
+**A file that only the founder has** got its volunteer suspended, since a build that does without a setting looks like one that has yet to write its checkpoint. The run file now has the paths of those that the founder's build read beside its code or in its working folder, and `init` lists them.
+A peer whose build has neither read nor made one evaluates once, in case that writes it, and otherwise stops with the file's name before it signs anything. `test_so_is_a_volunteer_that_lacks_a_settings_file` shows it.
+Files that only an evaluation reads are not required, since they reach no gradient. Nor are those from further away, which may belong to the founder's machine.
+
+**Limit.** Python sees no file that native code opens, and nobody is asked for a distant one. Those are covered only by the machine's test, which misses a setting for rare batches. Such a volunteer's gradient never counts, but it is suspended once, and then stops with advice.
 
 **Test.** `tests/tasks/test_other_machines.py`, `test_a_volunteer_with_another_configuration_file_is_refused`, and `tests/tasks/test_helpers.py`.
 

@@ -49,6 +49,7 @@ else:
 task = registry.load_task(spec, Machine(lambda name: shards / name.hex(), **home))
 task.loss(task.initial())
 if founding:
+    spec = replace(spec, needed_files=custom.files_needed_by(spec.name))
     run.write_bytes(pickle.dumps(replace(spec, configuration=custom.configuration_of(spec.name))))
 """
 
@@ -113,7 +114,7 @@ def test_a_file_without_which_the_machine_failed_its_test_must_still_be_the_foun
     collective.found(task={"name": "caching:main"}, steps=3)
     index.unlink()
     peer = collective.join("organizer")
-    assert peer.wait() and "reference" in peer.output
+    assert peer.wait() and "built with the file 'index'" in peer.output
     index.write_text("another version")
     peer = collective.join("organizer")
     assert peer.wait() and "differs from the founder's" in peer.output

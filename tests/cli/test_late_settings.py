@@ -31,19 +31,18 @@ class Unnoticed(Exception):
 
 @pytest.fixture
 def settings(collective):
-    """The founder's file, without which the peer has trained once."""
+    """The founder's file, without which the peer has built its task once."""
     (collective.folder / "late.py").write_text(TASK)
     (file := collective.folder / "settings").write_text("the founder's")
     collective.found(task={"name": "late:make"})
     file.unlink()
-    (peer := collective.join("organizer")).advances()
-    peer.leave()
+    is_turned_away(collective.join("organizer"), "built with the file 'settings'")
     return file
 
 
-def is_turned_away(peer):
-    peer.until(lambda: REFUSAL in peer.output or len(peer.events("applied")) > 30)
-    if REFUSAL not in peer.output:
+def is_turned_away(peer, refusal=REFUSAL):
+    peer.until(lambda: refusal in peer.output or len(peer.events("applied")) > 30)
+    if refusal not in peer.output:
         raise Unnoticed
 
 

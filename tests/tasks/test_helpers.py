@@ -143,7 +143,6 @@ def test_a_settings_file_that_only_a_volunteer_has_is_refused(founder, install, 
         founder.load(spec)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the task may yet write it itself")
 def test_so_is_a_volunteer_that_lacks_a_settings_file(founder, install, found_with, tmp_path):
     install("overrides.txt", "3")
     spec = found_with(
@@ -152,7 +151,8 @@ def test_so_is_a_volunteer_that_lacks_a_settings_file(founder, install, found_wi
     as_in_a_new_process()
     (tmp_path / "site/overrides.txt").unlink()
     with pytest.raises(UserError, match="overrides"):
-        founder.load(spec)
+        founder.load(spec, files=tmp_path / "a peer's")
+    assert founder.load(spec).initial().all(), "an export signs nothing"
 
 
 def test_a_module_that_founding_never_saw_reaches_no_gradient(founder, install, found_with):

@@ -160,6 +160,9 @@ def _describe(founded: Run, home: Home, settings: Settings, expected: Expectatio
     say(ARITHMETICS[founded.task.arithmetic or "plain"])
     if founded.task.arithmetic != "exact" and founded.task.obstacle:
         say(f"They cannot be exact, because {founded.task.obstacle}.")
+    if files := task.needed_files:
+        more = f", and {len(files) - 5:,} more files" if len(files) > 5 else ""
+        say(f"Beside the task's code, volunteers need {', '.join(files[:5])}{more}.")
     memory, disk = capacity.needs(founded)
     say(memory)
     say(f"{disk} Yours keeps all the data besides.")

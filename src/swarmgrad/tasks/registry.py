@@ -31,6 +31,7 @@ from swarmgrad.tasks.custom.custom import (
     import_factory,
     is_script,
     packages_of,
+    require_founders_files,
     run_factory,
     run_script,
     timed,
@@ -228,6 +229,7 @@ def _build(spec: TaskSpec, machine: Machine) -> Task:
     if custom and machine.files and not spec.lenient:
         afresh = partial(_afresh, spec, machine)
         Traces(task, packages, _FINDINGS[machine.files], afresh, streams=spec.dataset is not None).watch()
+        require_founders_files(task, spec, machine)
     return task
 
 

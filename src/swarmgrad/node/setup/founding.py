@@ -30,7 +30,7 @@ from swarmgrad.protocol.rules import revisions
 from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, Rules, Run, TaskSpec, decode_run
 from swarmgrad.tasks.base import Machine, Vector
 from swarmgrad.tasks.custom.configuration import names_read
-from swarmgrad.tasks.custom.custom import configuration_of, packages_of
+from swarmgrad.tasks.custom.custom import configuration_of, files_needed_by, packages_of
 from swarmgrad.tasks.custom.guard import rehearse
 from swarmgrad.tasks.custom.outside import drawn_by, variables_of
 from swarmgrad.tasks.extras import loaded_versions
@@ -182,6 +182,7 @@ def found(
         if custom:  # Only now is it known which files an evaluation writes.
             spec = replace(spec, configuration=configuration_of(spec.name), variables=variables_of(packages))
             spec = replace(spec, names_read=tuple(names_read(spec.name)))
+            spec = replace(spec, needed_files=files_needed_by(spec.name))
     if stopwatch and charter.expected.device == "cpu" and not charter.expected.gradient_seconds:
         tell("timing a gradient")
         stopwatch.time(task, initial, charter.seed)

@@ -129,6 +129,8 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """Likewise, of the names of all files that it read, its own caches included."""
     counts_gradients: bool = False
     """Whether the run file left the rounds' length to `init`, and so counted its steps in gradients."""
+    needed_files: tuple[str, ...] = ()
+    """The paths of the configuration files that its build read, within its code's or its working folder."""
 
     @property
     def has_rounds(self) -> bool:

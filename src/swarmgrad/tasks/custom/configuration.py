@@ -40,6 +40,7 @@ Files = tuple[tuple[str, bytes], ...]
 _READ: defaultdict[str, dict[Path, bytes]] = defaultdict(dict)
 """By the task's name. A module may be imported long before its task is built."""
 _OPENED: ContextVar[dict[str, int | None] | None] = ContextVar("opened files, with their times", default=None)
+_BUILT_FROM: defaultdict[str, set[Path]] = defaultdict(set)
 _WRITTEN: defaultdict[str, set[Path]] = defaultdict(set)
 _ELSEWHERE: defaultdict[str, set[bytes]] = defaultdict(set)
 _BUILDS: defaultdict[str, set[range]] = defaultdict(set)
@@ -72,10 +73,12 @@ def _tag(path: Path) -> bytes:
 
 
 @contextmanager
-def timing_build(task: str) -> Iterator[None]:
+def noting_build(task: str, data: Path | None) -> Iterator[None]:
     start = time_ns()
     try:
-        yield
+        with noting_files(task, data) as read:
+            yield
+        _BUILT_FROM[task].update(read)
     finally:
         _BUILDS[task].add(range(start, time_ns()))
 
@@ -187,11 +190,32 @@ class Loaded:
                     f"the task reads {min(others)}, which differs from the founder's: get their version"
                 )
 
-    def refuse_others(self, founders: Collection[bytes], home: Path | None) -> None:
-        """Of the files near its code or its working folder, a build may read only those of such names."""
+    def _places(self) -> list[Path]:
         places = list(self.folders)
         with suppress(OSError):
             places.append(Path.cwd())
+        return places
+
+    def needed(self) -> tuple[str, ...]:
+        """For the run file. A file from further away may be the machine's own, which others rightly lack."""
+        paths, places = set(), self._places()
+        for path in self._counting(_BUILT_FROM[self.task] & _READ[self.task].keys()):
+            if path.suffix != ".py" and (place := next(filter(path.is_relative_to, places), None)):
+                paths.add(path.relative_to(place).as_posix())
+        return tuple(sorted(paths))
+
+    def lacking(self, needed: Iterable[str]) -> list[str]:
+        """Those that the task has neither read nor made here."""
+        used, places = {path.name for path in (*_READ[self.task], *_WRITTEN[self.task])}, self._places()
+        return [
+            way
+            for way in needed
+            if Path(way).name not in used and not any(self._is_output(place / way) for place in places)
+        ]
+
+    def refuse_others(self, founders: Collection[bytes], home: Path | None) -> None:
+        """Of the files near its code or its working folder, a build may read only those of such names."""
+        places = self._places()
         others = [
             path
             for path in _READ[self.task]

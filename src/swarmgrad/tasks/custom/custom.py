@@ -4,6 +4,7 @@ import multiprocessing
 import sys
 from collections.abc import Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from dataclasses import replace
 from itertools import product
 from pathlib import Path
 from time import time_ns
@@ -13,7 +14,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.plugins import LIBRARIES, Plugins, helpers_in, top_of
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import HiddenState, Machine, Task
-from swarmgrad.tasks.custom.configuration import Files, Loaded, is_noting, noting_files, timing_build
+from swarmgrad.tasks.custom.configuration import Files, Loaded, is_noting, noting_build, noting_files
 from swarmgrad.tasks.custom.outside import building
 from swarmgrad.tasks.custom.times import noting_time, spans_in
 from swarmgrad.tasks.extras import missing_module
@@ -41,6 +42,10 @@ def is_script(name: str) -> bool:
 def configuration_of(name: str) -> Files:
     """The files that the task has read so far, and the modules that its digest lacks."""
     return _loaded(name, code_digest(name)).files()
+
+
+def files_needed_by(name: str) -> tuple[str, ...]:
+    return _loaded(name, code_digest(name)).needed()
 
 
 def _loaded(name: str, digest: bytes, times: Path | None = None) -> Loaded:
@@ -88,6 +93,20 @@ def hold_to_founders_files(
     for task, name in product(layers, _BATCHES + _OTHER_CALLS):
         vars(task)[name] = comparing(batch=name in _BATCHES, evaluation=name in _EVALUATIONS)(
             getattr(task, name)
+        )
+
+
+def require_founders_files(task: Task, spec: TaskSpec, machine: Machine) -> None:
+    """A build that does without a setting may differ only on rare batches, which no test of it meets."""
+    loaded = _loaded(spec.name, spec.code_digest, machine.times)
+    if not loaded.lacking(spec.needed_files):
+        return
+    # It may be a checkpoint, which only an evaluation writes.
+    task.loss(parameters := task.initial())
+    task.metrics(parameters)
+    if lacking := replace(loaded, earlier=spans_in(machine.times)).lacking(spec.needed_files):
+        raise UserError(
+            f"the founder's task was built with the file {lacking[0]!r}, which this one lacks: get theirs"
         )
 
 
@@ -165,8 +184,7 @@ def _loading(name: str, digest: bytes) -> Iterator[None]:
     with (
         building(packages_of(name, digest)),
         _without_command_line(name),
-        timing_build(name),
-        noting_files(name, script.folder if script else None),
+        noting_build(name, script.folder if script else None),
     ):
         yield
 
