@@ -559,3 +559,11 @@ A second reader accepted this as equally strict.
 
 A second reader accepted this: it is as strict on seals, and looser on when the ban comes. The swarm of `test_seals.py` supplies a ledger with two bans, but ended four steps after its newcomer was seated. That is now step 11, when one trial is still open, and its ban follows within three steps.
 The fixture now waits up to two simulated seconds for both bans. Its seed and all assertions are the same.
+
+## A lacking file, a lost folder's code, and the last instant before a break
+
+| Test | Change | Why |
+|---|---|---|
+| `test_late_settings.py`, and the last of `test_caches_on_disk.py` | The start without the file must be turned away by its name. The later starts are checked as before | Such a peer no longer trains, or gets as far as its machine's test |
+| `test_early_invitations.py` | A private address in place of loopback. A new or postdated line is now refused too | The code replaces the hour, and loopback is exempt |
+| `test_stopping_around_breaks.py` | "before exec" signals just before the handlers are removed. A signal within `execv` must end the peer by that signal, though its handler is starved | Status 0 there needed a handler, which could lose the signal. The expected failure sent it to one thread that blocked it, which no `kill` can do |

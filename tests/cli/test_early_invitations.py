@@ -1,46 +1,74 @@
-"""A key without its folder does not set out from a block at which one liar could have had the say."""
+"""A key without its folder does not set out from a block at which one liar could have had the say.
 
+No peer is started, and nothing is dialled.
+"""
+
+import re
 import time
 from argparse import ArgumentParser
-from contextlib import nullcontext
 
 import pytest
 from msgspec.structs import replace
 
 from swarmgrad.cli import enrolment, join
-from swarmgrad.cli.main import main
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.setup.invitations import read_invite
 
 
-@pytest.mark.parametrize(
-    ("has_key", "hours", "faulty", "refused"),
-    [(True, 2, 0, True), (True, 0, 0, False), (True, 2, 2, False), (False, 2, 0, False)],
-    ids=["the first invitation", "a renewed one", "one from a swarm of seven", "a newcomer"],
-)
-def test_a_lost_folder_needs_a_late_invitation(
-    tmp_path, monkeypatch, capsys, has_key, hours, faulty, refused
-):
-    """No peer is started, and nothing is dialled."""
+@pytest.fixture
+def invite(tmp_path, monkeypatch, cli):
+    """Runs the organizer's `invite`."""
 
     async def fetch_run(*_):
         return bytes(Home(organizer).run_blob().data)
 
-    organizer, member = tmp_path / "organizer", Home(tmp_path / "member")
     (file := tmp_path / "run.toml").write_text('name = "n"\nsteps = 9\n[task]\nname = "synthetic"')
-    assert main(["init", str(file), "--home", str(organizer), "--address", "127.0.0.1:1"]) == 0
-    assert main(["invite", "--home", str(organizer)]) == 0
-    invite = read_invite(capsys.readouterr().out.splitlines()[-1])
-    invite = replace(
-        invite, made_at=int(time.time()) - hours * 3600, trust=replace(invite.trust, faulty=faulty)
-    )
-    if has_key:
-        member.path.mkdir()
-        member.create_identity()
+    cli("init", file, "--home", organizer := tmp_path / "organizer", "--address", "198.51.100.1:1")
     monkeypatch.setattr(enrolment, "fetch_run", fetch_run)
     monkeypatch.setattr(enrolment, "confirm", lambda _: True)
+    return lambda *words: read_invite(cli("invite", "--home", organizer, *words))
+
+
+@pytest.fixture
+def lost(tmp_path):
+    (home := Home(tmp_path / "member")).create_identity()
+    return home
+
+
+def enrol(home, line):
     join.configure(parser := ArgumentParser())
-    with pytest.raises(UserError, match="invite --renew") if refused else nullcontext():
-        enrolment.enrol(parser.parse_args([str(invite), "--home", str(member.path)]))
-    assert member.run_file.exists() != refused
+    enrolment.enrol(parser.parse_args([str(line), "--home", str(home.path), "--temporary"]))
+    assert home.run_file.exists()
+
+
+def code_in_refusal(home, line):
+    with pytest.raises(UserError, match="invite --renew") as refusal:
+        enrol(home, line)
+    assert not home.run_file.exists()
+    return re.search(r"--code (\w+)", str(refusal.value))[1]
+
+
+@pytest.mark.parametrize("hours", [2, 0, -2], ids=["old", "new", "postdated"])
+def test_a_lost_folder_needs_a_line_from_after_its_loss(invite, lost, hours):
+    first = replace(invite(), made_at=int(time.time()) - hours * 3600)
+    code = code_in_refusal(lost, first)
+    assert code_in_refusal(lost, invite("--renew", "--code", "0" * 12)) == code
+    enrol(lost, answer := invite("--renew", first, "--code", code.upper()))
+    for path in set(lost.path.iterdir()) - {lost.key_file}:
+        path.unlink()
+    assert code_in_refusal(lost, answer) != code
+
+
+def test_a_line_from_a_swarm_of_seven_needs_no_code(invite, lost):
+    enrol(lost, replace(line := invite(), made_at=0, trust=replace(line.trust, faulty=2)))
+
+
+def test_nor_does_a_newcomer(invite, tmp_path):
+    enrol(Home(tmp_path / "newcomer"), replace(invite(), made_at=0))
+
+
+def test_a_mistyped_code_gets_no_answer_and_a_folder_that_is_behind_gives_none(invite, cli, tmp_path):
+    command, ahead = ["invite", "--home", tmp_path / "organizer"], replace(invite(), anchor=(5, bytes(32)))
+    assert "12 digits" in cli(*command, "--renew", "--code", "0" * 11, fails=True)
+    assert "catch up" in cli(*command, "--renew", ahead, "--code", "0" * 12, fails=True)

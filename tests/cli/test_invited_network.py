@@ -8,8 +8,10 @@ from msgspec.structs import replace
 
 from swarmgrad.cli import enrolment, join
 from swarmgrad.crypto.hashing import digest
+from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
+from swarmgrad.node.net.greeting import Credentials, Greeting
 from swarmgrad.node.setup.invitations import Invite
 
 
@@ -64,3 +66,11 @@ def test_an_unattended_join_calls_no_private_address_on_an_invitations_word(tmp_
     with pytest.raises(UserError):
         enrolment.enrol(parser.parse_args([str(invite), "--home", str(tmp_path / "a"), "--temporary"]))
     assert not called
+
+
+def test_that_call_carries_no_byte_that_the_inviter_chose():
+    def fixed_bytes(choice):
+        calls = [Greeting(Credentials(Identity(bytes(32)), choice), choice).output for _ in range(32)]
+        return [column[0] if len(set(column)) == 1 else None for column in zip(*calls, strict=True)]
+
+    assert fixed_bytes(bytes(32)) == fixed_bytes(b"\n" * 32)

@@ -1,6 +1,7 @@
 """Half the peers sit behind masquerading routers. Every interface lives in a namespace made here."""
 
 import os
+import re
 import secrets
 import shutil
 import subprocess
@@ -126,3 +127,28 @@ def test_peers_behind_nat_take_full_part_while_addresses_change(internet, collec
     collective.close()
     for peer in peers.values():
         assert verify(Home(peer.home)).bans == []
+
+
+def test_a_lost_folder_comes_back_with_a_line_that_answers_its_code(internet, collective):
+    def join(name, *words):
+        return collective.join(name, *words, "--temporary", prefix=internet.inside(name))
+
+    for number, name in enumerate(["organizer", "a", "b", "c"], 1):
+        internet.host(name, number)
+    collective.found("198.51.100.1:7433", min_peers=4)
+    join("organizer")
+    lines = collective.invite(3)
+    peers = [join(name, line) for name, line in zip("abc", lines, strict=True)]
+    friend, _, lost = (peer.takes_part() for peer in peers)
+    lost.advances()
+    lost.process.kill()
+    lost.wait()
+    key = (lost.home / "key").rename(collective.folder / "key")
+    shutil.rmtree(lost.home)
+    lost.home.mkdir()
+    key.rename(lost.home / "key")
+
+    refused = join("c", lines[2])
+    assert refused.wait() == 2
+    words = re.search("`swarmgrad (invite .*?)`", refused.output)[1].split()
+    join("c", collective.succeed(*words, "--home", friend.home)).takes_part().advances()

@@ -1,4 +1,4 @@
-"""From the options of `join` to a home that a peer can start from. A refusal leaves the home as it was."""
+"""From the options of `join` to a home that a peer can start from. A refusal changes none of its files."""
 
 from argparse import Namespace
 from contextlib import suppress
@@ -100,13 +100,14 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
         raise UserError("this invitation is only for watching: use `swarmgrad watch`, or ask for another")
     data = _run_file(home, invite, settings.listen)
     run = decode_run(data)
-    if invite and new and home.key_file.exists():
-        check_guides_a_lost_folder(invite, run)
     following = not new and data != home.run_blob().data
-    if invite and not _is_founder(home, run) and (invite.secret or not settings.invitation):
+    lost = new and home.key_file.exists()  # Only the ledger can tell whether this key needs a pass.
+    if invite and not _is_founder(home, run) and (invite.secret or not (settings.invitation or lost)):
         check_admission(invite, run)
     if invite:
         _check_network(invite, run)
+    if invite and lost:
+        check_guides_a_lost_folder(home, invite, run)
     _check_address(settings, run, typed=bool(arguments.address or arguments.listen))
     if not arguments.temporary and addresses.run_network(settings, run) != "machine":
         capacity.check_lasting(home.path)
@@ -131,12 +132,12 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
 
     if following:
         _follow(home, data, run, settings, arguments.at_step)
-    had_key = home.key_file.exists()
     if new:
         home.create_identity()
     home.save_settings(settings)
-    if new and had_key:
+    if lost:
         # This key may have voted from a disk that is gone. Left without a ledger, the peer allows for that.
+        home.code_file.unlink(missing_ok=True)
         home.save_run(data)
     elif new:
         settle(home, data, fresh=True)

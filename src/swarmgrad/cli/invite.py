@@ -55,6 +55,7 @@ def configure(parser: ArgumentParser) -> None:
         help="take back an unused invitation, or a sign-up key or watchers' line, whose id will do",
     )
     what.add_argument("--withdraw-unused", action="store_true", help="take back all of them")
+    parser.add_argument("--code", help="with --renew, the one that `join` gave a member who lost its folder")
     limit = between(1, 100_000)
     parser.add_argument(
         "--per-day",
@@ -69,6 +70,11 @@ def run(arguments: Namespace) -> None:
     home: Home = arguments.home
     if (arguments.per_day or arguments.uses) and not arguments.delegate:
         raise UserError("--per-day and --uses limit a sign-up key: add --delegate")
+    code = (arguments.code or "").strip().lower()
+    if code and (arguments.renew is None or not re.fullmatch(f"[0-9a-f]{{{invitations.CODE_DIGITS}}}", code)):
+        raise UserError(
+            f"give --renew, and a --code of the {invitations.CODE_DIGITS} digits that `join` printed"
+        )
     if arguments.withdraw or arguments.withdraw_unused:
         return _withdraw(home, arguments.withdraw)
     view, blank = blank_invite(home)
@@ -82,6 +88,8 @@ def run(arguments: Namespace) -> None:
         old = _read(home, view, arguments.renew)
         secrets = [old.secret]
         if not _holds_its_block(home, old):
+            if code:
+                raise UserError("this folder lacks that invitation's block: let your peer catch up first")
             blank = replace(blank, anchor=old.anchor, trust=old.trust, made_at=old.made_at)
     elif arguments.renew is not None or view.run.rules.admission == "open":
         # A pass would skip probation and work only once, and an open run's string is made to be posted.
@@ -96,7 +104,7 @@ def run(arguments: Namespace) -> None:
     else:
         secrets = _issue(home, view, arguments.count)
     for secret in secrets:
-        print(replace(blank, secret=secret))
+        print(replace(blank, secret=secret, code=code))
     return None
 
 

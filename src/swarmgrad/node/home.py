@@ -64,6 +64,11 @@ class Home:
         return self.path / "founded-from"
 
     @property
+    def code_file(self) -> Path:
+        """Random bytes, while a key that has lost its folder waits for a new line."""
+        return self.path / "code"
+
+    @property
     def packs(self) -> Path:
         return self.path / "packs"
 

@@ -729,8 +729,9 @@ class Peer:
         downloading = self.ctx.view.state.training.cast and not self.replica.stocked
         voteless = self.recovery.barred or self.ctx.me not in self.ctx.view.grid.voters
         # A leaver that stands by for me has no height that could take my entry.
-        if (self._height is None or self._departures.hurried) and (voteless or downloading):
-            current = self._is_abreast() and self._chain.anchored and self._is_supplied()
+        unheard = (self._height is None or self._departures.hurried) and (voteless or downloading)
+        if unheard and self._chain.anchored:  # An earlier block may not list me yet.
+            current = self._is_abreast() and self._is_supplied()
             self._mempool.knock(ready=current and not self._reachability.checking)
 
     def _is_supplied(self) -> bool:

@@ -19,8 +19,10 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.home import Home
 from swarmgrad.node.net.addresses import run_network
 from swarmgrad.node.settings import Contact, Network, Pass, Settings
+from swarmgrad.node.storage.files import write_durably
 from swarmgrad.protocol.rules.membership.admission import is_granted
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.trust import trust_in
@@ -34,8 +36,7 @@ FORMAT = 1
 SIGN_UP_PREFIX = "swarmgrad-secret"
 MAX_CONTACTS = 4
 _CHECKSUM_BYTES = 5
-FRESH_SECONDS = 3600
-"""Long enough to ask for an invitation and use it."""
+CODE_DIGITS = 12
 T = TypeVar("T")
 
 
@@ -62,6 +63,8 @@ class Invite(Struct, frozen=True, array_like=True):
     """The roll of the inviter's last base, whose votes prove a later state once that block is pruned."""
     made_at: Count = 0
     """In seconds since 1970."""
+    code: str = ""
+    """That of the lost folder which asked for this line."""
 
     @property
     def entry_pass(self) -> Pass | None:
@@ -136,15 +139,21 @@ def new_sign_up_key(inviter: Identity, blank: Invite, per_day: int, uses: int, i
     return SignUpKey(seed, replace(terms, grant=inviter.sign(Domain(blank.run_id).delegation(terms))), blank)
 
 
-def check_guides_a_lost_folder(invite: Invite, run: Run) -> None:
-    """Its block is all that such a peer knows. If one liar had the say there, it can sign any sequel."""
+def check_guides_a_lost_folder(home: Home, invite: Invite, run: Run) -> None:
+    """Its block is all that such a peer knows. If one liar had the say there, it can sign any sequel.
+
+    So the line must bear a code that was drawn after the loss. A run on one machine has no strangers.
+    """
     known = invite.trust and (invite.trust.later or invite.trust)
-    guarded = not run.rules.hostile_percent or (known and known.faulty)
-    if not guarded and time.time() > invite.made_at + FRESH_SECONDS:
+    if not run.rules.hostile_percent or (known and known.faulty) or invite.network == "machine":
+        return
+    if not home.code_file.exists():
+        write_durably(home.code_file, secrets.token_bytes(32))
+    if invite.code != (code := derive("code", home.code_file.read_bytes()).hex()[:CODE_DIGITS]):
         raise UserError(
             "this key may have voted before, and its invitation dates from when one member could sign a "
-            "ledger alone: ask a member whom you trust for the line that `swarmgrad invite --renew` prints. "
-            "If the key has never joined this run, have them renew your invitation"
+            f"ledger alone: ask a member whom you trust to run `swarmgrad invite --renew --code {code}`, "
+            "and join with that line. If the key has never joined, they put your invitation after --renew"
         )
 
 
