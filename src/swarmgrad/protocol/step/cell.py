@@ -394,17 +394,6 @@ class Cell:
         for owner in self._owned.values():
             owner.close()
 
-    @property
-    def _has_a_sample(self) -> bool:
-        """A quarter of the parts. Before I have timed a gradient, a quick few's own inputs are no sample."""
-        stage, columns = self.stage, self.columns.values()
-        if 4 * sum(len(column.ready) for column in columns) <= stage.view.parts * len(columns):
-            return False
-        if self._intake or stage.ctx.gradient_seconds:
-            return True
-        inputs = sum(len(held.tile.inputs) for column in self._tiled.values() for held in column.ready_tiles)
-        return 4 * inputs > len(stage.grid.place) * len(columns)
-
     def review(self) -> None:
         stage, columns = self.stage, self.columns.values()
         if not stage.training:
@@ -429,7 +418,7 @@ class Cell:
             if not self._report_timed:
                 self._report_timed = True
                 stage.time("report", min(stage.elapsed, stage.ctx.step_seconds))
-        if not self._sampled and self._has_a_sample:
+        if not self._sampled and 4 * sum(len(c.ready) for c in columns) > stage.view.parts * len(columns):
             # Half of the tiles may never come, and these show better than any guess how long one takes.
             self._sampled = True
             self._arm_fallback(0)
