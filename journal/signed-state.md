@@ -1,6 +1,6 @@
 # The signed state
 
-Seals and parts 1 to 4 are built. Parts 5 and 6 were built with [some changes](amendments.md). Part 7 is still a design.
+Seals and parts 1 to 4 and 7 are built. Parts 5 and 6 were built with [some changes](amendments.md).
 
 ## The problem
 
@@ -123,11 +123,13 @@ The first test should change one constant. A change of the arithmetic needs no m
 
 ## 7. A successor inherits the state
 
-`Origin` still copies fields by hand, and has gained credit, marks and convictions. To inherit by default needs heights that go on across runs: most fields hold one,
-and a mark that kept its old height would excuse every offence until the new ledger had reached it.
+`Origin` copied nine fields of the state by hand, and had forgotten seven: a liar's count of suspensions and vetoes began again, and so did lapses, silences, waivers, growths and lost turns.
+It now holds one table, by the names of the state's fields. A field is inherited unless `rules/membership/inheritance` lists it as a ledger's own, and a follower compares the same table with the one that it would have made.
 
-`Origin` shrinks to the earlier run's id, its lineage, and the digest of the state after the block of its last step, which that block's seal vouches for. The state travels with the first checkpoint.
-`genesis` is `upgrade`, and then one function that resets what belongs to a ledger: heights, the beacon, open cases, debts and carries. A new field is then inherited unless somebody decides otherwise.
+| Choice | Chosen | What lost, and why |
+|---|---|---|
+| What travels | the inherited fields | the sealed state with its block, which a follower far behind could check too. But every newcomer fetches the run file, and at 1,800 members that state has 9 MB, nearly all of it hands that are dealt anew |
+| Running terms | they end, and their counts stay | letting tries go on across runs: a founder could then suspend any accuser, and a successor is the cure for a task that got honest members suspended |
+| Counts | at most 1,000 | as given: one rule shifts by a count of waivers, so a founder could fill its followers' memory |
 
-Two things stay in the run file: the members whom `--without` removes, and the members and bans of the empty blocks after that step. Add the first voters there, and the checker loses its one formula.
-A follower compares one digest with its own block's seal. A peer must store the state of its last step as it stops, and after a crash it replays to it from the last base, with the release that wrote the folder.
+These rivals were rejected on paper.

@@ -189,7 +189,7 @@ def test_a_follower_is_told_if_few_members_will_decide(pair):
     run = decode_run(pair.successor(pair.organizer))
     follow(
         pair.member,
-        replace(run, origin=replace(run.origin, probation=((1, 3),))).encode(),
+        replace(run, origin=replace(run.origin, state={"probation": {1: 3}})).encode(),
         (told := []).extend,
     )
     assert "only 1 of its 2 members decide until then: you must trust them" in told

@@ -182,7 +182,9 @@ def test_a_follower_is_shown_what_a_migration_should_not_have_changed(released):
     assert "another organizer" in told(replace(run, inviter=bytes(32)))
     assert "becomes 'other:task'" in told(replace(run, task=replace(run.task, name="other:task")))
     assert "1 members whom" in told(replace(run, founders=(*run.founders, run.founders[0])))
-    assert "does not wait for peer 2" in told(replace(run, origin=replace(run.origin, probation=((2, 3),))))
+    assert "does not wait for peer 2" in told(
+        replace(run, origin=replace(run.origin, state={"probation": {2: 3}}))
+    )
     assert contents(home.path) == before
 
 

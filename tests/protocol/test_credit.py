@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.succession.changes import changed_credit
+from swarmgrad.node.succession.changes import changed_records
 from swarmgrad.node.succession.continuation import _origin
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts.debts import Lane, Source
@@ -108,6 +108,8 @@ def test_a_successor_keeps_tokens_and_teams_and_a_follower_is_told_of_forged_cre
     new = ledger.genesis(after := replace(after, origin=origin), bytes(32), FakeVerifier()).state
     assert earned(new) == [[amount / 2 for amount in each] for each in earned(old)] == [[2] * 3] * 2
     assert (new.membership.names, new.membership.teams) == ({2: "Ada"}, {2: "Owls"})
-    assert not list(changed_credit(before, after, old.training))
-    forged = replace(after, origin=replace(origin, checked=origin.checked[:16]))
-    assert "peer 2" in next(changed_credit(before, forged, old.training))
+    assert not list(changed_records(before, after, old))
+    forged = replace(
+        after, origin=replace(origin, state=origin.state | {"checked": origin.state["checked"][:16]})
+    )
+    assert "peer 2" in next(changed_records(before, forged, old))

@@ -4,11 +4,15 @@ from collections.abc import Iterator
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.plugins import helpers_in
-from swarmgrad.protocol.rules.state.state import Training, Trials
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.membership.inheritance import bequest, inherited
+from swarmgrad.protocol.rules.state.state import State, Suspension
 from swarmgrad.protocol.rules.training import credit
-from swarmgrad.protocol.types.run import Run, TaskSpec, name_peers
+from swarmgrad.protocol.types.run import Run, name_peers
 
 _LOOSENESS = {
     "radius_floor": "the least clipping radius",
@@ -62,32 +66,44 @@ def changed_settings(old: Run, new: Run) -> Iterator[str]:
         yield "it has another organizer"
 
 
-def changed_marks(new: Run, own: Trials) -> Iterator[str]:
-    if origin := new.origin:
-        convicted = {peer for peer, _ in own.convicted.items() ^ set(origin.convicted)}
-        if peers := convicted | (own.marks.keys() ^ set(origin.marked)):
-            yield f"its record of convictions differs from this peer's for {name_peers(peers)}"
+def _first_state(run: Run) -> State:
+    try:
+        return ledger.first_state(run, b"")
+    except Invalid as error:
+        raise UserError(f"{error}: do not follow it") from error
 
 
-def inherited_credit(old: TaskSpec, new: TaskSpec, training: Training) -> list[bytes]:
-    """For training and for checking. It counts batches, which a successor may give another size."""
-    factor = old.batch_tokens / new.batch_tokens if old.batch_tokens and new.batch_tokens else 1
-    return [credit.scaled(earned, factor) for earned in (training.credit, training.checked)]
+def _entries(record: dict[Any, Any]) -> set[tuple[Any, ...]]:
+    """Each begins with its member. Suspensions go by role, and their ages by where a ledger stops."""
+    roles = {role: each for role, each in record.items() if isinstance(role, str)} or {"": record}
+    return {
+        (peer, role, value.count if isinstance(value, Suspension) else value)
+        for role, each in roles.items()
+        for peer, value in each.items()
+    }
 
 
-def changed_credit(old: Run, new: Run, own: Training) -> Iterator[str]:
-    """A member that is behind knows only that training never loses credit."""
-    if (origin := new.origin) and own.step <= new.start:
-        size = max(len(new.founders), len(own.credit) // 8, len(own.checked) // 8)
-        trained, checked = (credit.batches(each, size) for each in inherited_credit(old.task, new.task, own))
-        given = [
-            credit.batches(credit.inherited(each, size), size) for each in (origin.credit, origin.checked)
-        ]
-        differs = (
-            (given[0] != trained) | (given[1] != checked) if own.step == new.start else given[0] < trained
+def changed_records(old: Run, new: Run, own: State) -> Iterator[str]:
+    """How the successor differs from one that this peer would have founded."""
+    if not new.origin:
+        return
+    left = bequest(old, own, new.task, new.seed, new.start)
+    mine, given = _first_state(replace(new, origin=replace(new.origin, state=left))), _first_state(new)
+    by_member = [name for name, value in inherited(given).items() if isinstance(value, dict)]
+    for name in by_member:
+        ours, theirs = (_entries(inherited(each)[name]) for each in (mine, given))
+        if peers := {entry[0] for entry in ours ^ theirs}:
+            yield f"its record `{name}` differs from this peer's for {name_peers(peers)}"
+    if own.training.step <= new.start:
+        (trained, checked), stated = (
+            [credit.batches(earned, len(new.founders)) for earned in (each.credit, each.checked)]
+            for each in (mine.training, given.training)
         )
-        if peers := differs.nonzero()[0].tolist():
-            yield f"its credit differs from this peer's ledger for {name_peers(peers)}"
+        # A member that is behind knows only that training never loses credit.
+        level = own.training.step == new.start
+        differs = (stated[0] != trained) | (stated[1] != checked) if level else stated[0] < trained
+        if members := differs.nonzero()[0].tolist():
+            yield f"its credit differs from this peer's ledger for {name_peers(members)}"
 
 
 def changed_roll(new: Run, members: int, banned: int) -> Iterator[str]:
@@ -96,7 +112,8 @@ def changed_roll(new: Run, members: int, banned: int) -> Iterator[str]:
         yield f"it has {len(new.founders) - members} members whom this peer has not seen join"
     if new.origin and len(new.origin.banned) > banned:
         yield f"it bans {len(new.origin.banned) - banned} members whom this peer has not seen banned"
-    if new.origin and (off_roll := {*new.origin.former, *dict(new.origin.probation)} - {*new.origin.banned}):
+    untried = _first_state(new).membership.probation
+    if new.origin and (off_roll := {*new.origin.former, *untried} - {*new.origin.banned}):
         yield f"it does not wait for {name_peers(off_roll)}, who may come back"
         if 2 * (left := len(new.founders) - len({*off_roll, *new.origin.banned})) <= len(new.founders):
             yield f"only {left} of its {len(new.founders)} members decide until then: you must trust them"

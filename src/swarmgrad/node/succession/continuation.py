@@ -19,20 +19,14 @@ from swarmgrad.node.storage.files import write_durably
 from swarmgrad.node.storage.rescue import rescue_if_damaged
 from swarmgrad.node.storage.shelf import Shelf, is_right
 from swarmgrad.node.storage.store import DATABASE
-from swarmgrad.node.succession.changes import (
-    changed_credit,
-    changed_marks,
-    changed_roll,
-    changed_settings,
-    inherited_credit,
-    starting_point,
-)
+from swarmgrad.node.succession.changes import changed_records, changed_roll, changed_settings, starting_point
 from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, predecessor
 from swarmgrad.node.succession.last_steps import catch_up
 from swarmgrad.node.succession.passes import inherit_register, passes_of
 from swarmgrad.node.succession.room import make_room
 from swarmgrad.node.succession.swap import earlier, share_shards, swap
-from swarmgrad.protocol.rules.state import batches, roll
+from swarmgrad.protocol.rules.membership.inheritance import bequest
+from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.types.run import Origin, PeerId, Run, decode_run
 from swarmgrad.tasks.base import Task, Vector
@@ -142,8 +136,8 @@ def _origin(
         - former
         - {me}
     )
-    same = run.keeps_data(charter.task, charter.seed)
-    trained, checked = inherited_credit(run.task, charter.task, state.training)
+    state = state.draft()
+    state.membership.probation.pop(me, None)
     return Origin(
         reader.run_id,
         step,
@@ -154,18 +148,10 @@ def _origin(
             )
         ),
         former=tuple(sorted(former - state.membership.banned)),
-        dealt=state.training.dealt if same else 0,
-        unused=batches.unused(state) if same else b"",
-        data_since=run.data_since if same else step,
-        probation=tuple(sorted(item for item in state.membership.probation.items() if item[0] != me)),
+        data_since=run.data_since if run.keeps_data(charter.task, charter.seed) else step,
         ancestors=tuple(run.origin.lineage.items()) if run.origin else (),
         admitted=run.admitted + len(state.membership.invitations),
-        credit=trained,
-        checked=checked,
-        names=tuple(sorted(state.membership.names.items())),
-        teams=tuple(sorted(state.membership.teams.items())),
-        marked=tuple(sorted(state.trials.marks)),
-        convicted=tuple(sorted(state.trials.convicted.items())),
+        state=bequest(run, state, charter.task, charter.seed, step),
     )
 
 
@@ -244,8 +230,7 @@ def follow(
     )
     told = [starting_point(run, checked=bool(model)), *changed_settings(reader.run, run)]
     told += changed_roll(run, len(state.membership.members), len(state.membership.banned))
-    told += changed_marks(run, state.trials)
-    told += changed_credit(reader.run, run, state.training)
+    told += changed_records(view.run, run, state)
     told += given_up(left_at, saved)
     if is_source := home.run().is_source(home.identity().key):
         told.append("this peer's copy of all the earlier data may be pruned once the new run has trained")

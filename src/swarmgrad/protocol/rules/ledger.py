@@ -9,7 +9,7 @@ from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import amending, revisions
-from swarmgrad.protocol.rules.membership import admission, membership, resting, shortage
+from swarmgrad.protocol.rules.membership import admission, inheritance, membership, resting, shortage
 from swarmgrad.protocol.rules.parts import forfeits, radius
 from swarmgrad.protocol.rules.parts.carries import Carries
 from swarmgrad.protocol.rules.parts.debts import LANES, Lane
@@ -21,7 +21,6 @@ from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import (
     Allowance,
     LedgerEvent,
-    Mark,
     Membership,
     Revision,
     State,
@@ -81,7 +80,10 @@ class WrongSeal(Invalid):
 
 
 def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
-    run = run.founded
+    return View(run.founded, Domain(run_id), verifier, first_state(run.founded, run_id))
+
+
+def first_state(run: Run, run_id: bytes) -> State:
     origin = run.origin or Origin(b"", 0, (), ())
     beacon = derive("genesis", run_id)
     founders, rules = len(run.founders), run.rules
@@ -95,19 +97,12 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
             step=run.start,
             hashed_step=run.start - 1,
             checkpoint=(run.start, run.checkpoint),
-            credit=credit.inherited(origin.credit, founders),
-            checked=credit.inherited(origin.checked, founders),
-            dealt=origin.dealt,
-            returned=batches.inherited(run, origin.unused),
         ),
         membership=Membership(
             members=list(run.founders),
             seen=[0] * founders,
-            names={peer: name for peer, name in origin.names if 0 <= peer < founders},
-            teams={peer: team for peer, team in origin.teams if 0 <= peer < founders},
             away={*origin.absent, *origin.former},
             banned=set(origin.banned),
-            probation=dict(origin.probation),
             away_since={peer: -rank for rank, peer in enumerate(origin.absent)},
             issued_invitations=invited,
             unused_invitations=max([invited, *(min(old.unused, run.invitations) for old in run.passes[:1])]),
@@ -115,15 +110,13 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
             delegates={key: Allowance(used) for passes in run.passes[:1] for key, used in passes.signed_up},
             layout=Layout((), (), 1, 0, 0),
         ),
-        trials=Trials(
-            marks={peer: Mark(0, run.start) for peer in origin.marked if 0 <= peer < founders},
-            convicted={p: when for p, when in origin.convicted if 0 <= p < founders and when[0] <= run.start},
-        ),
+        trials=Trials(),
         revision=Revision(number=run.revision, applied=run.revision),
     )
+    inheritance.inherit(run, state)
     state.membership.layout = membership.first_layout(run, state)
     batches.deal(run, state)
-    return View(run, Domain(run_id), verifier, state)
+    return state
 
 
 def checkpoint_is_due(run: Run, step: int) -> bool:

@@ -240,30 +240,16 @@ class Origin(Struct, frozen=True, forbid_unknown_fields=True):
     """Members who had no seat at that step, the latest to leave first. They get one when they come back."""
     former: tuple[PeerId, ...] = ()
     """Members who are off the roll, so that nobody waits for them. They too may come back."""
-    dealt: int = 0
-    """How many shards of the same data it dealt, so that this run goes on with the next."""
-    unused: bytes = b""
-    """The batches of those shards that no step used, packed by `batches.unused`."""
     data_since: int = 0
     """The step after which that data began."""
-    probation: tuple[tuple[PeerId, int], ...] = ()
-    """Those of `former` who were on probation, with the confirmed gradients that each still needs."""
     ancestors: tuple[tuple[bytes, int], ...] = ()
     """The runs before the earlier one, newest first, each with the last of its steps that was kept."""
     admitted: Annotated[int, Meta(ge=0)] = 0
     """How many invitations were used in all those runs."""
-    credit: bytes = b""
-    """Each member's work in them."""
-    marked: tuple[PeerId, ...] = ()
-    """Members whose next conviction is a ban."""
-    convicted: tuple[tuple[PeerId, tuple[int, int, int]], ...] = ()
-    """As in the ledger's state, where it limits the bans for a task that fails honest members."""
-    checked: bytes = b""
-    """Like `credit`, for checks."""
-    names: tuple[tuple[PeerId, Name], ...] = ()
-    teams: tuple[tuple[PeerId, Name], ...] = ()
     passes: Annotated[tuple[Passes, ...], Meta(max_length=HONOURED_RUNS)] = ()
     """Newest first."""
+    state: dict[str, Any] = {}
+    """What is inherited of the ledger's last state, by the names of its fields."""
 
     @property
     def lineage(self) -> dict[bytes, int]:
@@ -361,8 +347,14 @@ class _Versioned(Struct):
     inviter: bytes = b""
 
 
+class _Lineage(Struct):
+    run_id: bytes
+    step: int
+    ancestors: tuple[tuple[bytes, int], ...] = ()
+
+
 class _Descended(Struct):
-    origin: Origin | None = None
+    origin: _Lineage | None = None
 
 
 def _decode(data: bytes, kind: type[T]) -> T:
@@ -382,8 +374,9 @@ def inviter_of(data: bytes) -> bytes:
 
 
 def origin_of(data: bytes) -> Origin | None:
-    """Of a run of any format."""
-    return _decode(data, _Descended).origin
+    """Only the lineage, of a run of any format."""
+    found = _decode(data, _Descended).origin
+    return Origin(found.run_id, found.step, (), (), ancestors=found.ancestors) if found else None
 
 
 def decode_run(data: bytes) -> Run:

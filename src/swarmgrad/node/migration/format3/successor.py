@@ -208,10 +208,9 @@ def _found(old: Folder, charter: Charter, state: State, shards: Path) -> Run:
     untried = absent.intersection(ledger.probation)
     banned, former = (tuple(map(PeerId, sorted(peers))) for peers in (ledger.banned, untried))
     away = tuple(map(PeerId, latest_first(absent - untried, ledger.last_seated, ())))
-    probation = tuple((peer, ledger.probation[peer]) for peer in former)
+    probation = {peer: ledger.probation[peer] for peer in former}
     trained, checked = ledger.tally.packed(len(ledger.members), old.run.task.get("local_steps", 1))
-    origin = Origin(
-        ledger.run_id, state.step, banned, away, former, probation=probation, credit=trained, checked=checked
-    )
+    kept = {"probation": probation, "credit": trained, "checked": checked}
+    origin = Origin(ledger.run_id, state.step, banned, away, former, state=kept)
     inheritance = Inheritance(origin, state.parameters, [state.moments], old.run.inviter, by_each_member=True)
     return found(charter, shards, _members(ledger), inheritance)[0]

@@ -26,7 +26,7 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.pieces import Shape
 from swarmgrad.protocol.types.blocks import Block
-from swarmgrad.protocol.types.run import Rules, Run
+from swarmgrad.protocol.types.run import Origin, Rules, Run
 from swarmgrad.tasks.base import Task
 
 
@@ -54,13 +54,16 @@ class _History(History):
 
 
 def _todays_run(data: bytes) -> Run:
-    """Today's run file has lost some rules and the tolerance. Its new fields have defaults."""
+    """Today's run file has lost the tolerance and some other fields. Its new ones have defaults."""
     fields = decode(data, dict[str, Raw])
-    rules = decode(bytes(fields.get("rules", b"")), dict[str, Raw])
-    kept = {name: value for name, value in rules.items() if name in Rules.__struct_fields__}
+    kept = {
+        part: {name: value for name, value in old.items() if name in kind.__struct_fields__}
+        for part, kind in (("rules", Rules), ("origin", Origin))
+        if part in fields and (old := decode(bytes(fields[part]), dict[str, Raw] | None))
+    }
     measured = decode(bytes(fields.get("calibration", b"")), dict[str, Raw])
     plain = decode(bytes(measured.pop("suspend_gap", b"")), float) > 0
-    run: Run = decode(msgpack.encode({**fields, "rules": kept, "calibration": measured}), Run)
+    run: Run = decode(msgpack.encode({**fields, **kept, "calibration": measured}), Run)
     return replace(run, task=replace(run.task, arithmetic="plain")) if plain else run
 
 

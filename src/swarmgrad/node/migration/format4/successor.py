@@ -145,13 +145,12 @@ class Format4(OldRun):
         banned, former = (tuple(map(PeerId, sorted(peers))) for peers in groups)
         absent = tuple(map(PeerId, roll.latest_first(on_roll - present, last.away_since, last.voters)))
         unused = batches.pack([last.returned, hands.kept(last), *last.hands.values()])
-        probation = tuple((PeerId(peer), audits) for peer, audits in sorted(state.probation.items()))
         ancestors = tuple(earlier.lineage.items()) if (earlier := self._old.run.origin) else ()
         trained, checked = self._old.tally.packed(len(state.members), self._old.run.task.local_steps)
+        kept = {"probation": dict(sorted(state.probation.items())), "credit": trained, "checked": checked}
         return Origin(
-            self._old.run_id, step, banned, absent, former, last.dealt, unused,
-            self._old.run.data_since, probation, ancestors, self._admitted(), trained, checked=checked,
-            passes=self._passes(),
+            self._old.run_id, step, banned, absent, former, self._old.run.data_since, ancestors,
+            self._admitted(), self._passes(), kept | {"dealt": last.dealt, "returned": unused},
         )  # fmt: skip
 
     def _calibration(self, model: Model) -> Calibration:

@@ -17,7 +17,7 @@ from swarmgrad.protocol.rules.parts.speeds import Speeds
 from swarmgrad.protocol.types.amendments import Edition, Motion
 from swarmgrad.protocol.types.blocks import Finding, Signed, encode
 from swarmgrad.protocol.types.canonical import ORDERED
-from swarmgrad.protocol.types.run import FULL_EFFORT, Member, PeerId
+from swarmgrad.protocol.types.run import FULL_EFFORT, Member, Name, PeerId
 from swarmgrad.protocol.types.statements import Charge
 
 Role = Literal["contributor", "author", "accuser", "probationer"]
@@ -157,9 +157,9 @@ class Membership(_Part, kw_only=True):
     announced: dict[PeerId, int] = {}
     offering: set[PeerId] = set()
     """Members that offer to own tiles although they may have no address."""
-    names: dict[PeerId, str] = {}
+    names: dict[PeerId, Name] = {}
     """What members have chosen to be called."""
-    teams: dict[PeerId, str] = {}
+    teams: dict[PeerId, Name] = {}
     away: set[PeerId] = set()
     """Members that have given up their seats or lost them."""
     away_since: dict[PeerId, int] = {}
