@@ -567,3 +567,9 @@ The fixture now waits up to two simulated seconds for both bans. Its seed and al
 | `test_late_settings.py`, and the last of `test_caches_on_disk.py` | The start without the file must be turned away by its name. The later starts are checked as before | Such a peer no longer trains, or gets as far as its machine's test |
 | `test_early_invitations.py` | A private address in place of loopback. A new or postdated line is now refused too | The code replaces the hour, and loopback is exempt |
 | `test_stopping_around_breaks.py` | "before exec" signals just before the handlers are removed. A signal within `execv` must end the peer by that signal, though its handler is starved | Status 0 there needed a handler, which could lose the signal. The expected failure sent it to one thread that blocked it, which no `kill` can do |
+
+## Quick peers at the first step
+
+| Test | Change | Why |
+|---|---|---|
+| `test_delays.py`: a few quick peers | An expected failure that forbade a redraw is now a passing test: they may cost the first step half a gradient, on average over four seeds | [The redraw costs no time](bugs/first-step-redraws.md), and avoiding it made the worst case slower |

@@ -5,13 +5,10 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 
 ## Open
 
-- [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
 - [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)
-- [A few quick peers can make a run begin with a redraw](first-step-redraws.md)
 - [Under a flood, a long step took four times as long](flood-prolongs-a-long-step.md)
 - [Floods delayed restarts and trials, and a neighbour can still take much of a processor](floods-delay-restarts.md)
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
-- [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
 - [Where few train, attackers can supply most of a step's inputs](hostile-trainers-are-most-of-a-step.md)
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)
 - [Members who come and go within minutes take the quorum with them](quick-turnover-loses-the-quorum.md)
@@ -27,8 +24,10 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 
 - [An honest checker that is late twice is out for 128 steps](late-checker-is-out-for-long.md)
 - [`leave` could answer while the peer's own request to join was pending](leave-overtakes-a-request-to-join.md)
+- [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
 - [Liars in a large model in float64 are not banned, and could veto steps without end](acquitted-liars-veto-steps.md)
 - [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
+- [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
 - [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)

@@ -183,3 +183,9 @@ def test_so_may_that_of_a_local_swarm(collective, monkeypatch):
     collective.environment["MOVE"] = "1"
     collective.succeed("local", "--task", "moving:make", "--peers", 2, "--steps", 2)
     assert list(collective.folder.glob("runs/*/report.json"))
+
+
+def test_the_log_names_the_signal_on_which_a_peer_left(collective):
+    collective.found()
+    (peer := collective.join("organizer")).takes_part().leave(signal.SIGTERM)
+    assert [event["signal"] for event in peer.events("signalled")] == ["SIGTERM"]

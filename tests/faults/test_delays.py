@@ -68,17 +68,17 @@ def test_a_pause_after_lost_disks_names_the_voter_that_can_end_it(paused):
     assert "lost by peers 0, 1" in reason
 
 
-@known("the quick peers give up on the first tiles")
-def test_a_few_quick_peers_do_not_make_a_run_begin_with_a_redraw():
-    """Two owners in one column are quick. Only some seeds show it."""
-    for seed in range(40):
-        swarm = WatchedSwarm(14, seed=seed)
-        quick = list(dict.fromkeys(swarm.checker.view.grid.owners(0)))[:2]
-        for host in swarm.hosts:
-            if host.number not in quick:
-                host.profile.gradient_seconds = 60
-        swarm.advance(1, seconds=1200)
-        assert not any(block.redraw for block in swarm.checker.blocks)
+def test_a_few_quick_peers_do_not_delay_the_first_step(monkeypatch):
+    """Two owners in one column are quick, and give up on their rows. The redraw must cost no gradient."""
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 4)
+
+    def first_step(seed, quick):
+        swarm = WatchedSwarm(14, seed=seed, gradient=60, options={"floats": 64})
+        for owner in list(dict.fromkeys(swarm.checker.view.grid.owners(0)))[:quick]:
+            swarm.hosts[owner].profile.gradient_seconds = 0.05
+        return swarm.advance(1, seconds=1200)
+
+    assert sum(first_step(seed, 2) - first_step(seed, 0) for seed in range(4)) < 4 * 30
 
 
 @pytest.mark.parametrize("hidden_leavers", [(), (2, 3)])

@@ -111,10 +111,15 @@ def take_part(arguments: Namespace) -> NoReturn:
             )
         )
         narrator.ctx = steward.shell.peer.ctx
+
+        def obey(number: signal.Signals) -> None:
+            steward.shell.note("signalled", signal=number.name)
+            steward.ask_to_leave() if number == signal.SIGHUP else steward.interrupt()
+
         for number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(number, steward.interrupt)
+            asyncio.get_running_loop().add_signal_handler(number, obey, number)
         if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:
-            asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, steward.ask_to_leave)
+            asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, obey, signal.SIGHUP)
         await steward.run()
         interrupted = steward.interrupted
         if not steward.left_for_a_break:
