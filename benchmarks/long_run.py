@@ -33,10 +33,11 @@ def run(*words: object) -> str:
 class Member:
     def __init__(self, folder: Path, *options: object) -> None:
         self.home, self.last = Home(folder), dict[str, Event]()
-        self._tail = Tail(self.home.events_file)
         self.start(*options)
 
     def start(self, *options: object) -> None:
+        # A log that has rotated twice unread may have its old inode again, and the old tail would skip lines.
+        self._tail = Tail(self.home.events_file)
         self.read()
         self.last, self._started = {}, time.time()
         line = command("join", *options, "--home", self.home.path)

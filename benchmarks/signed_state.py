@@ -1,10 +1,12 @@
 """What it costs to sign the ledger's state, and how long the chain of its voters grows.
 
     python benchmarks/signed_state.py state --peers 100 1000 1800
+    python benchmarks/signed_state.py sizes --peers 100 300
     python benchmarks/signed_state.py chain
 
 `state` applies the real rules to made-up steps, since the simulator would take hours at these sizes.
 Its sizes are a block's and a state's in kB, and the MB that `join` sets aside for the ledger and the log.
+Those steps have no roots or pledges. `sizes` gives the true bytes of a few simulated steps.
 """
 
 import argparse
@@ -19,7 +21,8 @@ from msgspec.structs import replace
 
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
-from swarmgrad.node.setup.ledger_size import most_bytes
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.setup.ledger_size import most_bytes, state_bytes, step_bytes
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts import radius, speeds
 from swarmgrad.protocol.rules.parts.grid import fewest_voters, most_hostile, quorum, tolerated
@@ -27,7 +30,7 @@ from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Certificate, Outcome, SliceResult, Work
+from swarmgrad.protocol.types.blocks import Block, Certificate, Outcome, Roots, SliceResult, Work, encode
 from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.run import Dataset
 from swarmgrad.protocol.types.signing import member_of
@@ -51,7 +54,7 @@ def next_step(view: View, chance: random.Random, missing: float) -> Block:
         slices.append(result)
     parent = Certificate(0, bitmap.pack(grid.voters), noise(48)) if state.height else None
     checkpoint = noise(32) if ledger.checkpoint_is_due(view.run, state.training.step) else None
-    work = Work(view.radii, tuple(slices), ())
+    work = Work(view.radii, tuple(slices), Roots())
     return Block(
         view.height,
         0,
@@ -98,6 +101,19 @@ def measure_state(peers: int, missing: float, *, data: bool) -> None:
     print("", peers, f"{missing:.0%}", "yes" if data else "no", *sizes, *times, parts, "", sep=" | ")
 
 
+def measure_sizes(peers: int, steps: int, *, few_train: bool) -> None:
+    swarm = WatchedSwarm(
+        peers, delay=0.02, gradient=2, options={"floats": 64}, rules={"few_train": few_train}
+    )
+    foretold = step_bytes(swarm.run, peers), state_bytes(swarm.run, peers)
+    print(f"{peers} members, few_train={few_train}: `join` allows {foretold[0]:,} and {foretold[1]:,} bytes")
+    for _ in range(steps):
+        known = len(swarm.checker.blocks)
+        swarm.advance(1, seconds=900)
+        blocks = " + ".join(f"{len(encode(block)):,}" for block in swarm.checker.blocks[known:])
+        print(f"  blocks {blocks}, state {len(canonical(swarm.checker.view.state)):,}", flush=True)
+
+
 def measure_chain(peers: int, awake: float, turnover: float) -> None:
     """Each member is `awake` for a share of its day, and so large a share is replaced each day."""
     chance, hostile = np.random.default_rng(0), most_hostile(peers)
@@ -127,13 +143,17 @@ def measure_chain(peers: int, awake: float, turnover: float) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("what", choices=["state", "chain"])
+    parser.add_argument("what", choices=["state", "sizes", "chain"])
+    parser.add_argument("--few-train", action="store_true")
+    parser.add_argument("--steps", type=int, default=4)
     parser.add_argument("--peers", type=int, nargs="+", default=[100, 1000, 1800])
     arguments = parser.parse_args()
     for peers in arguments.peers:
         if arguments.what == "state":
             for missing, data in (0, False), (0.05, False), (0.05, True):
                 measure_state(peers, missing, data=data)
+        elif arguments.what == "sizes":
+            measure_sizes(peers, arguments.steps, few_train=arguments.few_train)
         else:
             for awake, turnover in (1, 0.02), (0.6, 0.02), (0.6, 0.2):
                 measure_chain(peers, awake, turnover)

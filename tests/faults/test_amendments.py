@@ -282,7 +282,7 @@ def test_each_gradient_is_of_the_data_of_its_step(streaming):
     engine, later = swarm.hosts[0].engine, {}
     for view, work in simulated_records(swarm).works():
         model = engine.history.model_at(view.state.training.step)
-        for peer, root in confirmations.unpack(work.roots).items():
+        for peer, root in confirmations.of_step(view, work).items():
             spec = gradients.due(view, peer, model.state_hash())
             true = tasks[spec.step > 15].contribution(
                 model.parameters, spec.batch_seed, spec.effort, spec.step

@@ -6,7 +6,6 @@ import pytest
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.last_digits import COARSEST_GRAIN
-from swarmgrad.protocol.types import bitmap
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 
 FLOATS = 4096
@@ -35,7 +34,7 @@ def swarm_with(monkeypatch):
 def counted(skirmish, peer):
     """The steps that have confirmed its gradient."""
     steps = (block for block in skirmish.checker.blocks if block.work)
-    return {block.step for block in steps if bitmap.contains(block.work.roots.authors, peer)}
+    return {block.step for block in steps if peer in block.work.confirmed}
 
 
 def events(skirmish):

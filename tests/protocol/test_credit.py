@@ -34,7 +34,7 @@ def test_checks_earn_as_much_as_the_gradients_that_they_repeat(length):
     swarm = WatchedSwarm(14, gradient=1, options={"floats": 300, "local_steps": length})
     swarm.advance(6)
     (trained, checked), done = earned(swarm.checker.view.state), checks_done(swarm)
-    gradients = sum(bitmap.count(block.work.roots.authors) for block in swarm.checker.blocks if block.work)
+    gradients = sum(len(block.work.confirmed) for block in swarm.checker.blocks if block.work)
     assert sum(trained) == pytest.approx(gradients * length, rel=0.05)
     assert sum(checked) == 2 * gradients * length
     assert all(amount <= done[peer] * length for peer, amount in enumerate(checked))

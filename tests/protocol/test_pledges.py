@@ -12,6 +12,7 @@ from swarmgrad.crypto import threshold
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.setup import ledger_size
 from swarmgrad.protocol.keeper import CoinKeeper
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership.shortage import FAILED_ATTEMPTS
@@ -21,12 +22,12 @@ from swarmgrad.protocol.rules.parts.lines import Lines, Standard, capture, step_
 from swarmgrad.protocol.rules.parts.pledges import LATE_ODDS, Account, LateLines, Lot, Pledges
 from swarmgrad.protocol.rules.state.state import Mark
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import gradients, pledging
+from swarmgrad.protocol.rules.training import confirmations, gradients, pledging
 from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.step.proofs import Proofs
 from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Refuted, encode
+from swarmgrad.protocol.types.blocks import Refuted, Roots, encode
 from swarmgrad.protocol.types.statements import Accusation, Charge, Checked, Result, WrongShare
 
 AUTHOR, LIE = 7, bytes([1] * 32)
@@ -239,7 +240,7 @@ class Voter:
         me = view.grid.committees[view.lines.committee(AUTHOR, len(view.grid.committees))][0]
         stage = SimpleNamespace(
             view=view, grid=view.grid, height=3, step=3, model=swarm.blocks[2], ctx=SimpleNamespace(me=me),
-            elapsed=0, mark=lambda _: None,
+            elapsed=0, mark=lambda _: None, coins={},
         )  # fmt: skip
         self._coin = Coin(stage)
         self._coin._learn(0, b"a coin")
@@ -318,11 +319,35 @@ def test_the_hostile_and_one_failing_machine_cannot_refute_an_author(swarm):
     assert voter.reports.refutes(AUTHOR, voter.reports.pledge(AUTHOR), AUTHOR)
 
 
+def test_a_step_names_pledged_roots_only_by_their_authors(swarm):
+    view, work = swarm.views[3], swarm.blocks[3].work
+    pledged = {author: pledging.content(word)[1] for author, word in view.pledged.items()}
+    assert work.roots == Roots() and confirmations.check(view, work) == pledged
+    others = bitmap.pack(set(pledged) - {AUTHOR})
+    spelled = replace(work, as_pledged=others, roots=confirmations.pack({AUTHOR: pledged[AUTHOR]}))
+    assert confirmations.check(view, spelled) == pledged
+    for before, forged, reason in (
+        (view, replace(spelled, as_pledged=work.as_pledged), "nobody has pledged"),
+        (view, replace(work, as_pledged=work.as_pledged + b"\0"), "nobody has pledged"),
+        (view, replace(work, as_pledged=bitmap.pack(range(41))), "nobody has pledged"),
+        (swarm.views[2], work, "nobody has pledged"),
+        (view, replace(work, as_pledged=others), "an unconfirmed gradient"),
+    ):
+        with pytest.raises(Invalid, match=reason):
+            confirmations.check(before, forged)
+
+
+def test_a_volunteer_sets_aside_room_for_a_step_with_pledges():
+    swarm = WatchedSwarm(128, gradient=0.3, options={"floats": 64})
+    swarm.advance(3)
+    pledges, step = swarm.checker.blocks[-2:]
+    size, room = len(encode(pledges) + encode(step)), ledger_size.step_bytes(swarm.run, 128)
+    assert len(pledges.pledges) == 128 and size <= room
+
+
 def test_a_leader_cannot_drop_a_pledge_by_leaving_its_gradient_out(swarm):
     voter, block = Voter(swarm), swarm.blocks[3]
-    block = replace(
-        block, work=replace(block.work, roots=replace(block.work.roots, authors=b"", roots=b""), checks=())
-    )
+    block = replace(block, work=replace(block.work, roots=Roots(), as_pledged=b"", checks=()))
     for author in set(range(40)) - {AUTHOR}:
         voter.hear(author, voter.reports.pledge(author), 3)
     assert not voter.proofs.uphold(block)

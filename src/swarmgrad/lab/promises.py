@@ -138,7 +138,7 @@ class Checker:
 
     def _check_gradients(self, step: int, work: Work) -> None:
         """An honest host has got each one's root. Only an honest author's may be left to the hostile."""
-        roots = confirmations.unpack(work.roots)
+        roots = confirmations.of_step(self.view, work)
         members, hosts = self.view.state.membership.members, self._simulation.hosts
         numbers = {host.identity.key: host.number for host in hosts}
         present = self.view.grid.voters - self.view.state.trials.unfit - self.view.state.membership.away

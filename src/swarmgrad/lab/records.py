@@ -164,7 +164,7 @@ class Records:
             used = None if view.few_train else _tiles_in(view, tiles, column, result)
             held = [given for tile in used or () for given in tile.inputs]
             if view.few_train:
-                roots = confirmations.unpack(work.roots)
+                roots = confirmations.of_step(view, work)
                 found = [inputs.get((roots[peer], column)) for peer in bitmap.unpack(result.contributors)]
                 held = [given for given in found if given and all(found)]
             blob = self._read(result.outcome.digest)

@@ -163,7 +163,7 @@ class Leader:
                 roots = confirmations.pack(ruling.roots)
                 checks = self._cell.proofs.checks(ruling.roots)
                 work = Work(stage.view.radii, slices, roots, registrar.saves_time, ruling.silent, checks)
-                self._propose(work, entries)
+                self._propose(confirmations.abridged(stage.view, work), entries)
             elif cases.justifies_veto(entries) and self._cell.referee.spares(pledging.refuted(entries)):
                 lasting = [entries[0], *filter(ledger.fits_interlude, self._entries)]
                 self._propose(None, ledger.select_entries(stage.view, lasting)[0], interlude=True)

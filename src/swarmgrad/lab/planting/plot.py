@@ -22,6 +22,7 @@ from swarmgrad.numeric.clipping import NEGLIGIBLE_SHARE
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.jobs import ClipTile, Job
 from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.rules.parts.pledges import root_in
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import confirmations, roots
 from swarmgrad.protocol.rules.training.attesters import Attesters
@@ -163,12 +164,13 @@ class Plot:
 
     def weights(self, blocks: list[Block]) -> list[float]:
         """The lies' share of each step. One that is confirmed counts in full, now or as a debt."""
-        found = []
+        found, pledged = [], dict[PeerId, bytes]()
         for block in blocks:
+            pledged |= {pledge.signer: root_in(pledge) for pledge in block.pledges}
             if work := block.work:
                 inputs = np.mean([bitmap.count(result.contributors) for result in work.slices])
-                confirmed = confirmations.unpack(work.roots)
-                false = sum(root in self.roots for root in confirmed.values())
+                confirmed = pledged | confirmations.unpack(work.roots)
+                false = sum(confirmed[author] in self.roots for author in work.confirmed)
                 rows = [(work.slices[c].rows, row) for height, row, c in self.tiles if height == block.height]
                 forged = sum(bitmap.contains(used, PeerId(row)) / bitmap.count(used) for used, row in rows)
                 found.append(float(false / inputs + forged / len(work.slices)))

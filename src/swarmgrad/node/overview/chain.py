@@ -40,7 +40,7 @@ class _Summary(Struct):
 def _summarize(block: Block, work: Work, due: Iterable[PeerId]) -> _Summary:
     used = Counter(peer for result in work.slices for peer in bitmap.unpack(result.contributors))
     shares = {peer: count / len(work.slices) for peer, count in used.items()}
-    audited = bitmap.unpack(work.roots.authors)
+    audited = work.confirmed
     return _Summary(block.step, hypot(*work.radii), shares, audited, {*due, *audited})
 
 

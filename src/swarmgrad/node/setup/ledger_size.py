@@ -1,6 +1,6 @@
 """How large a run's blocks and states get, and so an ordinary peer's ledger, however old the run is.
 
-The constants are rounded up from `benchmarks/signed_state.py state`.
+The constants are rounded up from `benchmarks/signed_state.py`.
 """
 
 from math import ceil
@@ -29,7 +29,7 @@ def _blocks_per_step(run: Run) -> int:
 
 def step_bytes(run: Run, peers: int) -> int:
     """A step's own block, its pledges, and the blocks that keep the clock while it lasts."""
-    own = 600 + 60 * min(peers, 100) + 30 * peers
+    own = 600 + 80 * min(peers, 100) + 38 * peers
     pledges = 0 if run.task.has_rounds else PLEDGE_BYTES * peers
     return own + pledges + _blocks_per_step(run) * (400 + 5 * peers // 8)
 

@@ -34,7 +34,7 @@ class Audition:
         """Only what the step has confirmed is a sample, so no liar can make me fail."""
         if not (work and self._specs):
             return
-        roots = confirmations.unpack(work.roots)
+        roots = confirmations.of_step(self._stage.view, work)
         tests = [partial(self._repeat, spec, roots[spec.peer]) for spec in self._specs if spec.peer in roots]
         if tests:
             self._stage.ctx.forever.run(Pin(self._stage.step))

@@ -63,7 +63,7 @@ class Proofs:
         """Each author and root that a step uses or finds pledged, after the committee that answers for it."""
         lines, count = self._stage.view.lines, len(self._stage.grid.committees)
         if block.work:
-            roots = confirmations.unpack(block.work.roots)
+            roots = confirmations.of_step(self._stage.view, block.work)
             for author in sorted(roots.keys() | self._stage.view.pledged.keys()):
                 if only in (None, committee := lines.committee(author, count)):
                     for root in dict.fromkeys(
@@ -89,7 +89,7 @@ class Proofs:
 
     def _backs_credit(self, work: Work, committee: int) -> bool:
         lines, count, seen = self._stage.view.lines, len(self._stage.grid.committees), Counter[PeerId]()
-        for author, root in confirmations.unpack(work.roots).items():
+        for author, root in confirmations.of_step(self._stage.view, work).items():
             if lines.committee(author, count) == committee:
                 seen.update(self._earned(author, root, self._reports.backers(author, root)))
         return all(eighths <= seen[checker] for checker, eighths in _credited(work, committee).items())

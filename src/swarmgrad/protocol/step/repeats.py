@@ -9,7 +9,6 @@ from swarmgrad.protocol.jobs import Contribution, Repeat, Unfinished, Unsteady
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.rules.trials.claims import is_echo
-from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Signed, Work
 from swarmgrad.protocol.types.statements import Accusation, Charge
 
@@ -37,7 +36,7 @@ class Repeats:
         if work and not (view := self._ctx.view).run.task.has_rounds:
             seen, others = (
                 view.state.membership.seen,
-                view.grid.voters.difference(bitmap.unpack(work.roots.authors)),
+                view.grid.voters.difference(work.confirmed),
             )
             self._ctx.unheard = frozenset(peer for peer in others if seen[peer] < view.state.height - 1)
         if self._draw != (draw := self._ctx.view.state.training.draw):

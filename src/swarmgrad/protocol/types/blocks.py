@@ -145,13 +145,19 @@ class Work(Record, frozen=True):
     """The published clipping radius of each slice."""
     slices: Annotated[tuple[SliceResult, ...], Meta(min_length=1, max_length=MAX_COLUMNS)]
     roots: Roots
-    """Of the gradients that their lines have confirmed."""
+    """Of the gradients that their lines have confirmed, but for those in `as_pledged`."""
     pledging: bool = False
     """Its leader finds that pledges would save time."""
     silent: Bitmap = b""
     """Where few train or lines are late, those who owed the leader a result and gave none."""
     checks: Annotated[tuple[Checks, ...], Meta(max_length=MAX_COLUMNS)] = ()
     """By committee. They earn credit, and decide nothing."""
+    as_pledged: Bitmap = b""
+    """Authors whose confirmed roots are those of their open pledges."""
+
+    @property
+    def confirmed(self) -> list[PeerId]:
+        return sorted((*bitmap.unpack(self.roots.authors), *bitmap.unpack(self.as_pledged)))
 
     @property
     def digests(self) -> tuple[bytes, ...]:

@@ -17,8 +17,9 @@ from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.rules.parts.lines import Lines, Standard, capture, standard
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Signed
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Checked, Input, read, read_as
 
 UNIT = 1 << 63
 LATE_ODDS = Fraction(75, 10_000)
@@ -74,6 +75,14 @@ class Lot(Struct, frozen=True):
     @property
     def ring(self) -> tuple[int, int]:
         return bitmap.count(self.checkers), self.hostile
+
+
+def root_in(pledge: Signed) -> bytes:
+    """Of a pledge as a block or as the state holds it."""
+    if len(pledge.body) == DIGEST_BYTES:
+        return pledge.body
+    word = read(pledge)
+    return word.results[0].root if isinstance(word, Checked) else read_as(pledge, Input).root
 
 
 @lru_cache(maxsize=2 * MAX_LOTS)

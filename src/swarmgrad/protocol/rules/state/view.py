@@ -30,7 +30,7 @@ from swarmgrad.protocol.rules.parts.lines import (
     standards,
     step_odds,
 )
-from swarmgrad.protocol.rules.parts.pledges import MAX_LOTS, LateLines
+from swarmgrad.protocol.rules.parts.pledges import MAX_LOTS, LateLines, root_in
 from swarmgrad.protocol.rules.parts.ways import Crews, Way
 from swarmgrad.protocol.rules.state import batches, clock, roll
 from swarmgrad.protocol.rules.state.batches import Picks
@@ -327,6 +327,10 @@ class View:
         return {
             author: word for lot in self.state.training.pledges.lots for author, word in lot.words.items()
         }
+
+    @cached_property
+    def pledged_roots(self) -> dict[PeerId, bytes]:
+        return {author: root_in(word) for author, word in self.pledged.items()}
 
     @property
     def caught(self) -> frozenset[PeerId]:
