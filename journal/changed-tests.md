@@ -573,3 +573,7 @@ The fixture now waits up to two simulated seconds for both bans. Its seed and al
 | Test | Change | Why |
 |---|---|---|
 | `test_delays.py`: a few quick peers | An expected failure that forbade a redraw is now a passing test: they may cost the first step half a gradient, on average over four seeds | [The redraw costs no time](bugs/first-step-redraws.md), and avoiding it made the worst case slower |
+
+## After one long pause began to count as one miss
+
+A second reader accepted this. The helper `after_step` in `test_one_turn.py` now shows every member as having voted, as a real block would. Both tests that use it keep their assertions, and pass without that line too.

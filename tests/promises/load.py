@@ -45,6 +45,8 @@ def run(options: argparse.Namespace) -> None:
             print(f"step {site.step}: {occasion}", flush=True)
             getattr(load, occasion)()
             well = load.settle()
+        if well:
+            load.finish()
         done.set()
         asking.result()
         for host in site.hosts:

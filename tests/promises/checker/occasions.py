@@ -96,19 +96,41 @@ class Load:
         for _ in range(missing := self._hostile - len(self.site.liars)):
             (liar := self.site.add(next(self._attacks))).start()
             until(lambda liar=liar: liar.look("status") or liar.member is not None, poll_s=1)
+            assert liar.member is not None, f"the attacker {liar.role} never joined"
         for liar in self.site.liars:
             if missing or not liar.alive:  # It learns of its allies as it starts.
                 liar.stop()
                 liar.release = self.site.release
                 liar.start()
 
+    def _go_on(self, hosts: list[Host], steps: int = 3) -> bool:
+        site, began, due = self.site, time.time(), self.site.step + steps
+        well = until(lambda: site.step >= due and all(h.step >= due and h.said("applied") for h in hosts))
+        site.note("settled", well=well, began=began, behind=[h.number for h in hosts if h.step < due])
+        return well
+
+    def finish(self) -> None:
+        """Whatever has happened to a member, it must train again."""
+        due, members = self.site.step, self._members
+
+        def idle() -> list[int]:
+            return [h.number for h in members if not any(e["step"] > due for e in h.said("computed"))]
+
+        until(lambda: not idle())
+        self.site.note("finished", idle=idle())
+
+    @property
+    def _members(self) -> list[Host]:
+        return [host for host in self.site.present if host.role == "join"]
+
+    @property
+    def _floor(self) -> int:
+        hostile = (len(self._members) + len(self.site.liars)) * 15 // 100
+        return 3 * (hostile + -(-hostile // 6)) + 1
+
     def settle(self) -> bool:
         """With no fault left and no help, every honest host must apply new steps."""
-        site, began, due = self.site, time.time(), self.site.step + 3
-        well = until(
-            lambda: site.step >= due and all(h.step >= due and h.said("applied") for h in site.honest)
-        )
-        site.note("settled", well=well, began=began, behind=[h.number for h in site.honest if h.step < due])
+        site, well = self.site, self._go_on(self.site.honest)
         for host in site.honest:
             if not well or host.member is None:
                 host.look("status")
@@ -246,11 +268,27 @@ class Load:
 
     def upgrade_at_floor(self) -> None:
         """So many are away that only the fewest voters are left."""
-        floor = 3 * (self._hostile + -(-self._hostile // 6)) + 1
-        self.upgrade(max(sum(host.role != "watch" for host in self.site.present) - floor, 0))
+        self.upgrade(max(len(self._members) + len(self.site.liars) - self._floor, 0))
+
+    def night(self) -> None:
+        """Of the honest, only a quorum of the floor stays. Then the sleepers relieve others at once."""
+        relay = self.draw.choice([host for host in self._members if host.address])
+        others = [host for host in self._members if host is not relay]
+        self.draw.shuffle(others)
+        spare = len(others) - 2 * self._floor // 3
+        for asleep in others[:spare], others[::-1][:spare]:
+            self.site.note("fault", kind="night")
+            for host in asleep:
+                host.send(SIGTERM)
+            for host in asleep:
+                host.reap()
+            self._go_on([host for host in self._members if host not in asleep], 8)
+            for host in asleep:
+                host.start()
+            until(lambda asleep=asleep: all(host.said("resumed") for host in asleep))
 
 
 OCCASIONS = (
     "mixture", "amendment", "seats", "pruning", "snapshot", "watcher", "upgrade", "sign_up", "pause",
-    "partition", "blackout",
+    "night", "partition", "blackout",
 )  # fmt: skip

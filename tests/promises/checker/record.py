@@ -101,6 +101,8 @@ class Record:
         verdict.expect(self.of("ended"), "the load was cut short")
         for note in self.of("settled"):
             verdict.expect(note["well"], f"the swarm did not recover: {note}")
+        for note in self.of("finished"):
+            verdict.expect(not note["idle"], f"hosts {note['idle']} no longer train")
         for note in self.of("exit"):
             if note["host"] in self.honest - refused:
                 output = (self.folder / f"{note['host']}.{note['life']}.out").read_text()
