@@ -165,9 +165,10 @@ class Host:
             self.look("export")
 
     def replace_folder(self, *, by_copy: bool) -> None:
-        """With an old copy, or with nothing but its key."""
+        """With an old copy, or with nothing but a member's key. Nobody backs up a watcher's."""
+        kept = set() if self.role == "watch" else {self.home / "key"}
         with self.folder_lock:
-            for path in set(self.home.iterdir()) - {self.home / "key"}:
+            for path in set(self.home.iterdir()) - kept:
                 shutil.rmtree(path) if path.is_dir() else path.unlink()
             if by_copy:
                 shell(f"cp -aT '{self.copy}' '{self.home}'")

@@ -1,5 +1,6 @@
 """Faults, and the delicate moments in a run's life at which they strike."""
 
+import re
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -53,6 +54,20 @@ def strike(host: Host, fault: str, seconds: float) -> None:
                 host.replace_folder(by_copy=fault == "old-disk")
             time.sleep(seconds)
             host.start()
+            if fault == "empty-disk":
+                _answer_code(host)
+
+
+def _answer_code(host: Host) -> None:
+    """An early invitation does not do for a lost folder. Its owner asks the member that is furthest on."""
+    until(lambda: host.said("started") or not host.alive)
+    output = (host.site.record / f"{host.number}.{host.life}.out").read_text()
+    if asked := re.search("`swarmgrad (invite --renew .*?)`", output):
+        host.note("code")
+        friend = max((each for each in host.site.honest if each.role == "join"), key=lambda each: each.step)
+        with friend.folder_lock:
+            host.invitation = friend.command(*asked[1].split()).stdout.strip()
+        host.start()
 
 
 class Load:

@@ -98,6 +98,7 @@ class Record:
     def _progress(self) -> Verdict:
         verdict, refused = Verdict("progress"), {note["host"] for note in self.of("refused")}
         ended = {(n["host"], n["life"]) for n in self.of("signal") if n["name"] in ("SIGKILL", "SIGTERM")}
+        ended |= {(note["host"], note["life"]) for note in self.of("code")}
         verdict.expect(self.of("ended"), "the load was cut short")
         for note in self.of("settled"):
             verdict.expect(note["well"], f"the swarm did not recover: {note}")
