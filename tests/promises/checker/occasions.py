@@ -55,18 +55,21 @@ def strike(host: Host, fault: str, seconds: float) -> None:
             time.sleep(seconds)
             host.start()
             if fault == "empty-disk":
-                _answer_code(host)
+                _do_as_told(host)
 
 
-def _answer_code(host: Host) -> None:
-    """An early invitation does not do for a lost folder. Its owner asks the member that is furthest on."""
-    until(lambda: host.said("started") or not host.alive)
-    output = (host.site.record / f"{host.number}.{host.life}.out").read_text()
-    if asked := re.search("`swarmgrad (invite --renew .*?)`", output):
-        host.note("code")
-        friend = max((each for each in host.site.honest if each.role == "join"), key=lambda each: each.step)
-        with friend.folder_lock:
-            host.invitation = friend.command(*asked[1].split()).stdout.strip()
+def _do_as_told(host: Host) -> None:
+    """The owner of a lost folder tries again if no contact answers, and gets a line for a code."""
+    for _ in range(4):
+        until(lambda: host.said("started") or not host.alive)
+        output = (host.site.record / f"{host.number}.{host.life}.out").read_text()
+        if asked := re.search("`swarmgrad (invite --renew --code .*?)`", output):
+            friend = max((each for each in host.site.honest if each.role == "join"), key=lambda h: h.step)
+            with friend.folder_lock:
+                host.invitation = friend.command(*asked[1].split()).stdout.strip()
+        elif "no contact in the invitation can be reached" not in output:
+            return
+        host.note("told", kind="a code" if asked else "no contact")
         host.start()
 
 

@@ -98,10 +98,13 @@ class Record:
     def _progress(self) -> Verdict:
         verdict, refused = Verdict("progress"), {note["host"] for note in self.of("refused")}
         ended = {(n["host"], n["life"]) for n in self.of("signal") if n["name"] in ("SIGKILL", "SIGTERM")}
-        ended |= {(note["host"], note["life"]) for note in self.of("code")}
+        ended |= {(note["host"], note["life"]) for note in self.of("told")}
         verdict.expect(self.of("ended"), "the load was cut short")
         for note in self.of("settled"):
             verdict.expect(note["well"], f"the swarm did not recover: {note}")
+        for note in (note for note in self.of("told") if note["kind"] == "no contact"):
+            occasion = [each["kind"] for each in self.of("occasion") if each["time"] < note["time"]][-1]
+            verdict.expect(occasion == "partition", f"it found no contact: {note}")
         for note in self.of("finished"):
             verdict.expect(not note["idle"], f"hosts {note['idle']} no longer train")
         for note in self.of("exit"):
@@ -119,6 +122,7 @@ class Record:
         yield from logs.remarks(self.history)
         for kind in "occasion", "fault":
             yield f"{len(self.of(kind))} {kind}s: {dict(Counter(note['kind'] for note in self.of(kind)))}"
+        yield f"lost folders that were sent away: {dict(Counter(note['kind'] for note in self.of('told')))}"
         for word, met in ("struck at", True), ("missed", False):
             yield f"moments {word}: {dict(Counter(n['kind'] for n in self.of('moment') if n['met'] == met))}"
         yield f"the slowest recovery took {max(n['time'] - n['began'] for n in self.of('settled')):.0f} s"
