@@ -562,6 +562,8 @@ The fixture now waits up to two simulated seconds for both bans. Its seed and al
 
 ## A lacking file, a lost folder's code, and the last instant before a break
 
+A second reader accepted these. The first two refuse more than before. The third still forbids a lost signal, but allows death by that signal in one instant, where it demanded status 0.
+
 | Test | Change | Why |
 |---|---|---|
 | `test_late_settings.py`, and the last of `test_caches_on_disk.py` | The start without the file must be turned away by its name. The later starts are checked as before | Such a peer no longer trains, or gets as far as its machine's test |
@@ -570,6 +572,8 @@ The fixture now waits up to two simulated seconds for both bans. Its seed and al
 
 ## Quick peers at the first step
 
+A second reader accepted this, since time is what the bug cost. It has fewer seeds and a slower heartbeat, so the reader ran six other seeds with the usual one: the quick peers cost -11 to 5 s. It fails if each redraw renews the draw.
+
 | Test | Change | Why |
 |---|---|---|
 | `test_delays.py`: a few quick peers | An expected failure that forbade a redraw is now a passing test: they may cost the first step half a gradient, on average over four seeds | [The redraw costs no time](bugs/first-step-redraws.md), and avoiding it made the worst case slower |
@@ -577,3 +581,22 @@ The fixture now waits up to two simulated seconds for both bans. Its seed and al
 ## After one long pause began to count as one miss
 
 A second reader accepted this. The helper `after_step` in `test_one_turn.py` now shows every member as having voted, as a real block would. Both tests that use it keep their assertions, and pass without that line too.
+
+## Hostile trainers and their rounding errors
+
+A second reader accepted these only as tests of lesser claims. They are not as strict as those that they replace, which had never passed, and both limits stay in the manual.
+
+| Test | Change | What is no longer asked |
+|---|---|---|
+| The verdict `contributors` where few train, and the last of `test_few_train.py` | An honest peer must have computed every hostile input | That most authors are honest |
+| `test_few_train.py`: a gradient that is left out | One member may leave out at most 16 in 300 steps | That its rounding error comes back |
+
+## Lost folders in the recorded load
+
+Each of the first two failed `progress` once. A second reader accepted them as equally strict, and both seeds were run again.
+
+| The load | Now | Why |
+|---|---|---|
+| Left a watcher its key on an empty disk, which `watch` refused | A watcher loses its key too | A bare key may be a member's, and a watcher's is worth nothing |
+| Emptied a folder during a partition, so that `join` found no contact and ended | Its owner tries again, as told. The verdict allows that only in a partition | An invitation that nobody answers gets a quick error, and the service tries again |
+| Joined a lost folder with its first invitation | Its owner gets a line for the code that `join` prints | That is now the documented way |
