@@ -32,8 +32,8 @@ BANNED_SECONDS = 60.0
 """Banned peers hear nothing more, so a machine that holds only attackers stops after this much silence."""
 CHRONICLE_STEPS = 32
 """The ledger is read this often, before the peers can prune it."""
-NEWS = {"banned": -1, "suspended": 0, "joined": 1, "left": -1, "evicted": -1, "readmitted": 1}
-"""What is worth a line, and how it changes the number of members."""
+NEWS = ("banned", "suspended", "joined", "left", "evicted", "readmitted")
+"""What is worth a line."""
 SIGNS_OF_CATCHING_UP = ("started", "committed", "applied", "replayed", "loaded", "downloading", "finished")
 
 
@@ -48,7 +48,7 @@ class Launcher:
             PRELOAD.get(swarm.plan.task, []) + ["swarmgrad.lab.attacks"] * bool(swarm.attackers)
         )
         self._faults = Faults(swarm, self._crew)
-        self._progress = Progress(self.trace, swarm.plan.steps, swarm.plan.peers)
+        self._progress = Progress(self.trace, swarm.plan.steps)
         self._tails: dict[int, Tail] = {}
         self._announced: set[object] = set()
         self._pauses: dict[int, Event] = {}
@@ -58,7 +58,6 @@ class Launcher:
         self._last_exit = ""
         self._chronicler, self._chronicled = Chronicler.for_run(swarm.home(swarm.numbers[0])), 0
         self._read()
-        self._progress.members -= len(self.trace.banned)
 
     def run(self, start_at: float = 0.0, timeout_seconds: float = float("inf")) -> None:
         """Returns or raises only after every peer is gone."""
@@ -157,7 +156,6 @@ class Launcher:
             return
         if name in NEWS and (news := (name, event["peer"], event["height"])) not in self._announced:
             self._announced.add(news)
-            self._progress.members += NEWS[name]
             who = f"peer {event['peer']}" if event["peer"] < self.swarm.plan.peers else "a newcomer"
             self._progress.say(f"step {event['step']}: {who} {name}: {event['reason']}".rstrip(": "))
         elif name == "paused":

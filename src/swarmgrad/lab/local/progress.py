@@ -12,8 +12,8 @@ RECENT_STEPS = 10
 
 
 class Progress:
-    def __init__(self, trace: Trace, last_step: int, members: int) -> None:
-        self._trace, self._last_step, self.members = trace, last_step, members
+    def __init__(self, trace: Trace, last_step: int) -> None:
+        self._trace, self._last_step = trace, last_step
         self._erase = "\r\x1b[K" if sys.stdout.isatty() else ""
         self._due = 0.0
 
@@ -41,7 +41,7 @@ class Progress:
         if len(recent) > 1:
             parts.append(f"{(recent[-1].time - recent[0].time) / (len(recent) - 1):.2f} s/step")
             used = sum(record.gradients for record in recent) / len(recent)
-            parts.append(f"{used / max(used, self.members, 1):.0%} of gradients used")
+            parts.append(f"{used:.1f} gradients a step")
         if trace.banned:
             parts.append(f"{len(trace.banned)} banned")
         return "  ".join(parts)
