@@ -23,6 +23,9 @@ We had guessed that few could train in every small swarm. But the exchange then 
 |---|---|
 | 0.19%, 0.41%, 0.19% | 0.40%, 0.40%, 0.29% |
 
+Against PyTorch on the same batches, six simulated peers ended 0.5 to 2.9% of their way apart, on three problems of `tests/parity`. Half of the batches gave 3.6 to 74%. Six real peers ended 1.1% apart.
+On an overloaded machine they ended 5.7% apart, with batches that had shrunk while PyTorch's had not. So the test is simulated.
+
 **Backdoors.** `benchmarks/single_steps.py` with `few_train=true`, at 20 peers unless noted:
 
 | Tactic | Lies | Weight that counted | Trigger |
@@ -43,7 +46,7 @@ All trainers take equally many, since one more would hold up the step. That roun
 So an organizer who guessed wrongly needs `init --from`. Few in place of all loses the overlap and late lines, and all in place of few up to nine times.
 
 **Unused batches pass to the next trainers,** four steps later. At first they waited for their member, as in rounds. Its next turn in that lane is 40 steps away among 100, and a second miss waived them.
-Trainers and leaders who leave out whatever leans the wrong way ([crews_steering.py](crews_steering.py), 20 peers) shift a step by 0.055 ± 0.005 if such batches are lost, and by -0.002 ± 0.004 now. [Rounding errors are still a choice](bugs/trainers-rounding-is-a-choice.md).
+Trainers and leaders who leave out whatever leans the wrong way ([crews_steering.py](crews_steering.py), 20 peers) shift a step by 0.055 ± 0.005 if such batches are lost, and by -0.002 ± 0.004 now. Rounding errors cannot stay due, so [choices among them run out](bugs/trainers-rounding-is-a-choice.md).
 
 **A batch that fails takes its trainer's others with it.** To skip it within the mean would have a machine with an error of its own sign a wrong root. So leftovers are dealt to different trainers, and each is waived after four misses.
 By our sum, one bad batch in 100 then fails a third of the gradients among 100 members. After a renewed draw each trainer takes one batch, so the run goes on.

@@ -9,12 +9,10 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Under a flood, a long step took four times as long](flood-prolongs-a-long-step.md)
 - [Floods delayed restarts and trials, and a neighbour can still take much of a processor](floods-delay-restarts.md)
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
-- [Where few train, attackers can supply most of a step's inputs](hostile-trainers-are-most-of-a-step.md)
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)
 - [Members who come and go within minutes take the quorum with them](quick-turnover-loses-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
 - [Training resumes slowly after faults](slow-resumption.md)
-- [Where few train, attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
 - [Three hangs or exits were never explained](unexplained-hangs.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
@@ -22,6 +20,8 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 
 ## Limits of the design
 
+- [Where few train, attackers can supply most of a step's inputs](hostile-trainers-are-most-of-a-step.md)
+- [Where few train, attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [An honest checker that is late twice is out for 128 steps](late-checker-is-out-for-long.md)
 - [`leave` could answer while the peer's own request to join was pending](leave-overtakes-a-request-to-join.md)
 - [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)

@@ -1,11 +1,17 @@
 # Where few train, attackers can supply most of a step's inputs
 
-**Found by** the promise checker's verdict `contributors`, on 14 real peers under faults, two of them hostile.
+**Found by** the promise checker's verdict `contributors`, on 14 real peers under faults, two of them hostile. Of 600 steps, attackers had signed half of the inputs in 38, and two of three in 12.
 
-**Open.** Where everybody trains, a slice needs more than twice as many inputs as there are attackers. Where few train it needs over a third of the trainers, which is two of three to five.
-Of 600 steps, attackers supplied half of the inputs in 38, and two of three in 12. By the rule they could supply all. Without faults, 3 simulated attackers among 20 supplied half in 2 of 150 steps.
+**Cause.** The verdict asked for an honest majority of *authors*, since clipping needs one where an author can send what it likes. Only a step with more than twice as many trainers as there are attackers can ensure that.
+That is 31 in place of 9 among 100 members, and each member would download over three times the inputs. No rule gives both that majority and the speed of few trainers.
 
-Each of those inputs was its batches' true gradient, and each slice kept to the radius. But the clipping no longer has an honest majority to centre on, so [a choice among true values](trainers-rounding-is-a-choice.md) weighs more in such a step.
-A cure needs more trainers than twice the hostile, which small swarms cannot have together with full lines.
+**What an author can choose.** The ledger fixes a gradient's batches, parameters and rounding key, and its line makes the same bytes. So its author can only withhold it, as a leader can withhold anybody's, and [both now run out of turns](trainers-rounding-is-a-choice.md).
+A slice is divided by the usual number of inputs, so leaving out the honest gives the others hardly more weight.
 
-**Test.** `test_most_inputs_of_each_step_are_honest` in `tests/faults/test_few_train.py` is expected to fail.
+Before that rule, leaders kept their allies' gradients and as few others as they could (`benchmarks/true_values.py TEXT few_train=true,tactic=majority`). Half of the inputs were hostile in 19 of 200 steps, against 18 by chance, and the trigger ended at 0.000007.
+
+**Fix.** Where few train, the verdict now asks that an honest peer has computed *every* input, and that a step has over a third of its trainers. No rule of the ledger changed for this.
+
+**Limit.** Attackers can still be most of a step's trainers.
+
+**Test.** `test_an_honest_member_has_made_every_input_although_attackers_are_half_of_the_trainers` in `tests/faults/test_few_train.py`.

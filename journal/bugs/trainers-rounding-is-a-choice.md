@@ -2,11 +2,23 @@
 
 **Found by** [crews_steering.py](../crews_steering.py).
 
-**Open.** A gradient that is left out passes its batches to other trainers, who round them afresh. So a hostile trainer or leader can leave out each one whose rounding error leans the wrong way.
-At 20 peers that shifted each of 1,600 steps by 0.018 ± 0.003 deviations of one batch. All tactics together give 0.004 where everybody trains, and 0.03 [once raised a trigger](../steering.md#what-did-not-work).
-The triggers' benchmark does not run in this way of training yet. By our sum the shift falls with the root of a trainer's batches.
+**Cause.** A gradient that is left out passes its batches to other trainers, who round them afresh. So a hostile trainer or leader could leave out each one whose rounding error leaned the wrong way.
+At 20 peers that shifted each of 1,600 steps by 0.018 ± 0.003 deviations of one batch, against 0.004 for all tactics where everybody trains. Adding up only the errors that were left out has less noise, and gave 0.009 to the trainers and 0.006 to the leaders.
 
-To let those lead last whose steps lack many gradients (17268629) gave 0.016 ± 0.003, and was removed. Probably their allies' withholding raised everybody's allowance.
-A cure would keep the gradient itself due: the next line would compute it at the old parameters, with the old key. Its members would need those parameters.
+| Option | Result |
+|---|---|
+| Leaders whose steps lack many gradients lead last (17268629) | 0.016 ± 0.003. It misses the larger part, and the allies' withholding raises every leader's allowance |
+| The batches return together, with the old key | Not built. It would pass this benchmark, whose gradients stand still, but a real gradient that has moved by one level has a new error |
+| Two more bits for inputs | Not built. A quarter of the shift, for half as many bytes again in each input |
+| The gradient itself stays due | Not built. A later line would need the old parameters |
+| **Both trainers and leaders run out of turns** (0a0c8730) | **-0.001 ± 0.002** |
 
-**Test.** `test_a_gradient_that_is_left_out_comes_back_with_its_rounding_error` in `tests/faults/test_few_train.py` is expected to fail.
+**Fix.** The ledger counts each unused gradient against its trainer and its leader, with the allowance of all other forfeits. Each role's choices raise the other's allowance by only 30% of themselves, so together they die out.
+By quarters of that run, the errors that were left out came to 0.0068, 0.0008, 0.0021 and 0.0006. A trainer is first taken out of the lines like a silent checker, with the same notice, so no leader gains a choice of lines.
+
+At first that needed one of the f places for the silent. An independent attack filled those by naming honest members, and withheld 60 gradients in 400 steps among 14 peers, against 18. So the f worst now need no place.
+
+**Limit.** Attackers may still fail twice as often as honest members do. Each also has three gradients and a step's worth to spare, which in a swarm of 1,000 lasts its leaders some 3,000 steps. By our sum those gain 0.004 meanwhile.
+Leaders can also spend theirs on one honest member: eight omissions cut its turns to a third.
+
+**Test.** `test_whoever_leaves_out_gradients_by_choice_runs_out_of_turns` in `tests/faults/test_few_train.py`. In 500 steps a leader left out 58 gradients before and 6 now, and a trainer with a shrunk batch 160 and 13.

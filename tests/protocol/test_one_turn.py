@@ -93,6 +93,17 @@ def test_a_leader_can_put_few_out_and_none_in_time_for_a_draw_that_it_knows():
     assert capture(84, 14, view.lines.confirming.lead) * len(view.authors) <= view.odds
 
 
+def test_leaders_cannot_keep_a_withholder_in_line_by_putting_others_out():
+    view = WatchedSwarm(14, options=ROUNDS).checker.view
+    view = after_step(view, silence.owing(view, view.authors))
+    assert len(view.state.training.excluded) == view.hostile
+    trainer, state = min(view.authors), view.state.draft()
+    state.training.unused = {trainer: 9}
+    view = with_fields(view, state=state)
+    silence.note(view, after := state.draft(), Work((), (), b""), (), [trainer])
+    assert trainer in after.training.excluded
+
+
 def test_a_member_whom_the_others_pass_over_owes_no_check_however_many_are_slow():
     view = WatchedSwarm(8, options=ROUNDS).checker.view
     view = with_fields(view, state=view.state.draft())

@@ -5,6 +5,7 @@ all the hostile among the rest. journal/one-turn.md has the reasons.
 """
 
 from collections.abc import Iterable
+from heapq import nlargest
 from itertools import filterfalse, islice
 
 from swarmgrad.protocol.rules.parts import forfeits
@@ -73,13 +74,15 @@ def note(
         if (record := records[peer]).until == step and state.membership.seen[peer] <= record.since:
             records[peer] = record._replace(until=step + 1)
     room = view.hostile - len(timed_out(state))
-    withheld = view.lines.regulars.intersection(unused, view.withholders)
+    # The worst need no room, which their allies could fill by naming the honest.
+    worst = nlargest(view.hostile, sorted(view.withholders), key=view.withholders.__getitem__)
+    withheld = view.lines.regulars.intersection(unused, worst)
     named |= withheld
     for peer in sorted(owed | withheld, key=view.lines.place.__getitem__):
         strikes, until, since = records.pop(peer, Silence(0, 0, 0))
         if step >= until and peer not in named:
             strikes -= 1
-        elif step >= until and room > 0:
+        elif step >= until and (room > 0 or peer in withheld):
             # A miss counts only with a time out, or one long pause would add up to many.
             steps, strikes = FIRST_STEPS * GROWTH ** min(strikes // STRIKE, 8), strikes + STRIKE
             steps = max(steps, FIRST_STEPS << view.withholders.get(peer, 0))
