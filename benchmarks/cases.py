@@ -1,6 +1,7 @@
 """The swarms that the wide-area benchmark runs, and the scenario file that describes each."""
 
 import random
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
 from launching import table
@@ -14,6 +15,7 @@ STRICT_EVERY = 7
 """One in so many peers behind NAT can punch no link."""
 STEPS_AWAY = 4
 """How long a peer that was killed or lost its power stays down."""
+NIGHT_SHARE = 1 / 3
 
 Range = tuple[float, float]
 
@@ -47,6 +49,8 @@ class Case:
     """The share that is killed and restarted, one after another over the whole run."""
     blackout: float = 0
     """The share that falls silent halfway through the run, as if a machine had lost its power."""
+    day_seconds: float = 0
+    """Within so long of the first attack, each honest peer goes to sleep once, half without notice."""
     cores_per_peer: float = 4
     """In the simulator. With 0, work and headers take no time."""
     seed: int = 0
@@ -76,7 +80,14 @@ class Case:
         for action, numbers, step in outages:
             tables.append(table("event", action=action, numbers=numbers, step=step))
             tables.append(table("event", action="restart", numbers=numbers, step=step + STEPS_AWAY))
-        return "\n".join(tables)
+        return "\n".join([*tables, *self._nights()])
+
+    def _nights(self) -> Iterator[str]:
+        sleepers = self._some("nights", bool(self.day_seconds))
+        for place, number in enumerate(sleepers):
+            for action, later in (("leave", "kill")[place % 2], 0), ("restart", NIGHT_SHARE):
+                seconds = round((place / len(sleepers) + later) * self.day_seconds, 1)
+                yield table("event", action=action, number=number, step=FIRST_ATTACKED_STEP, seconds=seconds)
 
     def _some(self, purpose: str, share: float) -> list[int]:
         """Peer 0 is spared everything, so that one dialable peer holds the whole ledger."""
@@ -113,5 +124,9 @@ CASES = {
     "home-attacked": Case(nat=0.85, hostile=0.15),
     "far": _FAR,
     "far-attacked": replace(_FAR, attack="mixed", hostile=0.15, stragglers=0.1, churn=0.05, blackout=0.02),
+    "collective": Case(
+        peers=1800, steps=60, gradient_seconds=(0.15, 0.25), nat=0.85, attack="mixed", hostile=0.15,
+        day_seconds=900, cores_per_peer=0.18,
+    ),
     "small": Case(peers=200, floats=10_000, mbit=(0, 0), delay_ms=(100, 100)),
-}
+}  # fmt: skip
