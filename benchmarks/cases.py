@@ -50,7 +50,9 @@ class Case:
     blackout: float = 0
     """The share that falls silent halfway through the run, as if a machine had lost its power."""
     day_seconds: float = 0
-    """Within so long of the first attack, each honest peer goes to sleep once, half without notice."""
+    """Within so long, each honest peer goes to sleep once, half of them without notice."""
+    dusk_seconds: float = 0
+    """That day begins so long after the first attack."""
     cores_per_peer: float = 4
     """In the simulator. With 0, work and headers take no time."""
     seed: int = 0
@@ -86,7 +88,7 @@ class Case:
         sleepers = self._some("nights", bool(self.day_seconds))
         for place, number in enumerate(sleepers):
             for action, later in (("leave", "kill")[place % 2], 0), ("restart", NIGHT_SHARE):
-                seconds = round((place / len(sleepers) + later) * self.day_seconds, 1)
+                seconds = round(self.dusk_seconds + (place / len(sleepers) + later) * self.day_seconds, 1)
                 yield table("event", action=action, number=number, step=FIRST_ATTACKED_STEP, seconds=seconds)
 
     def _some(self, purpose: str, share: float) -> list[int]:
