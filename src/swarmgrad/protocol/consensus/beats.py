@@ -17,7 +17,9 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Block
 
 BEAT_SECONDS = MIN_TICK_SECONDS + 0.01
-"""The longest that a leader waits for a step. Each such beat advances the ledger's clock."""
+"""How long a leader waits for a step. Each such beat advances the ledger's clock."""
+VOTERS_PER_SECOND = 40
+"""An exchange's first leader has time to read reports at this pace. After a beat they all come again."""
 LEADER_SECONDS = 4.0
 """A leader that has not proposed a due beat in this time loses its round."""
 PROPOSAL_SECONDS = 2 * BEAT_SECONDS
@@ -33,7 +35,9 @@ class Beats:
     def due_at(self, began: float) -> float:
         """When the leader of a round that `began` then owes a beat. Entries need a moment to reach it."""
         asleep = self._stage.settled and not roll.awaits_end_of_day(self._stage.view.state)
-        usual = inf if asleep else self._ctx.committed_at + BEAT_SECONDS
+        view = self._stage.view
+        reading = len(view.grid.voters) / VOTERS_PER_SECOND if view.height == view.opened else 0
+        usual = inf if asleep else self._ctx.committed_at + max(BEAT_SECONDS, reading)
         return max(min(usual, self._departures.hurried_since + GRACE_SECONDS), began + IDLE_SECONDS)
 
     def overdue_at(self, began: float) -> float:

@@ -15,6 +15,7 @@ from swarmgrad.protocol.rules.state import batches
 from swarmgrad.protocol.rules.training import gradients, holders
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.trials import cases
+from swarmgrad.protocol.types.amendments import decode_change
 from swarmgrad.protocol.types.run import Dataset, PeerId, TaskSpec
 from swarmgrad.protocol.types.statements import Charge
 
@@ -88,7 +89,8 @@ class Loader:
         """A peer that streams keeps its links to the sources, since a dial would delay each check."""
         late = {peer for order in self._orders.values() if order.late for peer in order.holders}
         standing = *self._ctx.view.run.rules.sources, *self._helpers
-        fetching = self._orders or self._room < 1 or self._ctx.view.state.amendments.pending
+        pending = self._ctx.view.state.amendments.pending
+        fetching = self._orders or self._room < 1 or (pending and decode_change(pending.motion.change).data)
         return late.union(standing if fetching else ())
 
     def submit(self, request: Perform) -> None:

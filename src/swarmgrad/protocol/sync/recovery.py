@@ -28,6 +28,8 @@ PATIENCE_SECONDS = 2.0
 WORD_SECONDS = 5.0
 """How long members have to show me a later block, before I go by my owner's word that there is none."""
 FIRST_POLL_SECONDS, LAST_POLL_SECONDS = 0.05, 1.0
+POLLS_PER_SECOND = 200
+"""Beyond a mesh, I ask again no sooner than I could have read the answers, which come in many copies."""
 LARGE_SAMPLE = 24
 RECKONINGS = 32
 """A count goes through all voters, so between polls I wait for one in so many of the missing answers."""
@@ -408,7 +410,8 @@ class Recovery:
             self._first_poll = min(self._first_poll, ctx.now)
             patient = not self.done and ctx.now < self._first_poll + PATIENCE_SECONDS
             if again or not ctx.view.meshed:
-                self._status_poll.poll(self._missing, detour=again, dialled_too=not patient)
+                asked = self._status_poll.poll(self._missing, detour=again, dialled_too=not patient)
+                delay = delay if ctx.view.meshed else max(delay, asked / POLLS_PER_SECOND)
             if again or self.done:
                 self._greet(sorted(self._missing & ctx.links))
             ctx.forever.after(delay, lambda: self._poll(min(2 * delay, LAST_POLL_SECONDS)))

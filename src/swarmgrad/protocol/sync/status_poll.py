@@ -53,18 +53,21 @@ class StatusPoll:
         rest = min(SILENCE_SHARE * (last - max(first, self._ctx.committed_at)), RAREST_SECONDS)
         return rest > max(BRIEF_SECONDS, self._ctx.now - last)
 
-    def poll(self, peers: Iterable[PeerId], *, detour: bool, dialled_too: bool = True) -> None:
+    def poll(self, peers: Iterable[PeerId], *, detour: bool, dialled_too: bool = True) -> int:
+        """Returns how many were asked."""
         ctx, distant = self._ctx, sorted(filterfalse(self._rests, set(peers) - self._ctx.links))
         if not dialled_too:
             distant = [peer for peer in distant if not self._router.is_dialled(peer)]
         signed = ctx.sign(Poll(ctx.view.height))
-        for peer in ctx.random.sample(distant, min(len(distant), POLLS_PER_LINK * len(ctx.links))):
+        count = min(len(distant), POLLS_PER_LINK * len(ctx.links))
+        for peer in ctx.random.sample(distant, count):
             self._in_vain[peer] = self._in_vain.get(peer, (ctx.now,))[0], ctx.now
             if self._router.routes.star:
                 # I need only most of the answers, and soon ask again.
                 self._router.scatter(peer, signed, MIN_RELAYS)
             else:
                 self._router.to(peer, signed, detour=detour)
+        return count
 
     def look_for(self, peers: set[PeerId], everybody: bool = False) -> set[PeerId]:
         """Call on each heartbeat with the voters to keep asking. Returns those that have failed to answer.

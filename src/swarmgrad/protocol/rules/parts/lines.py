@@ -5,6 +5,7 @@ a random order. It counts once, in some front part of that line, those who got t
 the others by the *lead*. journal/lines.md has the arithmetic.
 """
 
+from bisect import bisect_right
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from fractions import Fraction
 from functools import cache, lru_cache, partial
@@ -160,7 +161,7 @@ def trainer_count(checkers: int, hostile: int, limit: int, odds: Fraction, spare
     most = max(min(limit, checkers), 1)
     busiest = partial(_turns, checkers, hostile, odds)
     allowed = busiest(min(FEWEST_TRAINERS, most))
-    count = max(count for count in range(1, most + 1) if busiest(count) <= allowed)
+    count = bisect_right(range(1, most + 1), allowed, key=busiest)
     roomy = checkers // (1 + standards(checkers, hostile, count, odds)[0].length(spares))
     return min(count, max(roomy, FEWEST_TRAINERS)) if spares else count
 

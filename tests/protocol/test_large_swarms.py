@@ -1,0 +1,58 @@
+"""Costs that only show among a thousand members or more, here at small sizes."""
+
+from msgspec.structs import replace
+
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.consensus import beats
+from swarmgrad.protocol.rules.parts import lines
+from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.sync import recovery
+from swarmgrad.protocol.sync.status_poll import StatusPoll
+from swarmgrad.protocol.types.amendments import Change, Rates
+
+
+def test_the_trainers_are_counted_without_trying_each_number():
+    for peers in 7, 23, 100, 333:
+        lines.standards.cache_clear()
+        count = lines.trainer_count.__wrapped__(peers, most_hostile(peers), peers, lines.step_odds(100))
+        assert lines.standards.cache_info().misses <= 12
+        allowed = lines.turns(peers, lines.FEWEST_TRAINERS, 100)
+        assert count == max(n for n in range(1, peers + 1) if lines.turns(peers, n, 100) <= allowed)
+
+
+def test_an_amendment_without_data_sends_nobody_to_the_source():
+    swarm = WatchedSwarm(60, rules={"mesh_peers": 4})
+    swarm.advance(2)
+    swarm.wait(1)
+    source, links = swarm.hosts[0], set()
+    before = set(source.links)
+    swarm.observers.append(lambda *_: links.update(source.links))
+    swarm.propose(Change(optimizer=replace(Rates.of(swarm.checker.view.run.optimizer), learning_rate=0.01)))
+    assert swarm.run_until(lambda: swarm.checker.view.state.amendments.enacted, 60)
+    assert len(before) < 59 and links <= before
+
+
+def test_only_the_first_beat_waits_for_a_leader_to_read_its_reports(monkeypatch):
+    monkeypatch.setattr(beats, "VOTERS_PER_SECOND", 8 / 45)
+    swarm = WatchedSwarm(8, gradient=50)
+    swarm.advance(1, seconds=300)
+    start, height = swarm.now, swarm.checker.view.height
+    for count, due in enumerate((45, 65, 85), 1):
+        assert swarm.run_until(lambda count=count: swarm.checker.view.height == height + count, 100)
+        assert abs(swarm.now - start - due) < 2
+
+
+def test_a_restarted_member_polls_no_faster_than_it_could_read_the_answers(monkeypatch):
+    monkeypatch.setattr(recovery, "POLLS_PER_SECOND", 10)
+    swarm = WatchedSwarm(60, rules={"mesh_peers": 4}, delay=0.5)
+    swarm.advance(1)
+    asked, poll = [], StatusPoll.poll
+
+    def counted(*given, **named):
+        asked.append(poll(*given, **named))
+        return asked[-1]
+
+    monkeypatch.setattr(StatusPoll, "poll", counted)
+    swarm.restart([host := swarm.hosts[9]])
+    assert swarm.run_until(lambda: host.peer.recovery.done, 60)
+    assert 0 < sum(asked) <= 2 * max(asked)
