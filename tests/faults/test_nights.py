@@ -185,8 +185,11 @@ def test_a_small_committee_behind_nat_that_loses_its_majority_costs_at_most_one_
         assert swarm.advance(1, seconds=600) < 2 * calm
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="silence frees a seat only after minutes")
-def test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute(monkeypatch):
+UNNOTICED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dead link shows only after 10 s")
+
+
+@pytest.mark.parametrize("seconds", [20, 15, pytest.param(10, marks=UNNOTICED)])
+def test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute(seconds, monkeypatch):
     monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 4)
     swarm = WatchedSwarm(17, gradient=3600, rules={"hostile_percent": 8}, options={"floats": 64})
     swarm.wait(5)
@@ -195,6 +198,6 @@ def test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minu
     for turn in range(5):
         swarm.restart([swarm.hosts[12 + turn]])
         swarm.crash(swarm.hosts[turn], power=True)
-        swarm.wait(10)
+        swarm.wait(seconds)
     blocks = len(swarm.checker.blocks)
     assert swarm.run_until(lambda: len(swarm.checker.blocks) > blocks, 120)

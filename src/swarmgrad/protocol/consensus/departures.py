@@ -14,7 +14,7 @@ from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.parts.grid import quorum
-from swarmgrad.protocol.rules.state import roll
+from swarmgrad.protocol.rules.state import clock, roll
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Block, Entry, Signed
 from swarmgrad.protocol.types.messages import Submit
@@ -45,6 +45,8 @@ class Departures:
         self._after_hurried_beat = False
         self._handovers, self._step_began, self._respite = 0, ctx.view.state.clock, -inf
         """The times are on the ledger's clock, so that voters agree on them."""
+        self._away_before = frozenset[PeerId]()
+        """As the respite began."""
         self.told_at: float | None = None
 
     @property
@@ -82,6 +84,7 @@ class Departures:
             self._handovers += 1
             if self._handovers >= FREE_HANDOVERS and self._ctx.view.hostile:
                 self._respite = state.clock + RESPITE * (state.clock - self._step_began)
+                self._away_before = frozenset(state.membership.away)
 
     def hear(self, signed: Signed, presence: Presence) -> None:
         if signed.signer not in self._notices:
@@ -106,7 +109,11 @@ class Departures:
         return membership.changes_standing(self._ctx.view.state, signed.signer, presence)
 
     def gone(self) -> set[PeerId]:
-        return {*self._ctx.view.state.membership.away, *self._notices, *self._ctx.down, *self._unanswered}
+        return {*self._ctx.view.state.membership.away, *self._notices, *self._lost()}
+
+    def _lost(self) -> set[PeerId]:
+        """Those who are silent, with notice or without."""
+        return self._ctx.down.union(self._ctx.view.unseen, self._unanswered)
 
     def _is_fickle(self, peer: PeerId) -> bool:
         state = self._ctx.view.state
@@ -119,7 +126,8 @@ class Departures:
         """For this layout and the next, how many voters are known to be gone, and how many it can spare.
 
         The hostile could come and go for ever. So the fickle, up to that number, count only once the quorum
-        is lost without them, when they could as well stop the run by silence. In a respite, so do all.
+        is lost without them, when they could as well stop the run by silence. In a respite, so do all,
+        until more have gone in it than can be hostile.
         """
         view, state, gone = self._ctx.view, self._ctx.view.state, self.gone()
         if state.height >= state.membership.next_layout_at:
@@ -130,16 +138,23 @@ class Departures:
         ):
             lost, spare = gone.intersection(seats), max(1, len(seats) - quorum(len(seats)))
             fickle = min(view.hostile, sum(map(self._is_fickle, lost)))
-            doubted = len(lost) if state.clock <= self._respite else fickle
+            feigned = state.clock <= self._respite and len(lost - self._away_before) <= view.hostile
+            doubted = len(lost) if feigned else fickle
             yield len(lost) - doubted * (len(lost) <= spare), spare
 
     def _is_short_of_votes(self) -> bool:
         """Above the floor, half of the spare votes is more than the hostile hold."""
-        return any(2 * lost > spare for lost, spare in self._losses())
+        view, short = self._ctx.view, any(2 * lost > spare for lost, spare in self._losses())
+        return short or view.grid.lacks_a_committee(self._lost())
 
     def _frees_seats(self, entries: Iterable[Entry]) -> bool:
         view = self._ctx.view
-        return membership.needs_handover(view.run.rules, ledger.foresee(view, [*self.notices, *entries]))
+        rules, state = view.run.rules, ledger.foresee(view, [*self.notices, *entries])
+        lost, tick = self._lost(), clock.ticks_ago(state, 0)
+        for peer in lost & view.grid.voters - state.membership.away:
+            if state.membership.seen[peer] < tick:
+                roll.mark_away(state, peer)  # As a few hurried beats would.
+        return membership.needs_handover(rules, state) or membership.could_gain_votes(rules, state, lost)
 
     def _is_due(self) -> bool:
         state = self._ctx.view.state

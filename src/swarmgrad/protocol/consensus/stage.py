@@ -132,13 +132,7 @@ class Stage:
         return self.elapsed - min(computing, self.marks.get("inputs", 0))
 
     def lacks_a_column(self, absent: set[PeerId]) -> bool:
-        """Whether some column has no majority left without these peers, so that no step can be audited."""
-        columns = self.grid.committees
-        return self.training and any(
-            2 * len(absent.intersection(column)) >= len(column)
-            for column in columns
-            if 2 * len(absent) >= len(column)
-        )
+        return self.training and self.grid.lacks_a_committee(absent)
 
     def model_matches(self, block: Block) -> bool:
         mine = self.model.state_hash, self.model.checkpoint

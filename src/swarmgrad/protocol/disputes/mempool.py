@@ -102,6 +102,8 @@ class Mempool:
     def _owes_presence(self) -> bool:
         ctx, view, state = self._ctx, self._ctx.view, self._ctx.view.state
         oldest = state.height + 1 - view.run.rules.absence_blocks // 2
+        if ctx.me in view.grid.voters:
+            oldest = max(oldest, clock.missing_before(state))
         ticks = clock.REMINDER_TICKS + ctx.seated  # A place lets me say so more cheaply.
         unseen = state.membership.seen[ctx.me] < max(oldest, clock.ticks_ago(state, ticks))
         return (

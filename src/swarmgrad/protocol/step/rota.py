@@ -18,7 +18,9 @@ class Rota:
         self._absent = (ctx.down if view.meshed or not coin.expected else set()).union(
             peer for peer in (view.quiet | ctx.unheard) - {ctx.me, *view.pledged} if not ctx.is_lively(peer)
         )
-        self._absent |= view.silent - {ctx.me}
+        # To feign that so few are missing costs a step no more than the hostile's own silence would.
+        few = stage.is_long and not view.few_train and len(view.missing - view.silent) <= view.hostile
+        self._absent |= (view.missing if few else view.silent) - {ctx.me}
         shrunk = {
             peer: view.effort(peer) for peer in view.state.training.efforts if view.effort(peer) < FULL_EFFORT
         }

@@ -94,7 +94,7 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
     )
     oldest = max(state.membership.announced.get(peer, 0) + 1, state.height - rules.absence_blocks)
     if not presence.leaving:  # Or one that a liar has kept back would seat a member who has long been silent.
-        oldest = max(oldest, clock.ticks_ago(state, clock.ABSENCE_TICKS))
+        oldest = max(oldest, clock.ticks_ago(view.state, clock.ABSENCE_TICKS))
     require(oldest <= presence.height <= state.height, "a stale presence")
     member, moves = state.membership.members[peer], changes_standing(state, peer, presence)
     if moves and not presence.leaving and peer in state.membership.probation:
@@ -219,7 +219,7 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
     rules = view.run.rules
     news = roll.expire(rules, state) if block.seconds else []
     roll.enrol(rules, state)
-    absent = _absentees(rules, state, block)
+    absent = _absentees(view, state, block)
     if state.membership.next_layout:
         absent = sorted({*absent, *_call_roll(view, state, state.membership.next_layout, block)})
     for peer in absent:
@@ -328,16 +328,15 @@ def _too_late(view: View, redraw: bool) -> set[PeerId]:
     }
 
 
-def _absentees(rules: Rules, state: State, block: Block) -> list[PeerId]:
-    """Beats may come far faster than steps, so in them only the clock tells who is absent."""
+def _absentees(view: View, state: State, block: Block) -> list[PeerId]:
+    """Beats may come far faster than steps, so they count only for voters, whom the quorum depends on."""
     limit = clock.ticks_ago(state, clock.ABSENCE_TICKS)
     if block.state_hash:
-        limit = max(limit, state.height - rules.absence_blocks)
-    return (
-        [peer for peer in _active(state) if state.membership.seen[peer] < limit]
-        if min(state.membership.seen) < limit
-        else []
-    )
+        limit = max(limit, state.height - view.run.rules.absence_blocks)
+    strict = max(limit, clock.absent_before(state, hurried=not (block.state_hash or block.seconds)))
+    if min(seen := state.membership.seen) >= strict:
+        return []
+    return [peer for peer in _active(state) if seen[peer] < (strict if peer in view.grid.voters else limit)]
 
 
 def _prepare_layout(view: View, state: State, block: Block) -> None:
@@ -438,6 +437,16 @@ def needs_handover(rules: Rules, state: State) -> bool:
     now, fresh = dependence(state.membership.layout.seats), dependence(_seating(rules, state).voters)
     coming = dependence(state.membership.next_layout.seats) if state.membership.next_layout else now
     return coming < now or fresh < max(now, coming)
+
+
+def could_gain_votes(rules: Rules, state: State, gone: set[PeerId]) -> bool:
+    """Whether a new layout would have more votes to spare, even if those who are `gone` kept their seats."""
+
+    def spare(seats: Collection[PeerId]) -> int:
+        voters = set(seats) - state.membership.banned
+        return len(voters - gone - state.membership.away) - quorum(len(voters))
+
+    return spare(_seating(rules, state).voters) > max(spare(state.membership.layout.seats), -1)
 
 
 def awaits_layout(view: View) -> bool:

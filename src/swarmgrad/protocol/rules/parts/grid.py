@@ -245,6 +245,14 @@ class Grid:
         """By row."""
         return list(self._owners[column])
 
+    def lacks_a_committee(self, absent: set[PeerId]) -> bool:
+        """Whether one has no majority left without these peers, so that no step can be audited."""
+        return any(
+            2 * len(absent.intersection(committee)) >= len(committee)
+            for committee in self.committees
+            if 2 * len(absent) >= len(committee)
+        )
+
     def tiles_owned(self, peer: PeerId) -> Sequence[tuple[int, int]]:
         """The row and the column of each."""
         if peer not in self.place:

@@ -14,6 +14,8 @@ ABSENCE_TICKS = 6
 """The silence that costs a seat: two minutes or more. To feign it, the hostile must lead all its blocks."""
 REMINDER_TICKS = 1
 """A member that no block has shown for so long says that it is there."""
+REMINDER_BLOCKS = 3
+"""A voter does so as soon as so many blocks have followed a tick."""
 
 
 def advance(state: State, block: Block) -> None:
@@ -24,9 +26,21 @@ def advance(state: State, block: Block) -> None:
         state.recent_ticks = [*state.recent_ticks[-ABSENCE_TICKS:], state.height]
 
 
-def ticks_ago(state: State, ticks: int) -> int:
-    """The last block after which the clock has advanced so often."""
-    return state.recent_ticks[-1 - ticks] if len(state.recent_ticks) > ticks else 0
+def ticks_ago(state: State, ticks: int, blocks: int = 0) -> int:
+    """The last block after which the clock has advanced so often, and then so many `blocks` have come."""
+    heights = [height for height in state.recent_ticks if height + blocks <= state.height]
+    return heights[-1 - ticks] if len(heights) > ticks else 0
+
+
+def missing_before(state: State) -> int:
+    """A voter is *missing* if no block from this one on has shown it. Two hostile leaders can feign that."""
+    return max(ticks_ago(state, REMINDER_TICKS), ticks_ago(state, 0, REMINDER_BLOCKS))
+
+
+def absent_before(state: State, *, hurried: bool) -> int:
+    """Likewise for the loss of its seat. That takes as many leaders as ever, but quick ones will do."""
+    ticks = 0 if hurried else REMINDER_TICKS
+    return ticks_ago(state, ticks, ABSENCE_TICKS - ticks)
 
 
 def pace(state: State) -> int:

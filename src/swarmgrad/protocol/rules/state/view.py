@@ -478,17 +478,18 @@ class View:
 
     @cached_property
     def missing(self) -> frozenset[PeerId]:
-        """Voters that have left, or that no block has shown for two ticks. Two leaders can feign it."""
-        membership, horizon = self.state.membership, clock.ticks_ago(self.state, 1)
-        return frozenset(p for p in self.grid.voters if p in membership.away or membership.seen[p] < horizon)
+        """Voters that have left, or that the last few blocks should have shown."""
+        return self.unseen | self.grid.voters & self.state.membership.away
 
     @cached_property
     def silent(self) -> frozenset[PeerId]:
-        """Voters that are away, and have not been heard for minutes."""
-        membership, horizon = self.state.membership, clock.ticks_ago(self.state, clock.ABSENCE_TICKS)
-        return frozenset(
-            peer for peer in membership.away & self.grid.voters if membership.seen[peer] < horizon
-        )
+        """Voters that are away, and have not stayed on to vote."""
+        return self.unseen & self.state.membership.away
+
+    @cached_property
+    def unseen(self) -> frozenset[PeerId]:
+        horizon = clock.missing_before(self.state)
+        return frozenset(peer for peer in self.grid.voters if self.state.membership.seen[peer] < horizon)
 
     @cached_property
     def _leaders(self) -> LeaderOrder:
