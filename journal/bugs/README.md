@@ -14,7 +14,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
 - [Training resumes slowly after faults](slow-resumption.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
-- [Three hangs or exits were never explained](unexplained-hangs.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
 - [`init` can overstate a swarm's worth twofold](worth-is-too-hopeful.md)
 

@@ -9,6 +9,7 @@
 **Open.** Two attempts failed, and neither was kept. With broadcasts sent as letters while a relay's status shows unsaved blocks, redraws committed again, but no step came in 400 s. With the relay's seat given up as well, the others owned the tiles and sent their inputs, but still no step came in 96 s.
 A third attempt sent every message between unlinked members as a letter, and gave the tiles to others once the relay had missed three blocks. Four peers then trained for 253 steps, and stopped for good where the relay ceases to follow the ledger, 256 blocks past its disk.
 Eight peers made no step in 200 s, and why was not traced. That attempt would pass the test below, but it only puts the pause off, so it was not kept. A cure needs a relay that works without a ledger or a model, and carries all of a step's traffic.
+A fourth idea was only simulated, with no change to the code: the relay goes on from an empty store in memory, as a lost disk that never asks to vote. Swarms of 4, 8 and 12 then trained until it lost its seat, 67 steps later, and made no further step in the three minutes watched, since too few gradients came in time. So such a relay would also need a place without a vote.
 
 **Made rarer.** A running peer whose disk fills up now deletes half of its folder, as far as that is spare history, and again if need be. So the pause comes only if not even the least history fits, or if the relay is an archive or starts on a full disk.
 `tests/cli/test_giving_way.py` shows it on a real peer.

@@ -11,6 +11,8 @@ No test expects an exact step of such a peer.
 
 One of the three tests had a second race: it expected the loss of step 15 in the log, and a peer that leaves early does not wait for a measurement. Its run now ends at step 15, where the peer does wait. Its assertions are the same.
 
+A step too many was seen once more after this fix, and never explained. Since then, 440 starts with `--steps` on a busy machine have all stopped exactly.
+
 **Cost.** None known. The protocol and the simulator are untouched.
 
 **Test.** `test_a_lone_peer_commits_no_step_beyond_the_one_that_its_owner_names` in `tests/cli/test_successor_starts.py`. Its peer looks only every 2 s, so it does not need luck to fail without the fix.
