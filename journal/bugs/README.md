@@ -6,7 +6,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 ## Open
 
 - [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)
-- [Under a flood, a long step took four times as long](flood-prolongs-a-long-step.md)
 - [Floods delayed restarts and trials, and a neighbour can still take much of a processor](floods-delay-restarts.md)
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)

@@ -5,6 +5,8 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
+from swarmgrad.lab import watched
+from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.disputes.mempool import Mempool
 from swarmgrad.protocol.leader import Leader
@@ -179,3 +181,15 @@ def test_a_presence_that_was_kept_back_for_ten_minutes_seats_no_dead_member(monk
         pytest.fail("it never lost its seat")
     monkeypatch.setattr(Mempool, "_own", lambda pool: own(pool) + [spare] * (pool._ctx.me == 7))
     assert not swarm.run_until(lambda: 6 in swarm.checker.view.grid.voters, 200)
+
+
+@pytest.mark.parametrize("seed", [10, 14, 18])
+def test_two_flooders_in_a_committee_of_four_do_not_double_a_step(monkeypatch, seed):
+    """A trickle of forgeries has them ignored as surely as a flood, and is far quicker to simulate."""
+    trickle = {"settings": {"size": 1, "per_second": 0.5}}
+    monkeypatch.setattr(watched, "parts_for", lambda name, **given: parts_for(name, **given | trickle))
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 4)
+    swarm = WatchedSwarm(
+        14, hostile=[12, 13], attack="flood", gradient=100, seed=seed, options={"floats": 64}
+    )
+    assert max(swarm.advance(1, seconds=4000) for _ in range(6)) < 2 * 400
