@@ -42,6 +42,16 @@ def test_a_liars_term_ends_with_the_run_and_its_count_does_not():
     assert new.trials.vetoed[6].count == new.trials.suspensions["author"][6].count == 1
 
 
+def test_a_successor_goes_on_from_any_place_in_the_data_and_a_follower_is_told_if_it_goes_back():
+    swarm = WatchedSwarm(2)
+    old, reader = swarm.checker.view.state.draft(), SimpleNamespace(run=swarm.run, run_id=swarm.run_id)
+    old.training.dealt = 54_321
+    new = successor(swarm, origin := _origin(reader, old, 0, swarm.run, 0, ()))
+    assert new.state.training.dealt == 54_321 and not list(changed_records(swarm.run, new.run, old))
+    forged = successor(swarm, replace(origin, state={"dealt": 1000})).run
+    assert "goes back in the data" in next(changed_records(swarm.run, forged, old))
+
+
 def test_each_field_of_the_state_has_a_name_of_its_own():
     names = [name for part in (State, Membership, Training, Trials) for name in part.__struct_fields__]
     assert len(names) == len(set(names))

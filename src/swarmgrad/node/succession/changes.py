@@ -95,6 +95,8 @@ def changed_records(old: Run, new: Run, own: State) -> Iterator[str]:
         if peers := {entry[0] for entry in ours ^ theirs}:
             yield f"its record `{name}` differs from this peer's for {name_peers(peers)}"
     if own.training.step <= new.start:
+        if given.training.dealt < mine.training.dealt:
+            yield "it goes back in the data, or has dealt less of it than this peer has seen"
         (trained, checked), stated = (
             [credit.batches(earned, len(new.founders)) for earned in (each.credit, each.checked)]
             for each in (mine.training, given.training)

@@ -33,7 +33,8 @@ _OWN = {
 _PARTS = "membership", "training", "trials"
 _SKIPPED = {*_PARTS, *" ".join(_OWN.values()).split()}
 _LARGEST = 1000
-"""Of a count. Some rules raise 2 to its power."""
+"""Of a member's count. Some rules raise 2 to its power."""
+_MOST_DEALT = 1 << 48
 
 
 def _inherited_fields(state: State) -> Iterator[tuple[Struct, msgspec.structs.FieldInfo]]:
@@ -56,10 +57,12 @@ def _ended(value: Any, tries: int, step: int, members: int) -> Any:
             return Mark(0, step)
         case dict():
             known = (key for key in value if not isinstance(key, int) or 0 <= key < members)
-            return {key: _ended(value[key], tries, step, members) for key in known}
-        case int():
-            return min(max(value, 0), _LARGEST)
+            return {key: _bounded(_ended(value[key], tries, step, members)) for key in known}
     return value
+
+
+def _bounded(entry: Any) -> Any:
+    return min(max(entry, 0), _LARGEST) if isinstance(entry, int) else entry
 
 
 def bequest(run: Run, state: State, task: TaskSpec, seed: int, step: int) -> dict[str, Any]:
@@ -91,5 +94,6 @@ def inherit(run: Run, state: State) -> None:
     training, convicted = state.training, state.trials.convicted
     training.credit = credit.inherited(training.credit, len(run.founders))
     training.checked = credit.inherited(training.checked, len(run.founders))
+    training.dealt = min(max(training.dealt, 0), _MOST_DEALT)
     training.returned = batches.inherited(run, training.returned)
     state.trials.convicted = {peer: when for peer, when in convicted.items() if when[0] <= run.start}
