@@ -25,7 +25,7 @@ LINES_PER_DAY = 24
 
 
 def show_progress(swarm: WatchedSwarm, every: float) -> None:
-    """It also drops the peers' notes, which nobody reads."""
+    """It also drops the peers' notes, which nobody reads after the first step."""
     view, awake = swarm.checker.view, sum(host.peer is not None for host in swarm.hosts)
     print(
         f"{swarm.now / 3600:6.2f} h: step {swarm.step}, block {view.state.height}, {awake} awake, "
@@ -33,7 +33,8 @@ def show_progress(swarm: WatchedSwarm, every: float) -> None:
         f"{time.process_time():.0f} CPU s, {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10} MB",
         file=sys.stderr,
     )
-    swarm.notes.clear()
+    if swarm.step:
+        swarm.notes.clear()
     swarm.at(every, partial(show_progress, swarm, every))
 
 

@@ -71,4 +71,4 @@ class Beats:
         ctx, patient = self._ctx, self._ctx.committed_at + MIN_TICK_SECONDS - SLACK_SECONDS
         timely = bool(beat.seconds) or ctx.now >= patient
         harmless = beat.interlude or self.may_regroup(under_way=under_way)
-        return (timely and harmless) or self._departures.allows_hurry(after)
+        return (timely and harmless) or self._departures.allows_hurry(after, interlude=beat.interlude)

@@ -179,9 +179,13 @@ class Departures:
         likely = any(3 * lost > spare and lost > self._ctx.view.hostile for lost, spare in self._losses())
         return likely or self._is_short_of_votes()
 
-    def allows_hurry(self, after: View) -> bool:
-        """Whether to vote for an early beat. That takes less than to call for one."""
-        if self.hurried or not self._may_be_short_of_votes():
+    def allows_hurry(self, after: View, *, interlude: bool = False) -> bool:
+        """Whether to vote for an early beat. That takes less than to call for one.
+
+        An `interlude` takes least, since it undoes no work, and shows me whom the others have lost.
+        """
+        curious = interlude and any(4 * lost > spare for lost, spare in self._losses())
+        if self.hurried or not (curious or self._may_be_short_of_votes()):
             return self.hurried
         return membership.needs_handover(after.run.rules, after.state) or self._frees_seats(())
 

@@ -362,18 +362,19 @@ class Cell:
     def enter_round(self) -> None:
         for column in self.columns.values():
             column.enter_round()
-        self.stage.outbox.retell_leader(detour=False)
+        stage, state = self.stage, self.stage.view.state
+        stage.outbox.retell_leader(detour=False)
+        if self.led_at > clock.ticks_ago(state, clock.ABSENCE_TICKS):
+            # Those who have gone cannot tell the new leader, and their checks would have to be done again.
+            gone = stage.ctx.down.union(state.membership.away, stage.view.unseen)
+            oldest = 0 if stage.round else clock.ticks_ago(state, 0)
+            for signed in self._reports.seen:
+                if signed.signer in gone or state.membership.seen[signed.signer] < oldest:
+                    stage.router.to(stage.leader, signed)
 
     def follow(self) -> None:
         """Call as the height after an interlude begins."""
         self._reports.follow()
-        stage, state = self.stage, self.stage.view.state
-        if self.led_at > clock.ticks_ago(state, clock.ABSENCE_TICKS):
-            # Those who have gone cannot tell the new leader, and their checks would have to be done again.
-            oldest = clock.ticks_ago(state, 0)
-            for signed in self._reports.seen:
-                if state.membership.seen[signed.signer] < oldest or signed.signer in state.membership.away:
-                    stage.router.to(stage.leader, signed)
         self.checker.follow()
         for owner in self._owned.values():
             owner.show_unpledged()
