@@ -68,6 +68,10 @@ def scenario(habits: Habits, days: float) -> str:
         f"[rules]\nhostile_percent = {habits.hostile_percent}",
         f"[[peer]]\ngradient_seconds = {habits.gradient_seconds}",
     ]
+    if hidden := sorted(set(habits.hidden) - {0}):
+        tables.append(f"[[peer]]\nnumbers = {hidden}\nnat = true\npunch_odds = 0.8")
+    if habits.attack:
+        tables.append(f'[[attack]]\nname = "{habits.attack}"\ncount = {habits.members - len(habits.honest)}')
     for seconds, number, action in timeline(habits, days * habits.day_seconds):
         tables.append(f'[[event]]\naction = "{action}"\nnumber = {number}\nstep = 1\nseconds = {seconds:.0f}')
     return "\n\n".join(tables)

@@ -37,6 +37,11 @@ class Habits:
     def honest(self) -> range:
         return range(self.members - (most_hostile(self.members, self.hostile_percent) if self.attack else 0))
 
+    @property
+    def hidden(self) -> list[int]:
+        chance = random.Random(f"habits {self.seed}")
+        return chance.sample(self.honest, round(self.hidden_share * len(self.honest)))
+
 
 def _bedtime(habits: Habits, chance: random.Random) -> float:
     """As a share of the day. Long stays smooth the swing, so bedtimes must swing by more."""
@@ -69,13 +74,12 @@ def timeline(habits: Habits, seconds: float) -> list[tuple[float, int, str]]:
 class Nights:
     def __init__(self, habits: Habits, on_founding: Callable[[WatchedSwarm], None] = lambda _: None) -> None:
         """Returns after the first step, with those asleep whose night it is."""
-        self._habits, chance = habits, random.Random(f"habits {habits.seed}")
-        honest = habits.honest
+        self._habits = habits
         self.swarm = swarm = WatchedSwarm(
             habits.members,
-            hostile=range(len(honest), habits.members),
+            hostile=range(len(habits.honest), habits.members),
             attack=habits.attack,
-            hidden=chance.sample(honest, round(habits.hidden_share * len(honest))),
+            hidden=habits.hidden,
             delay=0.04,
             seed=habits.seed,
             rules={"hostile_percent": habits.hostile_percent},

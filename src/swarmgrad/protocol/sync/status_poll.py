@@ -82,7 +82,8 @@ class StatusPoll:
             sought, heard_at = self._sought.items(), self._heard_at
             return {peer for peer, since in sought if heard_at.get(peer, -inf) < max(since, now - seconds)}
 
-        if peers and (not self._sought or now >= self._asked_at + SEARCH_SECONDS):
+        begins = not self._sought or (everybody and len(self._sought) < len(peers))
+        if peers and (begins or now >= self._asked_at + SEARCH_SECONDS):
             again, others = sorted(unheard(ANSWER_LIFE_SECONDS / 2)), sorted(peers - self._sought.keys())
             doubtful = 3 * len(unheard(ANSWER_LIFE_SECONDS)) >= len(self._sought)
             most = len(peers) if everybody else SOUGHT_AT_ONCE
