@@ -91,6 +91,8 @@ The way on is fewer bundles: [late lines for tiles](backdoor-cures.md#rounds-and
 
 Where [few train](crews.md) there are no tiles, and so no bundles. Is that quicker in `far-attacked`, does it hold at 1,000 real peers, and how does it compare with 5bb052e on the same machines?
 
+That run showed where the bytes and the tail come from. Do fewer attesters and shorter waits for the last tiles and checks make real steps shorter? The simulator has no limit on those links.
+
 ## What lost, or was not built
 
 | Idea | Why not |

@@ -240,7 +240,7 @@ class Voter:
         me = view.grid.committees[view.lines.committee(AUTHOR, len(view.grid.committees))][0]
         stage = SimpleNamespace(
             view=view, grid=view.grid, height=3, step=3, model=swarm.blocks[2], ctx=SimpleNamespace(me=me),
-            elapsed=0, mark=lambda _: None, coins={},
+            elapsed=0, mark=lambda _: None, coins={}, marks={},
         )  # fmt: skip
         self._coin = Coin(stage)
         self._coin._learn(0, b"a coin")

@@ -18,7 +18,7 @@ from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.step.column import Column, tile_duties
 from swarmgrad.protocol.step.complaints import Complainant, Complaints
 from swarmgrad.protocol.step.contributor import Contributor
-from swarmgrad.protocol.step.gather import HALF_OF_THE_TILES, Gather
+from swarmgrad.protocol.step.gather import HALF_OF_THE_TILES, JITTER_SECONDS, Gather
 from swarmgrad.protocol.step.intake import Intake
 from swarmgrad.protocol.step.ordered_slices import OrderedSlices
 from swarmgrad.protocol.step.orders import Supplier
@@ -71,6 +71,8 @@ MIN_FALLBACK_SECONDS = 0.5
 """The shortest wait before the fallback closes my tiles."""
 TILE_LIMIT = 0.4
 """In steps. An owner may itself have waited for an input, or own a tile of the last column."""
+TILE_TAIL = 10
+"""Divided among the committees, it limits the wait for the later half of the tiles, in times of the first."""
 
 
 class Cell:
@@ -321,6 +323,8 @@ class Cell:
         match statement:
             case _ if not self.stage.training:
                 return
+            case Checked() if signed in self._reports.seen:
+                return
             case Checked():
                 self._reports.add(signed, rationed=True)
             case CoinPart():
@@ -395,6 +399,15 @@ class Cell:
         for owner in self._owned.values():
             owner.close()
 
+    def _limit_tail(self) -> None:
+        """A step waits for the last of all committees. That is free only until the checks are done."""
+        stage = self.stage
+        lead = max((lead for _, lead in self.coin.leads), default=stage.view.lines.confirming.lead)
+        checked = stage.marks.get("coin", 0) + lead * stage.ctx.gradient_seconds
+        half = max(stage.elapsed, stage.ctx.pace.typical(HALF_OF_THE_TILES, stage.ctx.step_seconds))
+        tail = JITTER_SECONDS + TILE_TAIL / len(stage.grid.committees) * half
+        stage.scope.after(max(tail, checked - stage.elapsed), self._tiles.close)
+
     def review(self) -> None:
         stage, columns = self.stage, self.columns.values()
         if not stage.training:
@@ -409,6 +422,8 @@ class Cell:
         if self._halfway is None and all(column.moving_on for column in columns):
             self._halfway = stage.elapsed
             stage.time(HALF_OF_THE_TILES, stage.elapsed)
+            if self._tiling and not stage.view.owners_are_scarce:
+                self._limit_tail()
         if not self._timed and (self._halfway and self.reported if self._intake else self._tiles.closed):
             # Batches are fitted to this time, so the wait for a slow trainer must not be in it.
             usual = (1 + INPUT_LIMIT) * self._halfway if self._intake and self._halfway else stage.elapsed

@@ -48,6 +48,8 @@ class Coin:
         """Likewise when I learnt of each lot."""
         known = enumerate(stage.coins.get(lot.height) for lot in self._lots)
         self._coins = {lot: coin for lot, coin in known if coin}
+        self.awaited: set[int] = set()
+        """The lots that were drawn after the plan, so that the step waits for them alone."""
         self._parts: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
         """By lot and the keeper's place."""
         self._verdicts: dict[tuple[int, int], bool] = {}
@@ -156,6 +158,8 @@ class Coin:
     def _learn(self, lot: int, coin: bytes) -> None:
         self._coins[lot] = self._stage.coins[self._lots[lot].height] = coin
         self.drawn_at = self._stage.elapsed
+        if "plan" in self._stage.marks:
+            self.awaited.add(lot)
         if self._fresh and lot == 0:
             self._stage.time("coin", self.drawn_at)
         if self._held:

@@ -19,6 +19,7 @@ from swarmgrad.protocol.rules.parts.lines import turns
 from swarmgrad.protocol.rules.training import efforts, gradients
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.trials.claims import Failure
+from swarmgrad.protocol.step import coin
 from swarmgrad.protocol.step.deposits import Deposits
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Work
@@ -225,6 +226,8 @@ class Contributor:
         # The checks take the rest of a step, and no tile waits for those.
         step = min(ctx.step_seconds, ctx.pace.typical("tiles", inf) + ctx.pace.typical("agreement", inf))
         step = max(step, ctx.step_seconds / (1 + ctx.view.lines.confirming.lead))
+        if ctx.view.pledging:
+            step = min(step, coin.PATIENCE * ctx.pace.typical("coin", inf))
         patience = 2 if self._seconds > TIMELY_FACTOR * step else MAX_MISSES
         late, effort = self._misses >= patience, ctx.view.effort(ctx.me)
         room = (TIMELY_SHARE if late else HOPEFUL_SHARE) * step

@@ -36,8 +36,21 @@ class Rota:
     def _is_there(self, peer: PeerId) -> bool:
         return peer in self._lines.checkers and peer not in self._absent
 
+    def has_spares(self, author: PeerId) -> bool:
+        """A call would double the wait for a last, small lot. A swarm without shirkers needs none."""
+        training = self._view.state.training
+        lots = training.pledges.lots
+        return bool(training.silences) and any(
+            lot in self._coin.awaited
+            and author in lots[lot].words
+            and len(lots[lot].words) * standard.length(MOST_SPARES) <= len(lines.ring)
+            for lot, (lines, standard) in self._coin.drawn.items()
+        )
+
     def front(self, author: PeerId) -> list[PeerId]:
         lines, standard = self._coin.way(author) or (self._lines, self._lines.standard(author))
+        if self.has_spares(author):
+            standard = standard._replace(lead=standard.length(MOST_SPARES))
         front = standard.front(lines.line(author), lambda peer: self.counts_on(peer, author))
         if len(front) < standard.lead:
             return standard.front(lines.line(author), self._is_there)

@@ -72,9 +72,9 @@ class StandIns:
     def shirkers(self) -> Set[PeerId]:
         """Those who have not signed the true root of each gradient that needed no call."""
         self._follow()
-        reports, found = self._reports, set[PeerId]()
+        reports, rota, found = self._reports, Rota(self._stage, self._reports.coin), set[PeerId]()
         for author, front in self._fronts.items():
-            if root := reports.confirmed(author):
+            if (root := reports.confirmed(author)) and not rota.has_spares(author):
                 found |= front - reports.backers(author, root).keys()
         return found
 
@@ -105,6 +105,8 @@ class StandIns:
         stage, ctx, coin = self._stage, self._stage.ctx, self._reports.coin
         leads = (way.standard.lead for way in coin.drawn.values())
         turns = max(leads, default=1 + stage.view.lines.confirming.lead)
+        if coin.drawn and self._reports.busy_since:
+            turns = 1  # After a call, a further coin or a higher lead brings each checker about one duty.
         own = (1 if stage.view.few_train else turns) * ctx.gradient_seconds
         if self._turn or not self._enough_have_reported():
             if awaited and self._due == inf:
@@ -188,7 +190,7 @@ class StandIns:
     def _needs(self, unsettled: Mapping[PeerId, bytes]) -> Iterator[Need]:
         """To settle each the way that most have gone so far."""
         reports, rota = self._reports, Rota(self._stage, self._reports.coin)
-        unreliable = self._unreliable(unsettled)
+        unreliable, ample = self._unreliable(unsettled), self._stage.view.few_train or self._is_long
         for author, root in unsettled.items():
             side, (lines, standard) = reports.backers(author, root), reports.ways(author, root)[0]
             if doubted := reports.is_doubted(author, root):
@@ -204,5 +206,5 @@ class StandIns:
                 asked=called | self._owing(author, self._fronts.get(author, ())),
                 reliable={p for p in self._owing(author, line) - unreliable if rota.counts_on(p, author)},
                 last_resort=self._owing(author, line[:reach]),
-                contested=doubted or self._stage.view.few_train or not unreliable.isdisjoint(called),
+                contested=doubted or ample or not unreliable.isdisjoint(called),
             )

@@ -22,6 +22,8 @@ INPUT_LIMIT = 0.25
 """In steps. It covers the detour through a relay, where round trips are all of a step."""
 ATTESTER_PATIENCE, SUSPECT_PATIENCE = 3, 1.5
 """In usual waits for an attestation. To ask a second attester costs a whole bundle."""
+LONG_LINE = 6
+"""Among so many attesters, most answer. Their times then say more than those of earlier steps."""
 STREAMING_SHARE = 1 / 16
 """Where a gradient's upload takes less of a step, a bundle is not worth a message for each part."""
 SMALL_TILE_BYTES = 16 << 10
@@ -62,7 +64,9 @@ class TileOwner:
         self._fresh: list[Signed] = []
         """The inputs of my tile that are not debts."""
         self._tile: Signed | None = None
+        self._bundle: Blob | None = None
         self._unsent: Blob | None = None
+        self._waiting = stage.scope.child()
         self._attestations: dict[PeerId, Signed] = {}
         carries = stage.view.state.training.carries
         due = carries.of_tile(ctx.me, row, column)
@@ -79,7 +83,7 @@ class TileOwner:
 
     def close(self) -> None:
         """A height's parts refer to each other, so these would wait long for the garbage collector."""
-        self._carry = self._unsent = None
+        self._carry = self._bundle = self._unsent = None
         self._inputs.clear()
 
     def _duty(self, sender: PeerId) -> Duty:
@@ -178,8 +182,8 @@ class TileOwner:
             )
 
     def _send(self, tile: Signed, result: Clipping) -> None:
-        stage, self._tile = self._stage, tile
-        self._ask_attesters(tile, result.parts[0])
+        stage, self._tile, self._bundle = self._stage, tile, result.parts[0]
+        self._ask_attesters()
         if result.blob.size > SMALL_TILE_BYTES:
             # Its attester clips it anyway, and what that saves pays for the carry in the bundle.
             members = [peer for peer in stage.grid.column_members[self._column] if peer not in self._asked]
@@ -202,10 +206,10 @@ class TileOwner:
         stage = self._stage
         stage.outbox.post(self._following, Part(stage.height, self._row, self._column), part, relay=True)
 
-    def _ask_attesters(self, tile: Signed, bundle: Blob) -> None:
-        stage, ctx = self._stage, self._stage.ctx
+    def _ask_attesters(self) -> None:
+        stage, ctx, tile, bundle = self._stage, self._stage.ctx, self._tile, self._bundle
         # Once a block is prepared, no plan will take the tile that another bundle would be for.
-        if self._attesters.suffice(self._attestations) or "prepared" in stage.marks:
+        if not tile or self._attesters.suffice(self._attestations) or "prepared" in stage.marks:
             return
         for late in self._asked.keys() - self._attestations.keys():
             ctx.detector.blame(Duty(late, "attestation"), ctx.exchanges)
@@ -216,12 +220,21 @@ class TileOwner:
         stage.outbox.post(hoped, Inspect(stage.height, tile), None if following else bundle, relay=True)
         factor = SUSPECT_PATIENCE if any(map(ctx.suspects, hoped)) else ATTESTER_PATIENCE
         usual = ctx.pace.typical("attest", stage.exchanging)
-        patience = JITTER_SECONDS + factor * usual + ctx.pace.typical("upload", 0)
-        stage.scope.after(patience, lambda: self._ask_attesters(tile, bundle))
+        self._wait(max(factor * usual, ctx.step_seconds / 2 * (len(hoped) >= LONG_LINE)))
+
+    def _wait(self, seconds: float) -> None:
+        """Before I ask more attesters. It replaces any earlier wait."""
+        self._waiting.close()
+        self._waiting, upload = self._stage.scope.child(), self._stage.ctx.pace.typical("upload", 0)
+        self._waiting.after(JITTER_SECONDS + seconds + upload, self._ask_attesters)
 
     def _unreliability(self, peer: PeerId) -> tuple[int, ...]:
-        """Each one that is passed over makes a line need more."""
+        """Each one that is passed over makes a long line need more, so there a late input is no reason."""
         ctx = self._stage.ctx
+        if self._attesters.fewest >= LONG_LINE:
+            # One that owns no tile has nothing to tell me unless I ask it.
+            absent = peer not in ctx.links or (peer in ctx.view.quiet and not ctx.is_lively(peer))
+            return peer in ctx.down, ctx.detector.count(Duty(peer, "attestation"), 0), absent
         return peer in ctx.down, ctx.suspects(peer), not ctx.is_lively(peer), ctx.detector.failures(peer)
 
     def on_attestation(self, signed: Signed, attestation: Attestation) -> None:
@@ -230,6 +243,8 @@ class TileOwner:
         if self._tile and attestation.tile == self._tile.digest and signed.signer in self._asked:
             stage.signatures.verify(signed, attestation)
             asked = self._asked[signed.signer]
+            if (is_long := self._attesters.fewest >= LONG_LINE) and "tiles" not in stage.marks:
+                ctx.detector.clear(Duty(signed.signer, "attestation"), ctx.exchanges)
             if signed.signer in self._attestations or self._attesters.suffice(self._attestations):
                 return
             self._attestations[signed.signer] = signed
@@ -237,6 +252,8 @@ class TileOwner:
             ctx.pace.record("attest", ctx.now - asked)
             if self._attesters.suffice(self._attestations):
                 self._release()
+            elif is_long and len(self._attestations) == ceil(2 / 3 * len(self._asked)):
+                self._wait((ctx.now - max(self._asked.values())) / 2)
 
     def _release(self) -> None:
         stage = self._stage

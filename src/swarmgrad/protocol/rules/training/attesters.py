@@ -24,6 +24,7 @@ class Attesters:
         order = draws.shuffled(self._committee, derive("attesters", beacon, row, column))
         self.line = [peer for peer in order if peer != self._owner] or [self._owner]
         """In the order in which they count."""
+        self.fewest = min(self._standard.lead, majority(len(self._committee)) - 1)
 
     def suffice(self, signers: Collection[PeerId]) -> bool:
         """`signers` are of the line. The slice rests on a majority of the committee, so a tile may too."""
