@@ -25,7 +25,19 @@ In seven simulated steps of 100 calm members, all 3,500 checks were credited. Th
 
 A copied root is found out by its tag, but after the step that credited it, and perhaps not the first time. So that conviction takes all of the member's credit for checks. A wrong gradient of its own takes none, since it earned none.
 
-Jurors earn nothing. A ballot shows no work, and a pair of allies could raise cases for their friends to sit on.
+## Jurors
+
+A ballot shows no work: whoever finds against every refuted member is nearly always right. These options were compared by reasoning.
+
+| A juror earns | Why not |
+|---|---|
+| by signing the verdict | Those who guess would be first, and would earn most |
+| by signing a secret of the gradient together with its finding | In float64 honest secrets differ now and then, which would hang juries |
+| with a tag of its own in the block, as a checker does | Nobody computes that gradient again, so nobody would test the tags |
+| by showing the leader the tag that enough jurors for a verdict have shown | chosen |
+
+The ledger takes the leader's word for that, since a hostile leader could hand the tag to its allies anyway. Allies can raise cases for their friends, but an honest leader credits those only for a gradient that they have computed.
+Two examiners may both be hostile, so their tags prove nothing.
 
 ## Successors and migrations
 

@@ -11,12 +11,14 @@ from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.succession.changes import changed_records
 from swarmgrad.node.succession.continuation import _origin
+from swarmgrad.protocol.disputes.juror import Juror
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts.debts import Lane, Source
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import credit
 from swarmgrad.protocol.step.proofs import Proofs
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Verdict
 from swarmgrad.protocol.types.statements import Input
 
 
@@ -93,6 +95,40 @@ def test_a_checker_that_copies_loses_what_its_checks_have_earned():
     assert swarm.run_until(lambda: swarm.checker.view.state.trials.marks, 300)
     state = swarm.checker.view.state
     assert [earned(state)[1][peer] <= 2 for peer in (min(state.trials.marks), 0)] == [True, False]
+
+
+def convicting(peers=14, **options):
+    swarm = WatchedSwarm(peers, hostile=[peers - 1], attack="sign-flip", **options)
+    assert swarm.run_until(lambda: swarm.checker.view.state.trials.marks, 300)
+    entries = [entry for block in swarm.checker.blocks for entry in block.entries]
+    return swarm, next(entry for entry in entries if isinstance(entry, Verdict) and entry.final)
+
+
+@pytest.mark.parametrize("length", [1, 4])
+def test_jurors_earn_a_check_unless_they_vote_without_computing(monkeypatch, length):
+    cast, lazy = Juror._cast, []
+
+    def guess(self, trial, tag, finding):
+        lazy[:] = lazy or [self._ctx.me]
+        cast(self, trial, bytes(len(tag)) if self._ctx.me in lazy else tag, finding)
+
+    monkeypatch.setattr(Juror, "_cast", guess)
+    swarm, verdict = convicting(options={"floats": 300, "local_steps": length})
+    checked = Counter(dict(enumerate(earned(swarm.checker.view.state)[1])))
+    for checks in (checks for block in swarm.checker.blocks if block.work for checks in block.work.checks):
+        checked.subtract(
+            {peer: size * length / 8 for peer, size in credit.unpack_checks(checks).items()}
+        )
+    signers, credited = set(bitmap.unpack(verdict.certificate.signers)), bitmap.unpack(verdict.credited)
+    assert signers.difference(credited) == set(lazy)
+    assert +checked == dict.fromkeys(credited, length)
+
+
+def test_a_verdict_credits_nobody_outside_its_jury(monkeypatch):
+    monkeypatch.setattr(credit, "proven_jurors", lambda case, tags: bitmap.pack([*tags, 7]))
+    swarm = WatchedSwarm(7, hostile=[6], attack="sign-flip")
+    swarm.advance(8)
+    assert swarm.checker.view.state.trials.cases and not swarm.checker.view.state.trials.marks
 
 
 def test_a_successor_keeps_tokens_and_teams_and_a_follower_is_told_of_forged_credit():

@@ -11,7 +11,7 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership, shortage
-from swarmgrad.protocol.rules.training import confirmations, pledging
+from swarmgrad.protocol.rules.training import confirmations, credit, pledging
 from swarmgrad.protocol.rules.trials import cases, juries
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.gather import JITTER_SECONDS
@@ -82,7 +82,8 @@ class Leader:
         """An interlude's entries may have changed that since the exchange was opened."""
         self.giving_way = False
         """A beat must come first: it is long overdue, or steps would outrun the heirs of leavers."""
-        self._ballots: dict[tuple[bytes, Finding], Tally] = {}
+        self._ballots: dict[tuple[bytes, Finding], tuple[Tally, dict[PeerId, bytes]]] = {}
+        """With the tag of each juror."""
         self._planned = self._proposed = self._resigned = self._doubted = -1
         self._keys: list[bytes] = []
         self._rest = (-1, 0.0)
@@ -122,13 +123,19 @@ class Leader:
     def _on_ballot(self, juror: PeerId, ballot: Ballot) -> None:
         stage, key = self._stage, (ballot.case, ballot.finding)
         case = stage.view.state.trials.cases.get(ballot.case)
-        if case and juror in juries.judges(case):
-            if key not in self._ballots:
-                self._ballots[key] = Tally(
-                    stage.ctx, stage.view.domain.ballot(*key), 0, partial(juries.decides, case)
-                )
-            if certificate := self._ballots[key].add(juror, ballot.signature):
-                self._entries[Verdict(*key, certificate, final=bool(case.panels))] = None
+        if not case or juror not in juries.judges(case):
+            return
+        if key not in self._ballots:
+            tally = Tally(stage.ctx, stage.view.domain.ballot(*key), 0, partial(juries.decides, case))
+            self._ballots[key] = tally, {}
+        tally, tags = self._ballots[key]
+        tally.add(juror, ballot.signature)
+        earlier = credit.proven_jurors(case, tags)
+        tags.setdefault(juror, ballot.tag)
+        if tally.certificate:
+            verdict = partial(Verdict, *key, tally.certificate, bool(case.panels))
+            self._entries.pop(verdict(earlier), None)
+            self._entries[verdict(credit.proven_jurors(case, tags))] = None
 
     def review(self) -> None:
         stage, lock = self._stage, self._agreement.lock

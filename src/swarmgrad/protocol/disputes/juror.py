@@ -12,6 +12,7 @@ from swarmgrad.protocol.disputes.weighing import weigh
 from swarmgrad.protocol.jobs import Pin, Recompute
 from swarmgrad.protocol.rules.state.state import Case
 from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.rules.trials import cases, juries
 from swarmgrad.protocol.rules.trials.claims import Claim, Expected
 from swarmgrad.protocol.types.blocks import Finding
@@ -113,15 +114,13 @@ class Juror:
             return
         trial.blobs = trial.expected = None
         trial.attempted = cases.TERMS  # No later jury needs me to recompute it.
-        claim, seconded = (
-            Claim(view, accusation, blobs, expected),
-            trial.case.refuted and isinstance(expected, bytes),
-        )
-        weigh(self._health, trial.scope, claim, partial(self._cast, trial), seconded=seconded)
+        claim = Claim(view, accusation, blobs, expected)
+        tag = expected.tag(trial.key) if isinstance(expected, Answer) and expected.secret else b""
+        weigh(self._health, trial.scope, claim, partial(self._cast, trial, tag))
 
-    def _cast(self, trial: _Trial, finding: Finding | None) -> None:
+    def _cast(self, trial: _Trial, tag: bytes, finding: Finding | None) -> None:
         ctx = self._ctx
         if finding is not None and finding not in trial.ballots:
             signature = ctx.options.identity.bls_sign(ctx.view.domain.ballot(trial.key, finding))
-            trial.ballots[finding] = Ballot(trial.key, finding, signature)
+            trial.ballots[finding] = Ballot(trial.key, finding, signature, tag)
             self._on_change()

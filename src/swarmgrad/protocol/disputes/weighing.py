@@ -12,18 +12,10 @@ from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.statements import Charge
 
 
-def weigh(
-    health: Health,
-    scope: Scope,
-    claim: Claim,
-    then: Callable[[Finding | None], None],
-    *,
-    seconded: bool = False,
-) -> None:
+def weigh(health: Health, scope: Scope, claim: Claim, then: Callable[[Finding | None], None]) -> None:
     """Work is found wrong only if two computations agree on that.
 
-    Where my result is `seconded`, a line has made the other. There is no finding if they
-    do not, or if I no longer hold the parameters.
+    There is no finding if they do not, or if I no longer hold the parameters.
     """
 
     def confirmed(result: Finding | Unsteady | None) -> None:
@@ -33,7 +25,7 @@ def weigh(
         then(result if result is Finding.INNOCENT or health.fit else None)
 
     def checked(result: Finding | Unsteady) -> None:
-        if seconded or result is Finding.INNOCENT or claim.accusation.charge is not Charge.GRADIENT:
+        if result is Finding.INNOCENT or claim.accusation.charge is not Charge.GRADIENT:
             return confirmed(result)
         spec, given = gradients.disputed(claim.accusation)
         if isinstance(claim.expected, Answer) and given.root != claim.expected.root == claim.accusation.root:

@@ -181,6 +181,8 @@ class Verdict(Record, tag="verdict", frozen=True):
     certificate: Certificate
     final: bool = True
     """It is a jury's, and not that of the examiners of a waiting case."""
+    credited: Bitmap = b""
+    """The jurors who have shown the leader that they computed the gradient."""
 
 
 class Equivocation(Record, tag="equivocation", frozen=True):

@@ -425,6 +425,8 @@ class Ballot(Record, frozen=True):
     case: Digest
     finding: Finding
     signature: BlsSignature
+    tag: Annotated[bytes, Meta(max_length=TAG_BYTES)] = b""
+    """The same for all jurors who have computed the gradient. No block reveals it."""
 
 
 class EntryBatch(Statement, frozen=True):

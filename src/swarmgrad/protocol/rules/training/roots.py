@@ -24,9 +24,9 @@ class Answer(NamedTuple):
     unsure_secret: bool = False
     """An honest machine might have rounded to another, which then proves no lie. Only judges find out."""
 
-    def tag(self, checker: PeerId) -> bytes:
-        """Only a checker that has done the work can give its own, so none can copy another's result."""
-        return derive("tag", self.secret, checker)[:TAG_BYTES]
+    def tag(self, owner: PeerId | bytes) -> bytes:
+        """A checker's or a case's. It takes the work to give one, so nobody can pass off a copied root."""
+        return derive("tag", self.secret, owner)[:TAG_BYTES]
 
 
 def of_inputs(codec: Codec, spec: GradientSpec, inputs: Sequence[Buffer]) -> tuple[bytes, list[bytes]]:

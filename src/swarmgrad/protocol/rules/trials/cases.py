@@ -8,7 +8,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.parts.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.state.state import Case, LedgerEvent, State, Suspension
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import gradients, pledging
+from swarmgrad.protocol.rules.training import credit, gradients, pledging
 from swarmgrad.protocol.rules.trials import evidence, juries, ladder
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Refuted, Signed, Verdict, require
@@ -198,6 +198,8 @@ def rule(view: View, state: State, verdict: Verdict) -> list[LedgerEvent]:
     view.certificates.check_bls(
         signers, view.domain.ballot(verdict.case, verdict.finding), verdict.certificate.signature
     )
+    if verdict.credited:
+        credit.pay_jurors(view, state, case, verdict.credited)
 
     if not verdict.final:
         state.trials.cases[verdict.case] = replace(case, hearing=verdict.finding, examiners=())
