@@ -21,11 +21,12 @@ def main():
     parser.add_argument("--attack", default="sign-flip")
     parser.add_argument("--hostile", type=float, default=0, help="their share of the newcomers")
     parser.add_argument("--hidden", type=float, default=0, help="the share of the newcomers behind NAT")
+    parser.add_argument("--few-train", action="store_true")
     parser.add_argument("--steps", type=int, default=40)
     parser.add_argument("--seed", type=int, default=0)
     given = parser.parse_args()
 
-    rules = {"admission": given.door, "max_invitations": 10_000}
+    rules = {"admission": given.door, "max_invitations": 10_000, "few_train": given.few_train}
     swarm = WatchedSwarm(given.members, seed=given.seed, gradient=0.25, rules=rules)
     numbers = range(given.members, given.members + given.newcomers)
     hostile = numbers[: round(given.hostile * given.newcomers)]
@@ -43,6 +44,7 @@ def main():
 
     ready, working, voting, seconds, gradients = {}, {}, {}, [], 0
     for _ in range(given.steps):
+        batches = swarm.checker.view.batches
         seconds.append(swarm.advance(1, seconds=600))
         work = next(block.work for block in reversed(swarm.checker.blocks) if block.work)
         for host in honest:
@@ -53,7 +55,7 @@ def main():
                 if me in swarm.checker.view.grid.voters:
                     voting.setdefault(host, waited)
         members = (host.peer.ctx.me for host in [*swarm.hosts[: given.members], *honest])
-        gradients += sum(work.share_of(me) for me in members if me >= 0)
+        gradients += batches * sum(work.share_of(me) for me in members if me >= 0)
 
     def nine_tenths(waits):
         needed = ceil(0.9 * len(honest))

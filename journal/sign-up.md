@@ -45,8 +45,20 @@ These are single seeds of `benchmarks/crowd.py`, with gradients of 0.25 s. Steps
 What it costs:
 
 - Members without a vote check nothing, so they add little speed until they are seated: steps get larger and longer.
-- Where few train, newcomers get a quarter of the trainers' places, and probation needs three turns. Nine tenths of an open run's 40 had trained after 26 steps, and 26 had votes after 40. The invited had votes, and so checks to make, after 6.
 - In an open run the voters may grow by a quarter in a layout, where it was a tenth. Neither pace stops somebody with many keys for longer than some dozens of steps. Keys that pass, leave and return together took one layout from 13 seats to 24, at step 21. Those that stayed had the same seats at step 20.
+
+### Where few train
+
+Five of 20 members train in a step, so even a crowd with votes needs 22 steps until nine tenths have had a turn. These are runs of `benchmarks/crowd.py 20 40 --door open --few-train`, and each row adds to the one above it.
+
+| Rule | Steps to work | To a vote |
+|---|---|---|
+| probation takes three turns | 26 | over 40 |
+| it takes three batches | 24 | 32 |
+| others without a vote give way to those who need a turn | 14, 18 and 14 in three seeds | 26, 26 and 22 |
+| those without a vote are at most half of the trainers, chosen | 21 and 19 | 27 and 26 |
+
+The third row is quickest, but [a silent crowd stops it](bugs/silent-newcomers-stop-few-trainers.md), as it did the first. Half of the places out of turn, in place of a quarter, gained nothing there (14, 14 and 13).
 
 ### Steering
 
@@ -58,11 +70,26 @@ We guessed that debts would keep even a hostile majority of true gradients harml
 | 18 | 18, as at c62c0459 | 300 | 0.059 ± 0.019 | 0.033 ± 0.008 | 53% |
 | 18 | five in turns of 16 steps, and others replace the doubted | 800 | 0.072 ± 0.007 | | |
 | 18 | five in turns of 64, and nobody is replaced | 800 | 0.070 ± 0.009 | 0.030 ± 0.008 | 86% |
-| 18 | the same in turns of 256, chosen | 1,600 | 0.027 ± 0.008 | 0.015 ± 0.003 | 83% |
+| 18 | the same in turns of 256 | 1,600 | 0.027 ± 0.008 | 0.015 ± 0.003 | 83% |
 | 18 | five without turns | 1,600 | 0.027 ± 0.008 | 0.011 ± 0.003 | 81% |
 
-So turnover matters as much as the share. Most likely that is because debts age while their member has no place, and are waived on its return. Voters that come and go [gained in another way](bugs/leavers-shed-debts.md).
-Probation keeps three places for each seat, since whoever holds most of those gets most of the votes soon after.
+So we first gave those who wait only as many places as leave the honest a majority, or three, in turns of 256 steps (d67d8f43). We blamed debts that age while their member has no place, which was wrong.
+Waivers cost a member only beyond twice what a third of the members have had, and the hostile were that third. Only voters set that allowance now. Each figure is one run of 800 steps under `greedy`, with the same 18:
+
+| Places for those who wait | All members set the allowance | Voters do |
+|---|---|---|
+| five, in turns of 256 steps | 0.033 ± 0.011 | 0.031 ± 0.009 |
+| five, in turns of 8 | 0.074 ± 0.011 | 0.031 ± 0.008 |
+| all 18 | 0.053 ± 0.012 | 0.018 ± 0.008 |
+
+So the majority rule is gone, and turns last 8 steps. Where few train, the same 18 chose among rounding errors for 400 steps, as in `crews_steering.py`. That gave 0.135 ± 0.024, and 0.063 ± 0.019 for five of them. Once their unused gradients cost them turns, as a voter's do, it gave 0.032 ± 0.012.
+
+Three places for each seat remain the limit. A voter repeats every gradient, and sends each contributor every tile, so more places would add no gradients a second and would cost it the square of their number in upload.
+
+### The first step
+
+With 200 invitations printed before the start, three people still waited for 106. That wait was never for safety, since they have no vote. It keeps a run from spending its steps on small batches while people arrive.
+Deleting it would start every scripted swarm with its first newcomer, so it now ends after a minute in which nobody has come. Those invitations still cannot expire until the first comers are seated, or attackers could wait them out.
 
 ## Watchers
 

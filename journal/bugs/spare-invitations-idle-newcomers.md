@@ -8,6 +8,8 @@
 
 **Fix.** Once the run has begun, waiting members get places without a vote, with the hostile counted over the planned roll. They now show that they are there, as others do, so that a dead one makes way.
 
-**Limit.** Those who wait may all be hostile, so [only as many train at once](../sign-up.md#steering) as leave the honest a majority, or three. The others take turns. A sign-up key avoids unused invitations.
+The first step waited for them too, so three people with 200 invitations never began. It now waits only while people keep coming.
+
+**Limit.** Those who wait may all be hostile, so a voter must repeat each of their gradients. [Three train beside each voter](../sign-up.md#steering), and the others take turns of eight steps. They add speed only once they vote. A sign-up key bounds that wait to a day.
 
 **Test.** `test_a_newcomer_contributes_although_invitations_are_spare` in `tests/faults/test_comings_and_goings.py`, and `tests/protocol/test_sign_up.py`.

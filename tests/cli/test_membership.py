@@ -33,14 +33,14 @@ def test_the_cap_is_shown_and_kept_and_a_withdrawn_invitation_makes_room(collect
     collective.join("c", *collective.invite()).takes_part()
 
 
-def test_a_run_waits_for_most_of_those_invited_until_the_rest_is_withdrawn(collective):
+def test_a_newcomer_waits_for_its_seat_until_the_other_invitations_are_withdrawn(collective):
     collective.found()
     home = "--home", collective.folder / "organizer"
     invited = collective.command("invite", *home, "--count", 39)
     assert "With 40 members planned, newcomers get their seats once there are 22" in invited.stderr
     organizer, a = collective.join("organizer"), collective.join("a", invited.stdout.split()[0])
-    organizer.until(lambda: "Training starts once 22 peers have joined. So far 2 have" in organizer.output)
-    assert organizer.step == 0 and state_of(organizer).membership.layout.seats == (0,)
+    organizer.until(lambda: "2 peers have joined, and the run begins once no other" in organizer.output)
+    assert state_of(organizer).membership.layout.seats == (0,)
     assert "Withdrew 38" in collective.succeed("invite", *home, "--withdraw-unused")
     a.takes_part().advances()
 

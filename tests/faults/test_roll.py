@@ -25,17 +25,17 @@ def slow_down(swarm, seconds):
 
 
 def test_attackers_that_join_first_wait_for_the_others_who_were_invited():
-    swarm = WatchedSwarm(1, invited=19)
+    swarm = WatchedSwarm(1, invited=19, gradient=0.5, rules={"expiry_days": 30 / 86_400})
     join_hostile(swarm, 3)
     swarm.wait(5)
     state = swarm.checker.view.state
     assert state.membership.waiting == {1, 2, 3} and swarm.checker.view.grid.voters == {0} and swarm.step == 0
-    swarm.wait(60)
-    assert swarm.checker.view.state is state
+    swarm.wait(150)
+    assert swarm.step > 0 and swarm.checker.view.state.membership.waiting == {1, 2, 3}
     for _ in range(8):
         swarm.join(Profile())
     swarm.wait(5)
-    assert swarm.checker.view.grid.voters == {0} and swarm.step == 0
+    assert swarm.checker.view.grid.voters == {0} and len(swarm.checker.view.state.membership.waiting) == 11
     swarm.join(Profile())
     swarm.advance(10)
     assert len(swarm.checker.view.grid.voters) == 13 and swarm.checker.view.hostile == 3

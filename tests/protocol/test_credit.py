@@ -116,9 +116,7 @@ def test_jurors_earn_a_check_unless_they_vote_without_computing(monkeypatch, len
     swarm, verdict = convicting(options={"floats": 300, "local_steps": length})
     checked = Counter(dict(enumerate(earned(swarm.checker.view.state)[1])))
     for checks in (checks for block in swarm.checker.blocks if block.work for checks in block.work.checks):
-        checked.subtract(
-            {peer: size * length / 8 for peer, size in credit.unpack_checks(checks).items()}
-        )
+        checked.subtract({peer: size * length / 8 for peer, size in credit.unpack_checks(checks).items()})
     signers, credited = set(bitmap.unpack(verdict.certificate.signers)), bitmap.unpack(verdict.credited)
     assert signers.difference(credited) == set(lazy)
     assert +checked == dict.fromkeys(credited, length)

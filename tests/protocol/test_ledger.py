@@ -216,9 +216,9 @@ def test_probation_is_capped_and_gives_no_vote_until_gradients_are_confirmed():
         Work((1,), (SliceResult(b"", bitmap.pack(peers), bytes(32), Outcome(bytes(32), b"", 0), b""),), ())
         for peers in (range(8), range(9))
     )
-    count = partial(membership.count_confirmed, chain.view.run.rules, draft, [8])
+    count = partial(membership.count_confirmed, chain.view, draft, [8])
     assert not any(count(absent) for _ in range(10))
-    news = [count(present) for _ in range(membership.PROBATION_GRADIENTS)]
+    news = [count(present) for _ in range(membership.PROBATION_BATCHES)]
     assert [len(items) for items in news] == [0, 0, 1] and 8 not in draft.membership.probation
 
 

@@ -16,8 +16,9 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.net import serving
 from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.membership import admission, membership
+from swarmgrad.protocol.rules.membership import admission
 from swarmgrad.protocol.rules.state import roll
+from swarmgrad.protocol.rules.training import credit
 from swarmgrad.protocol.types import messages as wire
 from swarmgrad.protocol.types.blocks import Delegation
 
@@ -148,25 +149,81 @@ def test_a_key_leaves_the_room_that_printed_invitations_need():
     assert swarm.run_until(lambda: late.stop, 30) and "used up" in late.stop.reason
 
 
-def test_more_newcomers_than_places_take_turns_while_200_invitations_are_unused(monkeypatch):
-    monkeypatch.setattr(membership, "TURN_STEPS", 16)
+def test_nine_newcomers_soon_train_beside_one_voter_while_200_invitations_are_unused():
     swarm = running(1)
     swarm.feed(swarm.hosts[0], fx.Issued(200))
     swarm.advance(2)
-    for _ in range(6):
+    for _ in range(9):
         swarm.join(Profile(1))
-    swarm.advance(2 * membership.TURN_STEPS, seconds=600)
+    swarm.advance(32, seconds=600)
     works = [block.work for block in swarm.checker.blocks if block.work]
-    assert all(sum(work.share_of(peer) for work in works) >= 5 for peer in range(1, 7))
+    assert all(sum(work.share_of(peer) for work in works) >= 5 for peer in range(1, 10))
+    assert swarm.checker.view.grid.voters == {0} and members(swarm).deals <= 3
+
+
+def test_each_voter_has_three_of_the_invited_at_work():
+    swarm = running(4)
+    swarm.feed(swarm.hosts[0], fx.Issued(200))
+    swarm.advance(2)
+    swarm.advance(6, hosts := [swarm.join(Profile(1)) for _ in range(12)])
+    assert len(members(swarm).waiting) == 12 and all(map(swarm.contributed, hosts))
+
+
+def trained(swarm):
+    earned = credit.batches(swarm.checker.view.state.training.credit, len(members(swarm).members))
+    return set(earned.nonzero()[0])
+
+
+def not_begun(**rules):
+    swarm = WatchedSwarm(1, gradient=1, rules={"max_invitations": 1000, "min_peers": 2, **rules})
+    swarm.wait(1)
+    swarm.feed(swarm.hosts[0], fx.Issued(200))
+    swarm.wait(300)
+    return swarm
+
+
+def test_a_run_begins_a_minute_after_the_last_of_a_few_invited_has_come():
+    swarm, hosts = not_begun(), []
+    for _ in range(3):
+        hosts.append(swarm.join(Profile(1)))
+        swarm.wait(35)
+    assert swarm.step == 0
+    assert swarm.run_until(lambda: all(map(swarm.contributed, hosts)), 60)
     assert swarm.checker.view.grid.voters == {0}
 
 
-def test_the_first_of_many_invited_never_outnumber_the_voters():
-    swarm = running(6)
-    swarm.feed(swarm.hosts[0], fx.Issued(200))
+@pytest.mark.parametrize("rules", [{"min_peers": 7}, {"planned_peers": 7}])
+def test_a_run_waits_for_as_many_as_its_file_asks_and_makes_no_blocks_meanwhile(rules):
+    swarm = not_begun(**rules)
+    for _ in range(5):
+        swarm.join(Profile(1))
+    swarm.wait(1000)
+    assert swarm.step == 0 and len(swarm.checker.blocks) < 12
+    swarm.join(Profile(1))
+    assert swarm.run_until(lambda: len(trained(swarm)) == 7, 120)
+
+
+@pytest.mark.parametrize("door", ["invitation", "open"])
+def test_silent_newcomers_do_not_stop_a_run_in_which_few_train(door):
+    swarm = running(8, admission=door, few_train=True)
+    swarm.feed(swarm.hosts[0], fx.Issued(200 * (door != "open")))
+    swarm.checker.hostile = frozenset(allies := range(8, 28))
     swarm.advance(2)
-    swarm.advance(5, [swarm.join(Profile(1)) for _ in range(8)])
-    assert (len(members(swarm).waiting), len(members(swarm).layout.probationers)) == (8, 5)
+    for _ in allies:
+        parts = parts_for("swarmgrad.lab.attacks.network:Freeload", first_step=1, settings={}, allies=allies)
+        swarm.join(Profile(1, parts=parts), invited=door != "open")
+    for _ in range(8):
+        swarm.advance(1, seconds=60)
+        view = swarm.checker.view
+        assert view.few_train and len(view.authors & view.grid.voters) >= view.min_contributors
+
+
+def test_one_turn_of_three_batches_ends_probation():
+    swarm = running(14, admission="open", few_train=True)
+    for _ in range(6):
+        swarm.join(Profile(1), invited=False)
+    swarm.advance(1 + 6, seconds=600)
+    assert trained(swarm) >= set(range(14, 20)) and not any(members(swarm).probation.values())
 
 
 @pytest.mark.parametrize("door", ["invitation", "open"])

@@ -187,7 +187,7 @@ def _issue(home: Home, view: View, count: int) -> list[Secret]:
         )
         secrets = [new_secret(home.identity(), view.domain.run_id, record.issued) for _ in range(count)]
         record.keys.update(Identity(secret.seed).key for secret in secrets)
-    members = roll.size(state) + len(state.membership.waiting)
+    members = view.joined
     planned = max(members + len(_unused(view, record)), roll.planned_size(state))
     if (needed := fewest_voters(most_hostile(planned, rules.hostile_percent))) > members + 1:
         say(

@@ -15,6 +15,7 @@ from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import IF_ENDED, Contribution
 from swarmgrad.node.settings import Settings
 from swarmgrad.protocol.context import NOBODY, Context
+from swarmgrad.protocol.rules.membership.membership import lack_of_members
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.types.run import name_peers
 from swarmgrad.terminal import inert
@@ -110,9 +111,8 @@ class Narrator:
                 return f"Watching {run.name[:100]!r}, without a seat."
             address = f"at {ctx.options.address}" if ctx.options.address else "behind NAT"
             return f"Running a peer of {run.name[:100]!r} {address}."
-        if name in ("resumed", "joined") and len(ctx.view.grid.voters) < ctx.view.voters_to_begin:
-            members, needed = len(ctx.view.state.membership.members), ctx.view.voters_to_begin
-            return f"Training starts once {needed} peers have joined. So far {members} have."
+        if name in ("resumed", "joined") and (lack := lack_of_members(ctx.view)):
+            return f"Waiting: {lack}."
         if name == "joined" and ctx.me in ctx.view.state.membership.waiting:
             needed = roll.planned_voters(run.rules, ctx.view.state)
             day = roll.expected(ctx.view.state) > ctx.view.state.membership.unused_invitations

@@ -19,6 +19,7 @@ from swarmgrad.node.overview.report import IF_ENDED, Ban, Condition, Overview
 from swarmgrad.node.overview.timing import PHASES
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
+from swarmgrad.protocol.rules.membership.membership import lack_of_members
 from swarmgrad.protocol.rules.parts.grid import committee_count, fewest_voters
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.types.run import TaskSpec
@@ -138,18 +139,17 @@ class Watcher:
         if condition in ("starting", "training") and not self._log.fetching:
             if view.state.amendments.paused_at:
                 return "paused", PAUSED
-            joined, needed = roll.size(view.state) + len(view.state.membership.waiting), view.voters_to_begin
             if self._settings.watching:
                 return "training" if self._log.last_commit_time else condition, "it only watches"
             if me is None and self._key:
                 return "waiting", self._log.refusal or "it has not been admitted yet"
-            if joined < needed:
-                return "waiting", f"{joined} of the {needed} peers that the run needs have joined"
+            if lack := lack_of_members(view):
+                return "waiting", lack
             if me in view.state.membership.waiting and me not in view.grid.place:
                 needed = roll.planned_voters(view.run.rules, view.state)
                 return (
                     "waiting",
-                    f"newcomers get seats once there are {needed} members, and there are {joined}",
+                    f"newcomers take turns until there are {needed} members; now {view.joined}",
                 )
             if me is not None and me not in view.grid.place:
                 return "waiting", "it has no seat yet"

@@ -34,7 +34,7 @@ class Beats:
 
     def due_at(self, began: float) -> float:
         """When the leader of a round that `began` then owes a beat. Entries need a moment to reach it."""
-        asleep = self._stage.settled and not roll.awaits_end_of_day(self._stage.view.state)
+        asleep = self._stage.settled and not roll.awaits_clock(self._stage.view.state)
         view = self._stage.view
         reading = len(view.grid.voters) / VOTERS_PER_SECOND if view.height == view.opened else 0
         usual = inf if asleep else self._ctx.committed_at + max(BEAT_SECONDS, reading)

@@ -152,7 +152,7 @@ class Stage:
         self.voting.close()
         self.view, self.round, self.voting = self.ctx.view, 0, self.scope.child()
         self.setbacks, self.signatures = self.waits.failures, Signatures(self.view, self._submit)
-        self.settled &= self.view.settled
+        self.settled &= self.view.settled and self.ruled_out == shortage.rules_out_a_step(self.view)
         self.outbox.end_height()
         own = (name for name in ("proposal", "prevote", "prepared", "precommit") if name in self.marks)
         return {name: self.marks.pop(name) for name in own} | {"commit": self.elapsed}

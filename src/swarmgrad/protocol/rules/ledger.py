@@ -303,7 +303,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     dealings.renew(view, state)
     unused = silence.count_unused(view, state, work, view.leader(block.round))
     silence.note(view, state, work, roots, unused)
-    return membership.count_confirmed(view.run.rules, state, roots, work)
+    return membership.count_confirmed(view, state, roots, work)
 
 
 def redraw_renews_draw(view: View) -> bool:

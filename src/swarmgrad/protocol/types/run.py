@@ -188,7 +188,7 @@ class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
 class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     admission: Literal["invitation", "open"] = "invitation"
     min_peers: Positive = 1
-    """Training waits until this many members have seats."""
+    """Training waits until this many members have joined."""
     planned_peers: Positive = 1
     """The roll counts as at least so large from the start. Invitations raise this by themselves."""
     max_invitations: Annotated[int, Meta(ge=0, le=100_000)] = 100

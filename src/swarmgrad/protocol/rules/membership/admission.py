@@ -60,9 +60,9 @@ def admit(view: View, state: State, application: Application) -> list[LedgerEven
                 _count_issued(view, state, invitation.issued)
             state.membership.unused_invitations = max(0, state.membership.unused_invitations - 1)
         state.membership.invitations.add(invitation.key)
-        state.membership.waiting.add(peer)
+        roll.arrive(state, peer)
     else:
-        state.membership.probation[peer] = membership.PROBATION_GRADIENTS
+        state.membership.probation[peer] = membership.PROBATION_BATCHES
     state.membership.members.append(member)
     state.membership.seen.append(state.height)
     return [LedgerEvent("joined", peer)]

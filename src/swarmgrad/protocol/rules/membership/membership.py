@@ -38,15 +38,13 @@ GATHERING_SECONDS = 600
 """The longest that a large swarm gathers changes for its next layout."""
 CONTRIBUTORS_PER_SEAT = 3
 """The most without a vote. Voters then fill half of the rows, so a step needs none of the others."""
-PROBATION_GRADIENTS = 3
-"""The confirmed gradients that end probation."""
+PROBATION_BATCHES = 3
+"""The confirmed batches that end probation."""
 PROBATION_STEPS = 64
 """After so many steps without one, it makes way. A large swarm allows a little longer."""
 DOUBT_STEPS = 4
 """A contributor without a vote is doubted once so many of its gradients in a row are missing."""
-FEWEST_WAITING = 3
-"""So many of those who wait for a seat train at once, even if they outnumber the voters."""
-TURN_STEPS = 256
+TURN_STEPS = 8
 """Where more wait for a seat than there are places, they take turns of so many steps."""
 HOLD_STEPS = 256
 """How long a grid stays as narrow as departures have made it."""
@@ -152,15 +150,15 @@ def _promotions(rules: Rules, state: State) -> int:
     return max(safe, _tenth(layout.seats)) - len(coming)
 
 
-def count_confirmed(rules: Rules, state: State, authors: Iterable[PeerId], work: Work) -> list[LedgerEvent]:
-    """A gradient counts towards probation if the step has used most of it. The earliest pass first."""
-    probation, ready = state.membership.probation, []
-    for peer in sorted(probation.keys() & authors):
+def count_confirmed(view: View, state: State, authors: Iterable[PeerId], work: Work) -> list[LedgerEvent]:
+    """A gradient's batches count towards probation if the step used most of it. The earliest pass first."""
+    rules, membership = view.run.rules, state.membership
+    probation, batches = membership.probation, view.batches * view.run.task.local_steps
+    for peer in probation.keys() & authors:
         if work.share_of(peer) >= 0.5:
-            if probation[peer] > 1:
-                probation[peer] -= 1
-            else:
-                ready.append(peer)
+            probation[peer] = max(0, probation[peer] - batches)
+    lapsed = membership.away.union(membership.banned, membership.doubted, view.benched)
+    ready = sorted(peer for peer, left in probation.items() if not left and peer not in lapsed)
     passed = ready and ready[: max(0, _promotions(rules, state))]
     for peer in passed:
         roll.promote(state, peer)
@@ -235,52 +233,46 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
     if state.membership.layout_since == state.height:
         state.membership.layout_tries = state.tries
     if block.work:
-        _add_contributors(rules, state)
+        _add_contributors(state)
     if state.membership.next_layout is None:
         _prepare_layout(view, state, block)
     return [*news, *(LedgerEvent("evicted", peer) for peer in absent)]
 
 
-def _add_contributors(rules: Rules, state: State) -> None:
+def _add_contributors(state: State) -> None:
     """A member's gradients count at once. Only its vote must wait for a layout that nobody could steer."""
     layout = state.membership.layout
-    if (added := _contributors(rules, state, layout.seats, layout.probationers)) != layout.probationers:
+    if (added := _contributors(state, layout.seats, layout.probationers)) != layout.probationers:
         state.membership.layout = replace(layout, probationers=added)
 
 
-def _whose_turn(rules: Rules, state: State, seats: int, waiting: list[PeerId]) -> list[PeerId]:
-    """The first of the invited may all be hostile, and a hostile majority steers with true gradients.
-
-    So do many that pass through a few places, which is why turns are long and nobody takes another's.
-    """
-    places = min(len(waiting), CONTRIBUTORS_PER_SEAT * seats)
-    if places and 2 * roll.planned_hostile(rules, state) >= seats + places:
-        places = max(FEWEST_WAITING, seats - 2 * roll.hostile(rules, state) - 1)
-    first = state.training.step // TURN_STEPS * places % len(waiting) if len(waiting) > places else 0
-    return [*waiting[first:], *waiting[:first]][:places]
+def _out_of_turn(state: State, places: int, waiting: list[PeerId]) -> set[PeerId]:
+    if len(waiting) <= places:
+        return set()
+    first = state.training.step // TURN_STEPS * places % len(waiting)
+    return set([*waiting[first:], *waiting[:first]][places:])
 
 
-def _contributors(
-    rules: Rules, state: State, seats: Sequence[PeerId], kept: Sequence[PeerId] = ()
-) -> tuple[PeerId, ...]:
+def _contributors(state: State, seats: Sequence[PeerId], kept: Sequence[PeerId] = ()) -> tuple[PeerId, ...]:
     """Who has a place without a vote, beginning with those who are `kept`.
 
     Probation goes first, since nothing else ends it. The wait for a vote may have no end, so those who
     wait take turns.
     """
-    membership = state.membership
+    membership, places = state.membership, CONTRIBUTORS_PER_SEAT * len(seats)
     if len(membership.members) == len(seats):
         return tuple(kept)
 
     others, doubted = sorted(set(_active(state)).difference(seats)), membership.doubted
-    turn = _whose_turn(rules, state, len(seats), [peer for peer in others if peer in membership.waiting])
-    free, placed = max(0, len(turn) - len(membership.waiting.intersection(kept))), set(kept)
-    due = [peer for peer in others if peer not in membership.waiting and peer not in placed]
-    due.sort(key=lambda peer: peer not in membership.probation)
-    due += [peer for peer in turn if peer not in placed][:free]
-    spare = max(0, _tenth(seats) - len(doubted.keys() & placed))
+    resting = _out_of_turn(state, places, [peer for peer in others if peer in membership.waiting])
+    kept = [peer for peer in kept if peer not in resting]
+    due = sorted(
+        set(others).difference(kept, resting),
+        key=lambda peer: (peer in membership.waiting, peer not in membership.probation, peer),
+    )
+    spare = max(0, _tenth(seats) - len(doubted.keys() & kept))
     added = (*kept, *(p for p in due if p not in doubted), *[p for p in due if p in doubted][:spare])
-    return added[: max(len(kept), CONTRIBUTORS_PER_SEAT * len(seats))]
+    return added[: max(len(kept), places)]
 
 
 def _call_roll(view: View, state: State, layout: Layout, block: Block) -> set[PeerId]:
@@ -423,7 +415,7 @@ def seating_is_outdated(rules: Rules, state: State) -> bool:
     voters, layout = _seating(rules, state).voters, state.membership.layout
     if set(voters) != set(layout.seats):
         return True
-    return set(_contributors(rules, state, voters)) != set(layout.probationers)
+    return set(_contributors(state, voters)) != set(layout.probationers)
 
 
 def needs_handover(rules: Rules, state: State) -> bool:
@@ -459,6 +451,18 @@ def awaits_layout(view: View) -> bool:
 def could_go_on(rules: Rules, state: State, gone: set[PeerId]) -> bool:
     """Whether a new layout would have a quorum without these, and without those who are away."""
     return _has_quorum(state, _seating(rules, state).voters, state.membership.away | gone)
+
+
+def lack_of_members(view: View) -> str:
+    """Whom the first step still waits for, if anybody."""
+    joined, needed = view.joined, min(view.members_to_begin, view.voters_to_begin)
+    if joined >= view.voters_to_begin:
+        return ""
+    if joined < needed:
+        return f"{joined} of the {needed} peers that the run needs have joined"
+    if not view.state.membership.waiting:
+        return "the run begins once more of the invited have joined"
+    return f"{joined} peers have joined, and the run begins once no other has for a minute"
 
 
 def cause_of_wait(view: View) -> str:
@@ -513,7 +517,7 @@ def _fill_floor(state: State, hostile: int, barred: set[PeerId]) -> list[PeerId]
 
 def _roster(rules: Rules, state: State) -> Roster:
     voters, hostile, _ = _seating(rules, state)
-    probationers = _contributors(rules, state, voters)
+    probationers = _contributors(state, voters)
     willing = preferred_owners(state, voters)
     dialable = tuple(peer for peer in willing if state.membership.members[peer].address)
     capturable = capture_odds(len(voters), committee_count(len(voters), len(voters), hostile), hostile) > 0

@@ -238,7 +238,7 @@ class Dues:
         columns, later, missed = self._grid.columns, self._step + LANES, self._missed(work)
         kept, debts, waived = self._lane.kept.copy(), self._lane.debts.copy(), set()
         sources: dict[PeerId, Source] = {}
-        doublings = forfeits.excess(waivers, self.members)
+        doublings = forfeits.excess(waivers, self._grid.voters)
         for peer in sorted((missed.keys() | kept.keys() | debts.keys()) & self.members - self.idle):
             unused, batch, factor = missed.get(peer, set()), self.batch(peer), 1 << doublings.get(peer, 0)
             owed = {column: debt for column, debt in debts.pop(peer, {}).items() if column in unused}

@@ -18,9 +18,12 @@ def halved(counts: Mapping[PeerId, int]) -> dict[PeerId, int]:
     return {peer: times // 2 for peer, times in counts.items() if times > 1}
 
 
-def excess(counts: Mapping[PeerId, int], members: Collection[PeerId], spare: int = 0) -> dict[PeerId, int]:
-    """By how much each member is over the allowance, if it is. Under a third of them can be."""
-    found = sorted((counts[peer] for peer in counts.keys() & members), reverse=True)
-    third = (len(members) - 1) // 3
+def excess(counts: Mapping[PeerId, int], voters: Collection[PeerId], spare: int = 0) -> dict[PeerId, int]:
+    """By how much each member is over the allowance, if it is. Under a third of the voters can be.
+
+    Only they set the allowance, since those without a vote may all be hostile.
+    """
+    found = sorted((counts[peer] for peer in counts.keys() & voters), reverse=True)
+    third = (len(voters) - 1) // 3
     allowance = spare + (2 * found[third] if third < len(found) else 0)
-    return {peer: counts[peer] - allowance for peer in counts.keys() & members if counts[peer] > allowance}
+    return {peer: count - allowance for peer, count in counts.items() if count > allowance}

@@ -176,6 +176,7 @@ def choose_trainers(
     """At equal distances in the ring, so that their lines do not meet.
 
     Those who are `away` train if too few others can, since they may be running to keep up a quorum.
+    Those without a vote may all be hostile, so they get no more places than a step can do without.
     """
     present = [peer for peer in lines.ring if peer in able and peer not in away]
     chosen = [peer for peer in present if peer not in lines.checkers][: count // NEWCOMER_SHARE]
@@ -184,7 +185,8 @@ def choose_trainers(
     for peer in (regulars[arc * len(regulars) // arcs] for arc in range(arcs)):
         # One that checks nothing takes the place of the member after it, who then heads its line.
         before = next(lines.before(peer), peer)
-        chosen.append(before if before in others and before not in chosen else peer)
+        room = before in lines.checkers or len(set(chosen) - lines.checkers) < count // 2
+        chosen.append(before if before in others and before not in chosen and room else peer)
     reserves = (peer for peer in lines.ring if peer in able and peer in away)
     return frozenset(islice(dict.fromkeys(chain(chosen, present, reserves)), count))
 

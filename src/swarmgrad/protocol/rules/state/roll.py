@@ -15,6 +15,8 @@ from swarmgrad.protocol.types.run import PeerId, Rules
 P = TypeVar("P", bound=int)
 
 DAY_SECONDS = 86_400
+LULL_SECONDS = 60
+"""Once nobody has come for so long, unused invitations hold up the first step no more."""
 FICKLE_STEPS = 16
 """For so long after it has come back, a member may be coming and going only to hold up the run."""
 
@@ -66,6 +68,7 @@ def enrol(rules: Rules, state: State) -> None:
             state.membership.seen[peer] = state.height
         state.membership.uncounted |= state.membership.waiting
         state.membership.waiting, state.membership.counted_invitations = set(), expected(state)
+        state.membership.gathered_at = 0
 
 
 def promote(state: State, peer: PeerId) -> None:
@@ -143,9 +146,21 @@ def _strike_off(state: State, peer: PeerId) -> None:
     state.membership.waiting.discard(peer)
 
 
-def awaits_end_of_day(state: State) -> bool:
-    """A run that has not begun keeps its clock going only for this."""
-    return not state.first_step and any(day.day_ends for day in state.membership.delegates.values())
+def arrive(state: State, peer: PeerId) -> None:
+    state.membership.waiting.add(peer)
+    if not (state.first_step or has_gathered(state)):
+        state.membership.gathered_at = state.clock + LULL_SECONDS
+
+
+def has_gathered(state: State) -> bool:
+    return 0 < state.membership.gathered_at <= state.clock
+
+
+def awaits_clock(state: State) -> bool:
+    """A run that has not begun keeps its clock going only until a lull, or the end of a day of sign-ups."""
+    membership = state.membership
+    gathering = membership.waiting and state.clock < membership.gathered_at
+    return not state.first_step and any((gathering, *(day.day_ends for day in membership.delegates.values())))
 
 
 def end_days(state: State, keys: Iterable[bytes]) -> None:
@@ -162,7 +177,7 @@ def expire(rules: Rules, state: State) -> list[LedgerEvent]:
     if not rules.expiry_days:
         return []
     oldest = state.clock - rules.expiry_days * DAY_SECONDS
-    if not state.first_step:
+    if state.membership.gathered_at or not state.first_step:
         # Whoever came first must not get the run by waiting out the others' invitations.
         state.membership.invited_at = state.clock
     elif state.membership.unused_invitations and state.membership.invited_at < oldest:

@@ -166,6 +166,8 @@ class Membership(_Part, kw_only=True):
     """Those of them that are still on the roll, with the clock as they went."""
     waiting: set[PeerId] = set()
     """Admitted, and off the roll until enough of the other invited have come."""
+    gathered_at: int = 0
+    """While the first of the invited wait, the clock from which the first step expects no others."""
     uncounted: set[PeerId] = set()
     """On the roll, but since the layout's bound on the hostile was fixed."""
     counted_next: set[PeerId] = set()
@@ -173,7 +175,7 @@ class Membership(_Part, kw_only=True):
     returned_at: dict[PeerId, int] = {}
     """The step at which each member last came back."""
     probation: dict[PeerId, int] = {}
-    """How many more confirmed gradients each probationer needs."""
+    """How many more confirmed batches each probationer needs."""
     unproven_steps: dict[PeerId, int] = {}
     """The steps for which each contributor without a vote has owed a gradient, and given none."""
     doubted: dict[PeerId, int] = {}

@@ -18,7 +18,15 @@ from swarmgrad.protocol.rules.parts import forfeits, radius
 from swarmgrad.protocol.rules.parts.certificates import Certificates
 from swarmgrad.protocol.rules.parts.debts import Dues
 from swarmgrad.protocol.rules.parts.exchange import Terms
-from swarmgrad.protocol.rules.parts.grid import Grid, Layout, grid_of, quorum, tolerated
+from swarmgrad.protocol.rules.parts.grid import (
+    Grid,
+    Layout,
+    fewest_voters,
+    grid_of,
+    most_hostile,
+    quorum,
+    tolerated,
+)
 from swarmgrad.protocol.rules.parts.lines import (
     SILENT_ONE_IN,
     SPARE_MISSES,
@@ -176,12 +184,25 @@ class View:
         """The most faulty voters, hostile ones included."""
         return tolerated(self.hostile)
 
+    @property
+    def joined(self) -> int:
+        """The members on the roll, and those who wait to be."""
+        return roll.planned_size(self.state) - roll.expected(self.state)
+
+    @property
+    def members_to_begin(self) -> int:
+        """The first step waits for so many, however few of the invited come. They need not have votes."""
+        rules = self.run.rules
+        return max(rules.min_peers, fewest_voters(most_hostile(rules.planned_peers, rules.hostile_percent)))
+
     @cached_property
     def voters_to_begin(self) -> int:
         """The first step waits for so many voters. It is 0 once that step has been taken."""
         run, membership = self.run, self.state.membership
         if self.state.training.step > run.start:
             return 0
+        if membership.waiting and roll.has_gathered(self.state) and self.joined >= self.members_to_begin:
+            return 1
         # A successor goes on without those whom its earlier run has trained without.
         inherited = any(membership.inherited_invitations.values()) or membership.delegates
         if run.start and inherited and run.rules.planned_peers <= len(run.founders):
@@ -382,11 +403,14 @@ class View:
         # Only once `silence` has taken it out of the lines, or the trainers would be unevenly spaced.
         passed = {peer for peer, over in self.withholders.items() if training.step % (1 << over)}
         absent |= passed - self.lines.regulars
+        # Those who have passed their probation leave the newcomers' places to those who have not.
+        if unproven := set(filter(self.state.membership.probation.get, able - absent)):
+            absent |= able - self.grid.voters - unproven
         return kept | choose_trainers(self.lines, able - kept, absent, vacant)
 
     @cached_property
     def withholders(self) -> dict[PeerId, int]:
-        """How many more of each voter's gradients went unused than chance explains."""
+        """How many more of each member's gradients went unused than chance explains."""
         return forfeits.excess(self.state.training.unused, self.grid.voters, SPARE_MISSES)
 
     @property

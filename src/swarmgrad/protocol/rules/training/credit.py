@@ -103,9 +103,7 @@ def pay_jurors(view: View, state: State, case: Case, credited: bytes) -> None:
     """Each earns as much as for any other check of that gradient."""
     jurors, checked = bitmap.unpack(credited), np.zeros(len(state.membership.members), np.int64)
     tried = case.panels and case.charge is Charge.GRADIENT and credited == bitmap.pack(jurors)
-    require(
-        tried and juries.judges(case).issuperset(jurors), "credit for no juror's work"
-    )
+    require(tried and juries.judges(case).issuperset(jurors), "credit for no juror's work")
     checked[jurors] = gradients.disputed(read_as(case.accusation, Accusation))[0].eighths
     _add_checks(view, state, checked)
 

@@ -51,7 +51,7 @@ def count_unused(view: View, state: State, work: Work, leader: PeerId) -> list[P
     """The trainers that a step lacks. Others round their batches afresh, so each miss may be a choice."""
     training = state.training
     unused = sorted(filterfalse(work.share_of, view.authors)) if view.few_train else []
-    forfeits.count(training.unused, filter(view.grid.voters.__contains__, unused))
+    forfeits.count(training.unused, unused)
     forfeits.count(training.omissions, [leader] * len(unused))
     if not training.step % (MEMORY_TURNS << len(view.grid.voters).bit_length()):
         training.unused, training.omissions = map(forfeits.halved, (training.unused, training.omissions))
