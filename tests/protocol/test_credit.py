@@ -16,6 +16,7 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts.debts import Lane, Source
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import credit
+from swarmgrad.protocol.rules.trials import juries
 from swarmgrad.protocol.step.proofs import Proofs
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Verdict
@@ -123,7 +124,7 @@ def test_jurors_earn_a_check_unless_they_vote_without_computing(monkeypatch, len
 
 
 def test_a_verdict_credits_nobody_outside_its_jury(monkeypatch):
-    monkeypatch.setattr(credit, "proven_jurors", lambda case, tags: bitmap.pack([*tags, 7]))
+    monkeypatch.setattr(juries, "proven_jurors", lambda case, tags: bitmap.pack([*tags, 7]))
     swarm = WatchedSwarm(7, hostile=[6], attack="sign-flip")
     swarm.advance(8)
     assert swarm.checker.view.state.trials.cases and not swarm.checker.view.state.trials.marks

@@ -11,7 +11,7 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership, shortage
-from swarmgrad.protocol.rules.training import confirmations, credit, pledging
+from swarmgrad.protocol.rules.training import confirmations, pledging
 from swarmgrad.protocol.rules.trials import cases, juries
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.gather import JITTER_SECONDS
@@ -130,12 +130,12 @@ class Leader:
             self._ballots[key] = tally, {}
         tally, tags = self._ballots[key]
         tally.add(juror, ballot.signature)
-        earlier = credit.proven_jurors(case, tags)
+        earlier = juries.proven_jurors(case, tags)
         tags.setdefault(juror, ballot.tag)
         if tally.certificate:
             verdict = partial(Verdict, *key, tally.certificate, bool(case.panels))
             self._entries.pop(verdict(earlier), None)
-            self._entries[verdict(credit.proven_jurors(case, tags))] = None
+            self._entries[verdict(juries.proven_jurors(case, tags))] = None
 
     def review(self) -> None:
         stage, lock = self._stage, self._agreement.lock

@@ -6,14 +6,12 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmgrad.protocol.rules.state.state import Case, State
+from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.protocol.rules.trials import juries
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Checks, Work, require
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
-from swarmgrad.protocol.types.statements import Accusation, Charge, read_as
 
 _STORED = np.dtype("<f8")
 
@@ -73,39 +71,23 @@ def earn(view: View, state: State, work: Work) -> None:
     """The step's certificate proves its checks, since each committee has read its own (`step/proofs`)."""
     require(len(work.checks) <= len(view.grid.committees), "checks that no committee has read")
     training, members = state.training, len(state.membership.members)
-    checked = np.zeros(members, np.int64)
+    checked = Counter[PeerId]()
     for eighths in map(unpack_checks, work.checks):
         require(eighths.keys() <= view.grid.voters, "a check by a member without a vote")
-        checked[list(eighths)] += np.fromiter(eighths.values(), np.int64)
+        checked.update(eighths)
     # Sums of whole numbers, and single operations on floats, give the same bits on every machine.
     length, trained = view.run.task.local_steps, _trained(view, work, members)
     training.credit = _stored(
         batches(training.credit, members) + trained * length / (FULL_EFFORT * len(work.slices))
     )
-    _add_checks(view, state, checked)
+    add_checks(view, state, checked)
 
 
-def _add_checks(view: View, state: State, eighths: NDArray[np.int64]) -> None:
-    earned = eighths * view.run.task.local_steps / FULL_EFFORT
-    state.training.checked = _stored(batches(state.training.checked, len(eighths)) + earned)
-
-
-def proven_jurors(case: Case, tags: Mapping[PeerId, bytes]) -> bytes:
-    """A `Verdict.credited`. A tag is the true one if enough jurors for a verdict have given it."""
-    for true, _ in Counter(filter(None, tags.values())).most_common(1):
-        jurors = {juror for juror, tag in tags.items() if tag == true}
-        if case.panels and juries.decides(case, jurors):
-            return bitmap.pack(jurors)
-    return b""
-
-
-def pay_jurors(view: View, state: State, case: Case, credited: bytes) -> None:
-    """Each earns as much as for any other check of that gradient."""
-    jurors, checked = bitmap.unpack(credited), np.zeros(len(state.membership.members), np.int64)
-    tried = case.panels and case.charge is Charge.GRADIENT and credited == bitmap.pack(jurors)
-    require(tried and juries.judges(case).issuperset(jurors), "credit for no juror's work")
-    checked[jurors] = gradients.disputed(read_as(case.accusation, Accusation))[0].eighths
-    _add_checks(view, state, checked)
+def add_checks(view: View, state: State, eighths: Mapping[PeerId, int]) -> None:
+    checked = batches(state.training.checked, len(state.membership.members)).copy()
+    earned = np.fromiter(eighths.values(), np.int64) * view.run.task.local_steps
+    checked[list(eighths)] += earned / FULL_EFFORT
+    state.training.checked = _stored(checked)
 
 
 def forfeit_checks(state: State, peer: PeerId) -> None:

@@ -199,7 +199,7 @@ def rule(view: View, state: State, verdict: Verdict) -> list[LedgerEvent]:
         signers, view.domain.ballot(verdict.case, verdict.finding), verdict.certificate.signature
     )
     if verdict.credited:
-        credit.pay_jurors(view, state, case, verdict.credited)
+        _pay_jurors(view, state, case, verdict.credited)
 
     if not verdict.final:
         state.trials.cases[verdict.case] = replace(case, hearing=verdict.finding, examiners=())
@@ -223,6 +223,14 @@ def rule(view: View, state: State, verdict: Verdict) -> list[LedgerEvent]:
     if lost and not case.refuted and case.accuser not in state.membership.banned:
         news += _discredit(state, case, "jurors did not find what it charged")
     return news
+
+
+def _pay_jurors(view: View, state: State, case: Case, credited: bytes) -> None:
+    """Each earns as much as for any other check of that gradient."""
+    jurors = bitmap.unpack(credited)
+    tried = case.panels and case.charge is Charge.GRADIENT and credited == bitmap.pack(jurors)
+    require(tried and juries.judges(case).issuperset(jurors), "credit for no juror's work")
+    credit.add_checks(view, state, dict.fromkeys(jurors, gradients.disputed(accusation_of(case))[0].eighths))
 
 
 def _discredit(state: State, case: Case, reason: str) -> list[LedgerEvent]:

@@ -1,5 +1,7 @@
 """Who judges a case, and when. Each juror costs the swarm a gradient, so as few sit as a verdict needs."""
 
+from collections import Counter
+from collections.abc import Mapping
 from fractions import Fraction
 from functools import cache
 
@@ -9,6 +11,7 @@ from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.rules.parts.grid import hostile_odds, most_hostile, tolerated
 from swarmgrad.protocol.rules.state.state import Case, State, Threshold
+from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.run import PeerId
 
 JURY_SIZE, JURY_VOTES = 60, 36
@@ -73,6 +76,15 @@ def decides(case: Case, signers: set[PeerId]) -> bool:
 def _has_votes(signers: set[PeerId], panel: tuple[PeerId, ...], needs: Threshold) -> bool:
     first = signers.intersection(panel[:FIRST_JURORS])
     return len(signers.intersection(panel)) >= needs.votes or len(first) >= needs.first_votes
+
+
+def proven_jurors(case: Case, tags: Mapping[PeerId, bytes]) -> bytes:
+    """A `Verdict.credited`. A tag is the true one if enough jurors for a verdict have given it."""
+    for true, _ in Counter(filter(None, tags.values())).most_common(1):
+        jurors = {juror for juror, tag in tags.items() if tag == true}
+        if case.panels and decides(case, jurors):
+            return bitmap.pack(jurors)
+    return b""
 
 
 def is_hung(state: State, case: Case) -> bool:
