@@ -79,6 +79,10 @@ class Host:
     def alive(self) -> bool:
         return bool((process := self.process) and process.poll() is None)
 
+    @property
+    def output(self) -> str:
+        return (self.site.record / f"{self.number}.{self.life}.out").read_text()
+
     def note(self, event: str, **facts: object) -> None:
         self.site.note(event, host=self.number, life=self.life, **facts)
 

@@ -17,7 +17,7 @@ from swarmgrad.signup import invitation
 FAULTS = "kill", "stop", "freeze", "sleep", "cut", "one-way", "break", "power", "old-disk", "empty-disk"
 WAYS = {"all": (False, 1), "few": (True, 1), "rounds": (False, 4)}
 """`few_train` and `local_steps`."""
-LONG_STEP_PACE, SIGN_UPS = 50, 2
+LONG_STEP_PACE, SIGN_UPS, DRAIN_SECONDS = 50, 2, 20
 
 
 def together(*jobs: Callable[[], object]) -> None:
@@ -55,21 +55,17 @@ def strike(host: Host, fault: str, seconds: float) -> None:
             time.sleep(seconds)
             host.start()
             if fault == "empty-disk":
-                _do_as_told(host)
+                _answer_code(host)
 
 
-def _do_as_told(host: Host) -> None:
-    """The owner of a lost folder tries again if no contact answers, and gets a line for a code."""
-    for _ in range(4):
-        until(lambda: host.said("started") or not host.alive)
-        output = (host.site.record / f"{host.number}.{host.life}.out").read_text()
-        if asked := re.search("`swarmgrad (invite --renew --code .*?)`", output):
-            friend = max((each for each in host.site.honest if each.role == "join"), key=lambda h: h.step)
-            with friend.folder_lock:
-                host.invitation = friend.command(*asked[1].split()).stdout.strip()
-        elif "no contact in the invitation can be reached" not in output:
-            return
-        host.note("told", kind="a code" if asked else "no contact")
+def _answer_code(host: Host) -> None:
+    """An early invitation does not do for a lost folder. Its owner asks the member that is furthest on."""
+    until(lambda: host.said("started") or not host.alive)
+    if asked := re.search("`swarmgrad (invite --renew --code .*?)`", host.output):
+        host.note("told", kind="a code")
+        friend = max((each for each in host.site.honest if each.role == "join"), key=lambda each: each.step)
+        with friend.folder_lock:
+            host.invitation = friend.command(*asked[1].split()).stdout.strip()
         host.start()
 
 
@@ -182,6 +178,11 @@ class Load:
         self.site.note("fault", kind="partition")
         with self.site.cut_off(self.draw.sample(self.site.present, len(self.site.present) // 2)):
             together(partial(time.sleep, 18), *self._faults(2))
+        for host in self.site.honest:
+            if "no contact in the invitation can be reached" in host.output:  # Its owner tries again.
+                host.note("told", kind="no contact")
+                host.start()
+            _answer_code(host)
 
     def blackout(self) -> None:
         together(*(partial(strike, host, "power", self.draw.uniform(0, 3)) for host in self.site.honest))
@@ -288,6 +289,21 @@ class Load:
         """So many are away that only the fewest voters are left."""
         self.upgrade(max(len(self._members) + len(self.site.liars) - self._floor, 0))
 
+    def drain(self) -> None:
+        """In long steps, one after another dies without notice, until over a third of the voters has."""
+        hidden = [host for host in self._members if not host.address]
+        count = min((len(self._members) + len(self.site.liars)) // 3 + 1, len(hidden))
+        dead = self.draw.sample(hidden, min(count, len(self._members) - 2 * self._floor // 3 - 1))
+        self.site.pace.write_text(str(LONG_STEP_PACE))
+        for host in dead:
+            time.sleep(DRAIN_SECONDS)
+            host.note("fault", kind="drain")
+            host.stop()
+        self.site.pace.write_text("1")
+        self._go_on([host for host in self._members if host not in dead])
+        for host in dead:
+            host.start()
+
     def night(self) -> None:
         """Of the honest, only a quorum of the floor stays. Then the sleepers relieve others at once."""
         relay = self.draw.choice([host for host in self._members if host.address])
@@ -308,5 +324,5 @@ class Load:
 
 OCCASIONS = (
     "mixture", "amendment", "seats", "pruning", "snapshot", "watcher", "upgrade", "sign_up", "pause",
-    "night", "partition", "blackout",
+    "night", "drain", "partition", "blackout",
 )  # fmt: skip
