@@ -600,3 +600,14 @@ Each of the first two failed `progress` once. A second reader accepted them as e
 | Left a watcher its key on an empty disk, which `watch` refused | A watcher loses its key too | A bare key may be a member's, and a watcher's is worth nothing |
 | Emptied a folder during a partition, so that `join` found no contact and ended | Its owner tries again, as told. The verdict allows that only in a partition | An invitation that nobody answers gets a quick error, and the service tries again |
 | Joined a lost folder with its first invitation | Its owner gets a line for the code that `join` prints | That is now the documented way |
+
+## Pledged roots, inherited state and silent voters
+
+A second reader accepted these as equally strict.
+
+| Test | Change |
+|---|---|
+| `test_last_digits.py`, `test_amendments.py` and the simulator's checker | They read a step's roots through its pledges, since its block no longer repeats them |
+| `test_successor_chains.py`, `test_migrate.py`, `test_credit.py` and `test_inheritance.py` | The same forgeries, written into `Origin.state` |
+| `test_nights.py`: a third of the voters is relieved | The expected failure at 10 s stays, beside passing cases at 15 and 20 s |
+| The verdict `no-suspension` | It reads the suspensions once, and not for each peer |
