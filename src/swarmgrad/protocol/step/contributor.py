@@ -137,15 +137,7 @@ class Contributor:
         if stage.step == self._last_step:
             self._rest_until = 0.0  # A height has failed, perhaps for want of inputs.
         self._last_step = stage.step
-        return self._ctx.now < self._rest_until or self._is_too_late(stage)
-
-    def _is_too_late(self, stage: Stage) -> bool:
-        """Most had pledged before I began, and the step would have to wait for my gradient's checks."""
-        view, ctx = stage.view, self._ctx
-        if not view.pledged or ctx.me in view.pledged or view.state.membership.redraws:
-            return False
-        present = len((view.pledged.keys() & view.authors) - view.missing - ctx.down)
-        return present > max(len(view.grid.voters) / 2, view.min_contributors + view.hostile)
+        return self._ctx.now < self._rest_until
 
     def _debts(self, stage: Stage) -> Slices:
         """Those that this step accepts and that I still hold. I forget whatever is owed no longer."""
