@@ -265,6 +265,8 @@ class Height:
         due, overdue = beats.due_at(self._round_began), beats.overdue_at(self._round_began)
         leading = stage.leader == stage.ctx.me
         if now >= due:
+            if self._cell.referee.stop_lingering():
+                self._leader.review()
             under_way = self._cell.under_way or bool(self.agreement.blocks)
             self._leader.beat(may_regroup=beats.may_regroup(under_way=under_way))
         if now >= overdue and candidate and (work := candidate.block.work) and not beats.overtake_steps:

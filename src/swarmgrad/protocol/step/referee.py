@@ -113,6 +113,12 @@ class Referee:
         again = stage.marks.get("tiles", 0) - stage.marks.get("coin", 0)
         return kept * (stage.elapsed + again) >= stage.elapsed
 
+    def stop_lingering(self) -> bool:
+        """Whether I was. The next leader would begin that wait anew."""
+        if lingered := bool(self._lingering):
+            self._lingering = False
+        return lingered
+
     def _lingers(self) -> bool:
         """A gradient that came too late can be owed only if it is confirmed, so its checks get a moment."""
 

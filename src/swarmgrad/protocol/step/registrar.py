@@ -1,6 +1,7 @@
 """A leader's choice of when to put authors' words into a block of pledges, and when to do without a coin."""
 
 from collections.abc import Callable, Set
+from math import inf
 
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.rules.parts.pledges import MAX_LOTS
@@ -49,6 +50,8 @@ class Registrar:
         view, count = stage.view, len(words) + len(stage.view.pledged)
         if not (self._reports.coin.expected and view.pledging):
             return ()
+        if used is None and view.pledged and stage.started + stage.marks.get("slice", inf) < ctx.committed_at:
+            return ()  # I am about to inherit the slices.
         if used is not None and view.pledged:
             # The step would wait for any other, so a word at the last moment could hold it up.
             words = {author: word for author, word in words.items() if author in used}

@@ -12,7 +12,7 @@ from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import MAX_KEEPERS, Dealing
 
 DEALING_STEPS = 16
-"""Keepers are drawn at most once in so many steps, and a key that is not ready by then is given up."""
+"""The keys of so many steps share the odds of one, and a key that is not ready by then is given up."""
 KEY_STEPS = 1024
 """The longest that a key serves, so that nobody has months to buy its keepers."""
 WEAR = Fraction(3, 4)

@@ -1,5 +1,7 @@
 """Ledger rules for the key of the coin. A change under an open pledge would be a second draw."""
 
+from fractions import Fraction
+
 from msgspec.structs import replace
 
 from swarmgrad.crypto import threshold
@@ -45,10 +47,10 @@ def renew(view: View, state: State) -> None:
     if training.next_key and training.next_key.is_ready:
         training.key, training.next_key = training.next_key, None
     key, last = training.key, training.next_key or training.key
-    if last and training.step < last.step + DEALING_STEPS:
-        return
+    share = min(Fraction(training.step - last.step, DEALING_STEPS), 1) if last else 1
     wanted = training.pledges.favour > 0 and view.checks_saved > 0
-    due = wanted and (not key or key.is_worn(training.step, voters, voters - view.quiet))
-    training.next_key = (
-        draw_key(voters, view.hostile, state.beacon, training.step, view.odds) if due else None
-    )
+    judged = key if share == 1 else last
+    due = wanted and (not judged or judged.is_worn(training.step, voters, voters - view.quiet))
+    drawn = draw_key(voters, view.hostile, state.beacon, training.step, share * view.odds) if due else None
+    if drawn or share == 1:
+        training.next_key = drawn
