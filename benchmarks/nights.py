@@ -22,6 +22,8 @@ from swarmgrad.protocol import peer
 
 VANISHING_SECONDS = 60
 LINES_PER_DAY = 24
+KEYLESS_STEPS = 5
+"""The first steps may lack late lines, and would make a calm step seem slow."""
 
 
 def show_progress(swarm: WatchedSwarm, every: float) -> None:
@@ -42,7 +44,10 @@ def measure(habits: Habits, days: float, calm_steps: int, vanish: float) -> str:
     nights = Nights(habits, partial(show_progress, every=habits.day_seconds / LINES_PER_DAY))
     chance = random.Random(habits.seed)
     swarm = nights.swarm
-    usual = swarm.advance(calm_steps, seconds=calm_steps * (60 + 40 * habits.gradient_seconds)) / calm_steps
+    ample = 60 + 40 * habits.gradient_seconds
+    if not swarm.checker.view.few_train:
+        swarm.advance(KEYLESS_STEPS, seconds=KEYLESS_STEPS * ample)
+    usual = swarm.advance(calm_steps, seconds=calm_steps * ample) / calm_steps
     if vanish:
         awake, moment = [host for host in swarm.hosts if host.peer], chance.uniform(0, usual)
         for host in chance.sample(awake, round(vanish * len(awake))):

@@ -4,13 +4,15 @@ import gc
 import weakref
 
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.rules.state import clock
 from swarmgrad.protocol.step.checker import Checker
 from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.messages import Poll, Routed, read_sent
+from swarmgrad.protocol.types.messages import Poll, Routed, Submit, read_sent
 
 
 @pytest.mark.parametrize("seconds", [120, 3600])
@@ -117,6 +119,22 @@ def test_a_coin_outlasts_its_keepers(pledging):
     assert all(host.peer._cell.coin.drawn for host in pledging.hosts if host.peer)
 
 
+@pytest.mark.parametrize(("late", "turns"), [(1, 5.5), (7, 7.5)])
+def test_no_new_leader_waits_again_for_gradients_that_came_too_late(pledging, late, turns):
+    for host in pledging.hosts[-late:]:
+        host.profile.gradient_seconds = 4.2 * 70
+    pledging.advance(1, seconds=turns * 70)
+
+
+def test_a_key_whose_keepers_have_left_is_renewed_in_a_few_steps():
+    swarm = WatchedSwarm(40, gradient=0.3, options={"floats": 64})
+    swarm.advance(2)
+    old = swarm.checker.view.state.training.key
+    swarm.leave([swarm.hosts[peer] for peer in old.keepers[: old.needed + 1]], 60)
+    swarm.advance(9 - swarm.step)
+    assert swarm.checker.view.pledging
+
+
 def at_the_floor(members, awake, **options):
     swarm = WatchedSwarm(members, delay=0.04, gradient=1, options={"floats": 64}, **options)
     for host in swarm.hosts:
@@ -201,3 +219,41 @@ def test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minu
         swarm.wait(seconds)
     blocks = len(swarm.checker.blocks)
     assert swarm.run_until(lambda: len(swarm.checker.blocks) > blocks, 120)
+
+
+def in_a_long_step(members, monkeypatch, **options):
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 4)
+    swarm = WatchedSwarm(members, gradient=3600, options={"floats": 64}, **options)
+    swarm.wait(205)
+    return swarm
+
+
+@pytest.mark.parametrize(("silent", "seats"), [(1, 14), (3, 11)])
+def test_silence_soon_costs_a_seat_only_if_the_quorum_is_at_stake(silent, seats, monkeypatch):
+    swarm = in_a_long_step(14, monkeypatch, hidden=range(3, 14))
+    for host in swarm.hosts[-silent:]:
+        swarm.crash(host, power=True)
+    swarm.wait(75)
+    assert len(swarm.checker.view.grid.voters) == seats
+
+
+def test_nobody_relies_on_the_votes_of_members_that_come_and_go(monkeypatch):
+    """Of eight spare votes, three are gone with such members and three with others."""
+    swarm = in_a_long_step(26, monkeypatch)
+    fickle = swarm.hosts[-3:]
+    swarm.leave(fickle, 60)
+    swarm.wait(30)
+    swarm.restart(fickle)
+    assert swarm.run_until(lambda: not swarm.checker.view.state.membership.away, 60)
+    swarm.leave(swarm.hosts[-6:], 60)
+    assert len(swarm.checker.view.grid.voters) == 20
+
+
+def test_a_presence_that_a_leader_accepts_is_not_too_old_for_its_block(monkeypatch):
+    swarm = in_a_long_step(4, monkeypatch)
+    ctx, blocks = swarm.hosts[1].peer.ctx, len(swarm.checker.blocks)
+    oldest = clock.ticks_ago(ctx.view.state, clock.ABSENCE_TICKS)
+    presence = ctx.sign(replace(ctx.membership.presence, height=oldest))
+    swarm.feed(swarm.hosts[0], fx.Received(ctx.me, Submit(presence)))
+    swarm.wait(21)
+    assert presence in swarm.checker.blocks[blocks].entries

@@ -127,7 +127,7 @@ class Departures:
 
         The hostile could come and go for ever. So the fickle, up to that number, count only once the quorum
         is lost without them, when they could as well stop the run by silence. In a respite, so do all,
-        until more have gone in it than can be hostile.
+        until more have gone in it than can be hostile. Nobody relies on the votes of those who do not count.
         """
         view, state, gone = self._ctx.view, self._ctx.view.state, self.gone()
         if state.height >= state.membership.next_layout_at:
@@ -139,8 +139,8 @@ class Departures:
             lost, spare = gone.intersection(seats), max(1, len(seats) - quorum(len(seats)))
             fickle = min(view.hostile, sum(map(self._is_fickle, lost)))
             feigned = state.clock <= self._respite and len(lost - self._away_before) <= view.hostile
-            doubted = len(lost) if feigned else fickle
-            yield len(lost) - doubted * (len(lost) <= spare), spare
+            doubted = (len(lost) if feigned else fickle) * (len(lost) <= spare)
+            yield len(lost) - doubted, spare - doubted
 
     def _is_short_of_votes(self) -> bool:
         """Above the floor, half of the spare votes is more than the hostile hold."""

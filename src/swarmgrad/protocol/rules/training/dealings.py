@@ -47,7 +47,7 @@ def renew(view: View, state: State) -> None:
     if training.next_key and training.next_key.is_ready:
         training.key, training.next_key = training.next_key, None
     key, last = training.key, training.next_key or training.key
-    share = min(Fraction(training.step - last.step, DEALING_STEPS), 1) if last else 1
+    share = Fraction(min(training.step - last.step, DEALING_STEPS), DEALING_STEPS) if last else Fraction(1)
     wanted = training.pledges.favour > 0 and view.checks_saved > 0
     judged = key if share == 1 else last
     due = wanted and (not judged or judged.is_worn(training.step, voters, voters - view.quiet))
