@@ -1,14 +1,21 @@
 """Costs that only show among a thousand members or more, here at small sizes."""
 
+from functools import lru_cache
+from math import inf
+from unittest.mock import patch
+
 from msgspec.structs import replace
 
+from swarmgrad.crypto import keys
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.consensus import beats
+from swarmgrad.protocol.net import batches, routes
 from swarmgrad.protocol.rules.parts import lines
 from swarmgrad.protocol.rules.parts.grid import most_hostile
 from swarmgrad.protocol.sync import recovery
-from swarmgrad.protocol.sync.status_poll import StatusPoll
+from swarmgrad.protocol.sync.status_poll import SOUGHT_AT_ONCE, StatusPoll
 from swarmgrad.protocol.types.amendments import Change, Rates
+from swarmgrad.protocol.types.messages import Poll
 
 
 def test_the_trainers_are_counted_without_trying_each_number():
@@ -56,3 +63,48 @@ def test_a_restarted_member_polls_no_faster_than_it_could_read_the_answers(monke
     swarm.restart([host := swarm.hosts[9]])
     assert swarm.run_until(lambda: host.peer.recovery.done, 60)
     assert 0 < sum(asked) <= 2 * max(asked)
+
+
+def test_a_detour_costs_a_few_copies_and_a_first_poll_takes_none(monkeypatch):
+    monkeypatch.setattr(routes, "relays_needed", lambda *_: 4)
+    monkeypatch.setattr(routes, "_routes", lru_cache(routes._routes.__wrapped__))
+    swarm = WatchedSwarm(60, rules={"mesh_peers": 4}, gradient=60)
+    swarm.wait(1)
+    peer, polls = swarm.hosts[9].peer, swarm.sent(Poll)
+    far = min(peer.ctx.view.grid.voters - peer.ctx.links - {9})
+    assert not routes.routes_of(peer.ctx.view).star
+    monkeypatch.setattr(batches, "FEWEST_COPIES", inf)
+
+    def copies(times):
+        polls.clear()
+        for _ in range(times):
+            peer._status_poll.poll([far], detour=True)
+        swarm.wait(1.5)
+        return sum(far in effect.to for _, effect, _ in polls)
+
+    once = copies(1)
+    assert 0 < once <= 4 and 0 < copies(2) - 2 * once <= 4 * routes.MIN_RELAYS
+
+
+def test_a_stream_of_leavers_does_not_renew_the_sample_of_a_grid():
+    swarm = WatchedSwarm(60, rules={"mesh_peers": 4}, gradient=60)
+    swarm.wait(1)
+    peer = swarm.hosts[9].peer
+    poll, distant = StatusPoll(peer.ctx, peer._router, peer._status), set(range(10, 60)) - peer.ctx.links
+    poll.look_for(distant)
+    assert len(poll.awaited) == SOUGHT_AT_ONCE
+    for voter in poll.awaited:
+        poll.hear(voter, peer._status())
+    poll.doubt_answers(peer.ctx.now + 1)
+    poll.look_for(distant)
+    assert not poll.awaited
+
+
+def test_copies_of_a_statement_are_verified_once_and_vouch_for_nothing_else():
+    identity, verifier = keys.Identity(bytes(32)), keys.Verifier()
+    signature = identity.sign(b"a notice")
+    with patch.object(keys, "crypto_sign_open", wraps=keys.crypto_sign_open) as opening:
+        assert all(verifier.verify(identity.key, b"a notice", signature) for _ in range(5))
+        assert opening.call_count <= 1
+    assert not verifier.verify(identity.key, b"another", signature)
+    assert not verifier.verify(keys.Identity(b"x" * 32).key, b"a notice", signature)

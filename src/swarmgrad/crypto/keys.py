@@ -88,6 +88,16 @@ class Identity:
         return bytes(BlstP1Element.hash_to_group(message, tag).scalar_mul(self.bls_secret).compress())
 
 
+@lru_cache(maxsize=2048)
+def _opens(signed: bytes, key: bytes) -> bool:
+    """A statement comes through several relays, and a waiting entry is checked again and again."""
+    try:
+        crypto_sign_open(signed, key)
+    except CryptoError:
+        return False
+    return True
+
+
 class Verifier:
     """Checks signatures. Any bytes at all may be passed: garbage is false, never an exception."""
 
@@ -104,11 +114,7 @@ class Verifier:
     def verify(self, key: bytes, message: bytes, signature: bytes) -> bool:
         if len(key) != _KEY_BYTES or len(signature) != _SIGNATURE_BYTES:
             return False
-        try:
-            crypto_sign_open(signature + message, key)
-        except CryptoError:
-            return False
-        return True
+        return _opens(signature + message, key)
 
     def verify_possession(self, key: bytes, bls_key: bytes, proof: bytes) -> bool:
         """The proof names its holder's Ed25519 `key` too, so that nobody can copy it and apply first."""

@@ -36,6 +36,8 @@ class Departures:
         """`pending` gives the entries that I hold, which may be of successors that wait for a block."""
         self._ctx, self._router, self._pending, self._on_change = ctx, router, pending, on_change
         self._notices: dict[PeerId, tuple[Signed, Presence]] = {}
+        self._reviewed = 0
+        """The height at which all of them were news."""
         self._heard_at: dict[PeerId, float] = {}
         self._retracted: dict[PeerId, int] = {}
         """The step at which each peer last gave notice and then stayed."""
@@ -194,7 +196,9 @@ class Departures:
         ctx, self._unanswered = self._ctx, unanswered
         if ctx.me != NOBODY and ctx.me not in ctx.view.state.membership.away:
             ctx.membership.applied_at = None
-        for peer in [peer for peer, notice in self._notices.items() if not self._is_news(*notice)]:
+        unchecked = self._notices if ctx.view.height != self._reviewed else {}
+        self._reviewed = ctx.view.height
+        for peer in [peer for peer, notice in unchecked.items() if not self._is_news(*notice)]:
             del self._notices[peer]
             if peer not in ctx.view.state.membership.away:
                 self._retracted[peer] = ctx.view.state.training.step

@@ -6,7 +6,7 @@ from collections.abc import Collection
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.net.batches import Batches
 from swarmgrad.protocol.net.quota import Quota
-from swarmgrad.protocol.net.routes import Routes, routes_of
+from swarmgrad.protocol.net.routes import MIN_RELAYS, Routes, routes_of
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Message, Poll, Routed, StatusReply, read_sent
 from swarmgrad.protocol.types.run import PeerId
@@ -99,12 +99,16 @@ class Router:
         others = [other for other in self._ctx.some_links(copies) if other != peer]
         self._ctx.send(others, Routed(peer, signed, detour=True))
 
-    def _forward(self, routed: Routed) -> None:
+    def _forward(self, routed: Routed, *, onward: bool = False) -> None:
         ctx = self._ctx
         if routed.to == ctx.me or routed.to in ctx.links:
             ctx.send([routed.to], routed.signed)
         elif ctx.seated and self.serves(routed.to):
-            ctx.send(self.relays(routed.to), routed)
+            relays = self.relays(routed.to)
+            if onward and len(relays) > MIN_RELAYS and not self.routes.star:
+                # Other neighbours pass it on too. Through all relays, they would bury the receiver.
+                relays = ctx.random.sample(relays, MIN_RELAYS)
+            ctx.send(relays, routed)
 
     def serves(self, peer: PeerId) -> bool:
         """A coming voter has no place yet, but must be able to answer polls."""
@@ -137,7 +141,7 @@ class Router:
         if routed.to in ctx.links:
             self.batches.pass_on(routed.to, routed.signed, self.routes.width)
         elif routed.to == ctx.me or onward:
-            self._forward(Routed(routed.to, routed.signed))
+            self._forward(Routed(routed.to, routed.signed), onward=True)
 
     def spread(self, origin: PeerId, message: Message) -> None:
         """Do my part in a broadcast that I have checked, wherever I got it from."""

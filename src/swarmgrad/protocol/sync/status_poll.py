@@ -61,12 +61,13 @@ class StatusPoll:
         signed = ctx.sign(Poll(ctx.view.height))
         count = min(len(distant), POLLS_PER_LINK * len(ctx.links))
         for peer in ctx.random.sample(distant, count):
+            unanswered = peer in self._in_vain
             self._in_vain[peer] = self._in_vain.get(peer, (ctx.now,))[0], ctx.now
             if self._router.routes.star:
                 # I need only most of the answers, and soon ask again.
                 self._router.scatter(peer, signed, MIN_RELAYS)
             else:
-                self._router.to(peer, signed, detour=detour)
+                self._router.to(peer, signed, detour=detour and unanswered)
         return count
 
     def look_for(self, peers: set[PeerId], everybody: bool = False) -> set[PeerId]:
@@ -99,7 +100,12 @@ class StatusPoll:
         return {peer for peer in unheard(ANSWER_LIFE_SECONDS) if now >= self._sought[peer] + SEARCH_SECONDS}
 
     def doubt_answers(self, before: float) -> None:
-        """Those who gave such an early answer may have gone since, so the next search takes a new sample."""
+        """Those who gave such an early answer may have gone since, so the next search takes a new sample.
+
+        Beyond a mesh, notices can come every second. The answers then only expire with their age.
+        """
+        if not self._ctx.view.meshed:
+            return
         heard_at = self._heard_at
         if stale := [p for p, since in self._sought.items() if since <= heard_at.get(p, -inf) < before]:
             self._sought = {peer: since for peer, since in self._sought.items() if peer not in stale}
