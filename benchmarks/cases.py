@@ -127,8 +127,8 @@ CASES = {
     "far": _FAR,
     "far-attacked": replace(_FAR, attack="mixed", hostile=0.15, stragglers=0.1, churn=0.05, blackout=0.02),
     "collective": Case(
-        peers=1800, steps=60, gradient_seconds=(0.15, 0.25), nat=0.85, attack="mixed", hostile=0.15,
-        day_seconds=900, cores_per_peer=0.18,
+        peers=1800, floats=4_000_000, steps=100, gradient_seconds=(0.15, 0.25), nat=0.85, attack="mixed",
+        hostile=0.15, dusk_seconds=720, day_seconds=600, cores_per_peer=0.18,
     ),
     "small": Case(peers=200, floats=10_000, mbit=(0, 0), delay_ms=(100, 100)),
 }  # fmt: skip

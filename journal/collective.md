@@ -6,3 +6,37 @@
 
 Few trainers have never run beyond 250 simulated peers, and pooled relays never on real ones. One machine holds about 200 peers of 10M floats.
 So does a swarm of 1,800, mostly behind NAT and with 270 attackers, keep its promises through a night, a power cut, a lost site and an amendment? And how long are its steps?
+
+## The run
+
+It is the case `collective`, with 4M floats on 80 machines of 4 cores, at five sites 80 ms apart. Emulated delays of 10 to 60 ms at each end bring that to 100 to 200.
+The disks set the vector's size: a power cut reaches only 8 GiB of each, and the run was planned for 100 steps. Founding chose few trainers: 150, with 12 batches each.
+The machines' links are tunnels, which took about a sixth of their processor time, and their processors differ by up to a factor of two.
+
+| Second | What happens |
+|---|---|
+| step 4 | 270 attackers of every kind begin |
+| 414 | The organizer proposes another rate |
+| 474 to 534 | Four machines, with 92 peers, are without power and lose what they had not synced |
+| 684 to 804 | One site, a fifth of the swarm, is cut off |
+| 720 after step 4 | A day of 600 s begins. Each honest peer sleeps for 200 s of it, and half go without notice |
+
+## The first run congested
+
+On 35c18203's source, calm steps took 37 and 39 s, and attacked ones 78 to 138. Nine steps made 18.2 gradients a second. The ninth was committed while the site was cut off.
+**No step came in the 590 s after it, and no block in the last 370,** from when the nights began. Then we stopped it. Every verdict on its logs held but `progress`.
+Fewer than 30% were asleep at once. But the processors that we looked at were all busy, and sampled stacks showed these costs:
+
+| Cost | How we knew | Change |
+|---|---|---|
+| A detour went through 5 neighbours and about 6 relays of each, and each answer through 6 more: some 36 copies of a poll and 190 of its answer | A fifth of each sampled peer's time was in signatures; the copies are counted from the code | A neighbour uses two relays, and a first poll takes no detour |
+| Each notice of a leaver made every voter poll a new sample at once | From the code | Not beyond a mesh |
+| Waiting notices were checked again at each heartbeat | 6 to 11% of three peers' samples | Once for each block. A verified signature is also remembered |
+| `trainer_count` tried every number, whenever the odds changed | 12% of five peers' samples | Bisection |
+| A beat at 20 s took each calm step from a leader that was still reading its reports, and all were sent again | Checks were done at 3 s, and plans came at 21 and 35 | The first beat waits 45 s at this size |
+| A restarted peer polled up to 1,000 others each second | A third of its time went to verifying | 200 a second |
+| Any amendment linked everybody to the source | It had 1,761 links | Only one with data |
+
+These were changed together, so no gain is known for one alone.
+
+By a mistake in our script, a start before this one had every disk unproven, as after a reboot of all machines. All polled all, and no block came in the 139 s that we gave it. That was not tried again.
