@@ -192,6 +192,8 @@ def test_a_language_model_goes_on_with_other_text(collective, local_steps):
     member.until(lambda: len(member.events("amended")) == 2)
     peers.append(newcomer := collective.join("d", *collective.invite()))
     newcomer.until(lambda: any(event["share"] for event in newcomer.events("applied")))
+    changed = member.events("amended")[-1]["time"]
+    member.until(lambda: sum(event["time"] > changed for event in member.events("applied")) >= 100)
     amend(collective, "--end")
     assert [peer.wait() for peer in peers] == [0] * 3, organizer.output
     assert organizer.events("loss")[-1]["loss"] < 3  # On held-out text with other letters than the first.

@@ -1,5 +1,6 @@
 """What `migrate` does with its options, and with folders that hold little or are full."""
 
+import json
 import shutil
 import sqlite3
 from contextlib import closing
@@ -8,7 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.cli.main import main
+from swarmgrad.errors import UserError
+from swarmgrad.node.amending.drafting import drafts, read_change
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.migration.procedure import migrate, needs_migration
 from swarmgrad.node.succession.changes import changed_settings
 from swarmgrad.tasks.custom.custom import code_digest
@@ -96,3 +100,25 @@ def test_a_whole_swarm_migrates_although_only_its_source_holds_the_batches(relea
     assert main(["migrate", str(volunteer.path)])
     assert not main(["migrate", str(released / name)])
     assert source.run() == volunteer.run()
+
+
+@pytest.mark.parametrize("release", [4, 5])
+def test_an_amendment_needs_no_option_that_is_newer_than_the_run(released, release):
+    home, file = Home(released / "text/peers/0"), released / "run.toml"
+    assert main(["migrate", str(home.path)]) == 0
+    run = home.run()
+    (released / "more.txt").write_text("one two three four five\n" * 4000)
+    tables = {"task": {"name": "text", "data": "more.txt", **run.task.options, "seed": None}}
+    tables["rules"] = {"checkpoint_steps": run.rules.checkpoint_steps}
+
+    def amend(**options):
+        lines = [f'name = "{run.name}"', "steps = 99"]
+        for title, table in (tables | {"task": tables["task"] | options}).items():
+            lines += f"[{title}]", *(f"{k} = {json.dumps(v)}" for k, v in table.items() if v is not None)
+        file.write_text("\n".join(lines))
+        with closing(Reader(home)) as reader, drafts(home) as draft:
+            return read_change(file, reader, draft, run.start, print)
+
+    assert amend().steps == 99
+    with pytest.raises(UserError, match=r"cannot change task\.products"):
+        amend(products="quick")

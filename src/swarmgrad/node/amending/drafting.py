@@ -53,7 +53,7 @@ def read_change(file: Path, reader: Reader, draft: Home, taken: int, report: Cal
     """`taken` is the step after which epochs of new data count."""
     run, network = reader.run, reader.home.settings().network or "internet"
     charter = RunFile(file).charter(draft.shards, report, run, network, taken)
-    wanted = _as_founded(charter, run)
+    wanted = _as_founded(charter, run, RunFile(file).task_keys())
     before, after = settings_of(run), settings_of(wanted)
     for key in {**before, **after}:
         if key not in _AMENDABLE and before.get(key) != after.get(key):
@@ -72,11 +72,14 @@ def read_change(file: Path, reader: Reader, draft: Home, taken: int, report: Cal
     )
 
 
-def _as_founded(charter: Charter, run: Run) -> Run:
-    """The charter, with what founding has filled in for this run."""
+def _as_founded(charter: Charter, run: Run, named: set[str]) -> Run:
+    """The charter, with what founding has filled in for this run. Its file has `named` these task options."""
     given, local = charter.task, run.task.local_optimizer
     local = replace(charter.optimizer, unlike_rows=local.unlike_rows) if local and given.has_rounds else None
     task = replace(given, arithmetic=given.arithmetic or run.task.arithmetic, local_optimizer=local)
+    # An earlier release may have founded it, and today's fills in more options.
+    known = named.union(run.task.options)
+    task = replace(task, options={key: value for key, value in task.options.items() if key in known})
     optimizer = with_brakes(charter.swarms_optimizer)
     if given.has_rounds:
         optimizer = replace(optimizer, short_momentum=run.optimizer.short_momentum)

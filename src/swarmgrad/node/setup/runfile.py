@@ -208,6 +208,9 @@ class RunFile:
             chooses_crews="few_train" not in document.rules,
         )  # fmt: skip
 
+    def task_keys(self) -> set[str]:
+        return set(self._table(self._read(), _Document, "").task or ())
+
     def _steps(
         self,
         epochs: float | None,
