@@ -611,3 +611,13 @@ A second reader accepted these as equally strict.
 | `test_successor_chains.py`, `test_migrate.py`, `test_credit.py` and `test_inheritance.py` | The same forgeries, written into `Origin.state` |
 | `test_nights.py`: a third of the voters is relieved | The expected failure at 10 s stays, beside passing cases at 15 and 20 s |
 | The verdict `no-suspension` | It reads the suspensions once, and not for each peer |
+
+## A first step without most of the invited
+
+A second reader accepted these. The last is a promise that was given up, which the threat model now says.
+
+| Test | Change |
+|---|---|
+| `test_roll.py`: attackers that join first | Steps may now come. They must still have no vote, after 150 s in place of 60, and although the invitations could have expired |
+| `test_amend.py`: other text | It waits for 100 steps on the new data before it ends the run. The limit on the loss is the same |
+| `test_sign_up.py`: the first of many invited never outnumber the voters | Deleted |

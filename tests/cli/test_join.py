@@ -13,7 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.offline import Reader, stored_view
 from swarmgrad.node.inspect.verification import verify
 from swarmgrad.node.setup.capacity import least_disk
 from swarmgrad.node.setup.invitations import read_invite
@@ -345,6 +345,8 @@ def test_only_the_organizer_can_drill_a_run_and_the_attacker_is_banned(collectiv
     organizer.until(lambda: organizer.events("banned"))
     assert [(ban["peer"], ban["reason"]) for ban in organizer.events("banned")] == [(4, "wrong gradient")]
     organizer.advances()
+    collective.join("d", *collective.invite()).takes_part()
+    assert stored_view(Home(collective.folder / "d")).state.membership.unused_invitations == 0
 
 
 def test_a_peer_says_so_while_nobody_has_a_shard(collective):

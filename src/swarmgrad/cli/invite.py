@@ -110,7 +110,7 @@ def run(arguments: Namespace) -> None:
 
 def _delegate(home: Home, view: View, blank: Invite, per_day: int, uses: int | None) -> SignUpKey:
     with register.editing(home) as record:
-        room = _check_room(view, record, uses or 1)
+        room = register.check_room(view, record, uses or 1)
         uses, number = uses or room, max(record.void_below, view.state.membership.void_below)
         made = invitations.new_sign_up_key(home.identity(), blank, min(per_day, uses), uses, number)
         record.standing.add(made.delegation.key)
@@ -153,42 +153,11 @@ def _holds_its_block(home: Home, invite: Invite) -> bool:
         return height <= reader.store.height() and all(digest(commit.block) == named for commit in stored)
 
 
-def _unused(view: View, record: register.Register) -> set[bytes]:
-    return record.keys - record.withdrawn - view.state.membership.invitations
-
-
-def _check_room(view: View, record: register.Register, count: int) -> int:
-    room = view.run.invitations - len(view.state.membership.invitations) - len(_unused(view, record))
-    if count > room:
-        raise UserError(
-            f"this run admits at most {view.run.rules.max_invitations:,} members, "
-            f"which leaves {max(0, room):,} invitations: "
-            "withdraw unused ones, or found a successor with a higher max_invitations"
-        )
-    return room
-
-
 def _issue(home: Home, view: View, count: int) -> list[Secret]:
     state, rules = view.state, view.run.rules
-    signed_up = sum(allowance.used for allowance in state.membership.delegates.values())
-    with register.editing(home) as record:
-        if record.void_below > state.membership.void_below:
-            raise UserError(
-                "the ledger does not have your withdrawal yet: let your peer take part, and retry"
-            )
-        _check_room(view, record, count)
-        record.issued = (
-            max(
-                record.issued,
-                len((state.membership.invitations | state.membership.withdrawn) - record.revoked) - signed_up,
-                state.membership.void_below,
-            )
-            + count
-        )
-        secrets = [new_secret(home.identity(), view.domain.run_id, record.issued) for _ in range(count)]
-        record.keys.update(Identity(secret.seed).key for secret in secrets)
+    secrets, record = register.issue(home, view, count), register.read_register(home)
     members = view.joined
-    planned = max(members + len(_unused(view, record)), roll.planned_size(state))
+    planned = max(members + len(register.unused(view, record)), roll.planned_size(state))
     if (needed := fewest_voters(most_hostile(planned, rules.hostile_percent))) > members + 1:
         say(
             f"With {planned:,} members planned, newcomers get their seats once there are {needed:,}.",
@@ -209,8 +178,10 @@ def _withdraw(home: Home, words: Sequence[str] | None) -> None:
             what = "1"
         else:
             standing = ", every sign-up key and watchers' line" * bool(record.standing - record.revoked)
-            what = f"{len(_unused(view, record))}{standing}, and any that this folder has no record of"
-            record.withdrawn |= _unused(view, record)
+            what = (
+                f"{len(register.unused(view, record))}{standing}, and any that this folder has no record of"
+            )
+            record.withdrawn |= register.unused(view, record)
             known = max(record.issued, view.state.membership.issued_invitations)
             record.issued = record.void_below = _beyond(known)
     say(f"Withdrew {what}. That holds from the next block in which your peer takes part.")

@@ -16,8 +16,9 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Contact, Pass, Settings
+from swarmgrad.node.setup import register
 from swarmgrad.node.setup.founding import settle
-from swarmgrad.node.setup.invitations import choose_contacts, new_secret
+from swarmgrad.node.setup.invitations import choose_contacts
 from swarmgrad.node.shell import Parts, Shell
 from swarmgrad.terminal import complain, say
 
@@ -26,13 +27,13 @@ def enlist(organizer: Home, home: Home) -> None:
     """Make `home` the folder of a newly invited peer that only dials out."""
     identity, settings = organizer.identity(), organizer.settings()
     with closing(Reader(organizer)) as reader:
-        state = reader.view().state
+        state = (view := reader.view()).state
     if identity.key != reader.run.inviter:
         raise UserError(f"only a run's organizer can drill it: {organizer.path} is a volunteer's folder")
     if home.path.exists() and any(home.path.iterdir()):
         raise UserError(f"{home.path} is in use: give the attacker a new --home")
     contacts = tuple(Contact(*contact) for contact in choose_contacts(state, identity.key, settings.address))
-    invitation = Pass(*new_secret(identity, reader.run_id))
+    invitation = Pass(*register.issue(organizer, view, 1)[0])
     network = addresses.run_network(settings, reader.run)
     home.create_identity()
     home.save_settings(Settings(network=network, contacts=contacts, invitation=invitation, evaluate=False))

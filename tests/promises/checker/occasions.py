@@ -112,7 +112,8 @@ class Load:
             until(lambda liar=liar: liar.look("status") or liar.member is not None, poll_s=1)
             assert liar.member is not None, f"the attacker {liar.role} never joined"
         for liar in self.site.liars:
-            if missing or not liar.alive:  # It learns of its allies as it starts.
+            # It learns of its allies as it starts, and can attack new rules only with their release.
+            if missing or not liar.alive or liar.release != self.site.release:
                 liar.stop()
                 liar.release = self.site.release
                 liar.start()
