@@ -8,6 +8,7 @@ import pytest
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.internet import Line, internet
+from swarmgrad.node.net import link
 from swarmgrad.node.net.gauge import SAMPLES, Gauge
 from swarmgrad.node.net.transport import Lane
 
@@ -67,6 +68,19 @@ async def test_at_a_known_rate_blobs_leave_whole_and_the_earliest_deadline_first
     assert arrivals == [b"3", b"1", b"2", b"0"]
 
 
+@pytest.mark.parametrize("distant_s", [inf, -1])
+@on_uvloop
+async def test_a_rate_that_is_far_too_low_rises_on_near_and_distant_links(monkeypatch, distant_s):
+    monkeypatch.setattr(link, "DISTANT_S", distant_s)
+    sender, receiver = Peer(1), Peer(2)
+    await linked(receiver, sender)
+    gauge = sender.transport._uplink.gauge
+    while gauge.bytes_per_s == inf:
+        gauge.adjust(LINE / 10, queue_s=0.2)
+    sender.send(receiver, b"", Blob.of(bytes(MB)), Lane.STEP)
+    await eventually(lambda: gauge.bytes_per_s > LINE / 8)
+
+
 @needs_houses
 @pytest.mark.parametrize("bbr", [True, False])
 def test_a_real_uplinks_rate_is_found_whether_or_not_bbr_is_allowed(bbr):
@@ -80,7 +94,7 @@ def test_a_real_uplinks_rate_is_found_whether_or_not_bbr_is_allowed(bbr):
             sender.do(sender.peer.send, receiver, b"", Blob.of(bytes(MB)), Lane.STEP)
         until(lambda: all(receiver.peer.inbox for receiver in receivers))
         assert 0.5 * LINE < sender.transport._uplink.gauge.bytes_per_s < 2 * LINE
-        tcp = sender.transport._links[receivers[0].key]._distant
+        tcp = sender.transport._links[receivers[0].key]._tcp
         chosen = tcp.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0")
         with open("/proc/sys/net/ipv4/tcp_available_congestion_control") as available:
             assert chosen == (b"bbr" if bbr and "bbr" in available.read() else b"cubic")

@@ -93,7 +93,7 @@ class Gauge:
             self._watched[tcp] = now.delivered_bytes
 
     def _tick(self) -> None:
-        total, queues = self._totals[-1][1], []
+        total, queues, limiting = self._totals[-1][1], [], self.limiting
         watched, self._watched = self._watched, {}
         for tcp, before in watched.items():
             if now := progress(tcp):
@@ -106,7 +106,8 @@ class Gauge:
         if len(self._totals) > SAMPLE_TICKS:
             (start, earlier), end = self._totals[0], self._totals[-1][0]
             self.adjust((total - earlier) / (end - start), min(queues, default=0))
-        if self._watched:
+        # At a rate that is far too low, every link is idle between its turns.
+        if self._watched or limiting:
             asyncio.get_running_loop().call_later(TICK_S, self._tick)
         else:
             self._totals.clear()

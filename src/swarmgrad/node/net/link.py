@@ -8,6 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from ipaddress import IPv4Address
+from math import inf
 from typing import cast
 
 from swarmgrad.crypto.hashing import Blob
@@ -91,15 +92,16 @@ class Link(asyncio.BufferedProtocol):
         self._filled = self._needed = 0
         self._piece_bytes = 4 * _MIN_PIECE_BYTES
         self._blocked_at = 0.0
-        self._distant: socket.socket | None = None
-        """My socket, if the other end is far enough away for queues to matter."""
+        self._tcp: socket.socket | None = None
+        self._distant = False
+        """The other end is far enough away for queues to matter."""
 
     def start(self, frame_pace: Pace) -> None:
         self.up = True
         self._frame_pace, self._wanted_at = frame_pace, self._ticks
-        tcp = self._stream.get_extra_info("socket") if self._stream else None
+        tcp = self._tcp = self._stream.get_extra_info("socket") if self._stream else None
         if tcp and (path := progress(tcp)) and path.shortest_s > DISTANT_S:
-            self._distant = tcp
+            self._distant = True
             prefer_bbr(tcp)
         if not self.dialled:
             self.outbox.signal(Signal.ACCEPT, next(self._hub.credentials.serials))
@@ -172,8 +174,11 @@ class Link(asyncio.BufferedProtocol):
     def write_some(self, max_piece_bytes: int, last_lane: int) -> None:
         if not self.writable:
             return
-        if self._distant and sum(self.outbox.queued_bytes) >= _MIN_PIECE_BYTES:
-            self._hub.uplink.gauge.watch(self._distant)
+        gauge = self._hub.uplink.gauge
+        # The gauge's rate holds back near links too, and rises only while it watches some link.
+        gauged = self._distant or gauge.bytes_per_s < inf
+        if self._tcp and gauged and sum(self.outbox.queued_bytes) >= _MIN_PIECE_BYTES:
+            gauge.watch(self._tcp)
         parts: list[bytes] = []
         for channel, plaintext in self.outbox.take(min(max_piece_bytes, self._piece_bytes), last_lane):
             prefix = PREFIX.pack(channel << 24 | len(plaintext))
