@@ -37,7 +37,7 @@ def test_a_newcomer_waits_for_its_seat_until_the_other_invitations_are_withdrawn
     collective.found()
     home = "--home", collective.folder / "organizer"
     invited = collective.command("invite", *home, "--count", 39)
-    assert "With 40 members planned, newcomers get their seats once there are 22" in invited.stderr
+    assert "With 40 members planned, newcomers get their votes once there are 22" in invited.stderr
     organizer, a = collective.join("organizer"), collective.join("a", invited.stdout.split()[0])
     organizer.until(lambda: "2 peers have joined, and the run begins once no other" in organizer.output)
     assert state_of(organizer).membership.layout.seats == (0,)

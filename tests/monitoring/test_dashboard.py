@@ -195,6 +195,19 @@ def test_the_first_screen_tells_a_stranger_how_the_run_goes(page, serve, home):
     expect(page.locator("#bans summary").first).to_contain_text("signed by peer")
 
 
+def test_members_without_a_vote_count_as_awake(page, serve, home):
+    def crowd(route):
+        seen = route.fetch().json()
+        standings = "voting", "voting", "unseated", "unseated", "probation", "away", "gone", "banned"
+        peers = [seen["peers"][0] | {"peer": peer, "standing": each} for peer, each in enumerate(standings)]
+        route.fulfill(json=seen | {"peers": peers, "missing": [1, 5], "roll": 3})
+
+    page.route("**/overview.json", crowd)
+    page.goto(serve(home, public=True))
+    expect(page.locator("#figures")).to_contain_text("Awake4of 6 members; 1 banned")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_the_page_shows_amendments_as_text(page, serve, home):
     def amend(route):
         notice = {"number": 1, "changes": ["<b>new</b> data"], "after_step": 3, "in_effect": True}

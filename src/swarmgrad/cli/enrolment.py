@@ -132,9 +132,9 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
 
     if following:
         _follow(home, data, run, settings, arguments.at_step)
+    home.save_settings(settings)  # First, since a key that is found alone counts as a member's.
     if new:
         home.create_identity()
-    home.save_settings(settings)
     if lost:
         # This key may have voted from a disk that is gone. Left without a ledger, the peer allows for that.
         home.code_file.unlink(missing_ok=True)

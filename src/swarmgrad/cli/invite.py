@@ -160,7 +160,7 @@ def _issue(home: Home, view: View, count: int) -> list[Secret]:
     planned = max(members + len(register.unused(view, record)), roll.planned_size(state))
     if (needed := fewest_voters(most_hostile(planned, rules.hostile_percent))) > members + 1:
         say(
-            f"With {planned:,} members planned, newcomers get their seats once there are {needed:,}.",
+            f"With {planned:,} members planned, newcomers get their votes once there are {needed:,}.",
             sys.stderr,
         )
     return secrets

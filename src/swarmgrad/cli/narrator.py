@@ -117,7 +117,7 @@ class Narrator:
             needed = roll.planned_voters(run.rules, ctx.view.state)
             day = roll.expected(ctx.view.state) > ctx.view.state.membership.unused_invitations
             until = f"once the run has {needed} members{', or after this day of sign-ups' * day}"
-            return f"Admitted. Newcomers get their seats {until}. Until then they train without a vote."
+            return f"Admitted. Newcomers get their votes {until}, and train meanwhile."
         if name in ("paused", "unpaused", "unreachable") and ctx.view.state.training.hashed_step >= run.steps:
             return ""
         if name in ("paused", "unreachable") and ctx.me != NOBODY and not ctx.links:
@@ -177,7 +177,7 @@ class Narrator:
             parts.append(f"catching up with step {state.training.step:,}")
         elif seconds := self._step_seconds:
             parts.append(f"{seconds:.2f} s a step")
-        peers = len(ctx.view.grid.voters)
+        peers = len(ctx.view.grid.place)
         return ", ".join(
             [f"Step {step:,} of {ctx.view.run.steps:,}", *parts, f"{peers} peer{'s' * (peers != 1)}"]
         )

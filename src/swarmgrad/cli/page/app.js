@@ -74,14 +74,16 @@ function leaders({ peers, me, batch_tokens: tokens }) {
 function figures(seen) {
   const { losses, audits, step_seconds: seconds, batches_a_second: pace, batch_tokens: tokens } = seen;
   const standing = (name) => seen.peers.filter((row) => row.standing === name).length;
-  const awake = standing("voting") + standing("probation") - seen.missing.length;
+  const members = seen.peers.length - standing("gone") - standing("banned");
+  const lost = seen.missing.filter((peer) => seen.peers[peer]?.standing === "voting").length;
+  const awake = members - standing("away") - lost;
   const left = seen.condition === "training" && seen.seconds_left ? `, ${span(seen.seconds_left)} left` : "";
   const loss = seen.loss?.toPrecision(4) ?? (losses.length ? "not finite" : "–");
   return [
     ["Step", count(seen.step), `of ${count(seen.steps)}${left}`, meter(seen.step / seen.steps)],
     ["Held-out loss", loss, losses.length ? `from ${losses[0][1].toPrecision(4)}; lower is better` : "not measured yet"],
     [`${tokens ? "Tokens" : "Batches"} a second`, pace === null ? "–" : compact(pace * (tokens ?? 1)), "trained on by all together"],
-    ["Awake", count(awake), `of ${plural(seen.roll, "member")}; ${count(standing("banned"))} banned`],
+    ["Awake", count(awake), `of ${plural(members, "member")}; ${count(standing("banned"))} banned`],
     ["Step time", seconds === null ? "–" : span(seconds), `${figure(seen.gradients ?? 0)} gradients used`],
     ["Checkers", count(audits.checkers), "repeat each gradient"],
   ].map(([name, value, note, extra = null]) =>
