@@ -2,11 +2,11 @@
 
 **Status: current.** This is the cost of [late lines](late-lines.md) in `far` and `far-attacked`, and what was done about it.
 
-The target for `far-attacked` was 110 a second with a p99 of 8 s. **Real peers make 12, with a p99 of 81 s.** 5bb052e made 51, and let backdoors in.
+The targets were 110 a second for `far-attacked` and 220 for `far`. **Both are missed by far**, and [the results](../docs/results.md#1000-peers) have today's figures. 5bb052e is quicker, and lets backdoors in.
 
-- The checks alone allow 89 a second before any lie, and 45 at the lead of 7 that this attack leaves.
+- In `far-attacked` the checks alone allow 89 a second before any lie, and 45 at the lead of 7 that this attack leaves.
 - In the simulator the checks set the pace. There a calm step went from 19 s to 14, and a burst of lies from 71 s to 41.
-- On 1,000 real peers they do not. The tiles' attesters do: each of 11 to 16 gets a whole bundle, and a peer sends 100 MB a step.
+- On 1,000 real peers the tiles' bundles cost as much. Fewer attesters and [a mended gauge](bugs/measured-rate-sticks.md) took `far` from 19 a second to 42.
 
 ## The bound
 
@@ -82,16 +82,54 @@ Each row is one run that was planned for 60 steps and stopped early, so none rea
 
 **The answer is no.** In a calm step the coin is known at 6 to 8 s and the middle checker is done at 13. The middle member has its tiles at 28 s, and the plan comes at 36 to 39.
 A machine sends over 3 GB for each exchange, and manages 200 to 330 MB/s with all its cores busy. That is 10 to 16 s, which bounds a step at about 20 s and `far-attacked` at about 38 a second.
-The rest is a tail in which the machines are half idle, and **we have not traced it.** From the third step on, a tenth of the peers send over 180 MB and the busiest about 400, also with equal shares. Perhaps they hold the tiles of resting owners.
-A shorter wait for tiles cuts part of the tail and loses gradients. It was not tried on home links, and so is not in the product. The simulator has no limit on these links.
-
-The way on is fewer bundles: [late lines for tiles](backdoor-cures.md#rounds-and-tiles) would take 4 or 5.
+The rest was a tail in which the machines were half idle. The simulator has no limit on these links, and showed none of it.
 
 ## A second question for 32 machines
 
-Where [few train](crews.md) there are no tiles, and so no bundles. Is that quicker in `far-attacked`, does it hold at 1,000 real peers, and how does it compare with 5bb052e on the same machines?
+Where [few train](crews.md) there are no tiles, and so no bundles. Is that quicker in `far-attacked`, and does it hold at 1,000 real peers? If not, where do the bytes and the tail come from, and do the cures shorten real steps?
 
-That run showed where the bytes and the tail come from. Do fewer attesters and shorter waits for the last tiles and checks make real steps shorter? The simulator has no limit on those links.
+The method is the same, with counters added to most runs. Goodput counts honest batches, of which a gradient holds one, or 13 where few train. No promise broke.
+The first two rows had one set of machines, and the others another. Their speed drifted: at its peak a machine sent 200 MB/s in the first run of `far`, and 390 in the second.
+
+| Case | Code | Steps | Goodput | Median step, s | Longest | Honest work used | MB for a peer and step |
+|---|---|---|---|---|---|---|---|
+| `far-attacked` | d67d8f43, few train | 4 | 8.4 | 74 | 128 | 87% | 37 |
+| | d67d8f43, all train | 6 | 11.7 | 52 | 101 | 80% | 136 |
+| | 90a7fe7d: fewer attesters, shorter tails | 10 | 13.5 | 52 | 82 | 79% | 92 |
+| `far` | 90a7fe7d | 6 | 25.5 | 29 | 39 | 81% | 81 |
+| | with the gauge of da1b754b | 9 | 42.3 | 23 | 33 | 97% | 89 |
+
+**Few trainers hold, but were slower,** so founding rightly lets all train here. One turn takes 30 s, and a slow member in a line costs a second one. The run was too short for the ledger to put the slow out. Even then a step would take over 30 s.
+
+### What the trace showed
+
+The changes of 90a7fe7d ran only together, so each is given by its own symptom. Among 200 simulated peers under most of the attacks, they took three seeds from 3.65, 3.24 and 3.76 a second to 4.24, 3.65 and 4.13.
+Among 120 with `shirk` or `sign-flip`, a first version lost 4% and 9%, for one seed.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| An owner passed over every attester that had sent something late, or had had nothing to tell it. That broke the line's order, so only a majority would do | It passes over the absent, and those who have failed it as attesters | 17 bundles for a tile | 11 |
+| When all links were slower than usual, owners asked more attesters, which slowed them further | A long line waits until two thirds have answered, and half as long again | 684 to 708 further requests in steps 3 and 4 | 246 to 417 |
+| Each of 29 committees waited as if it were alone | The wait for the later tiles is divided among the committees, unless the checks take longer anyway | A plan at 31 to 37 s | 25 to 28, and once 34 |
+| Slow members fitted their batches to the time of the tiles, whose inputs close at the coin | They fit them to the coin | 40 kept a whole batch at step 6 | 14 |
+| One silent checker cost a further call, and each coin began a whole step's wait anew | Spares in every call and for pledges after the plan. Later waits go by one check | 2 to 4 calls in an attacked step | 0 to 3 |
+| **The gauge held uploads far too low** | [It can rise again](bugs/measured-rate-sticks.md) (da1b754b) | 6 to 15% of tiles never attested, and 185 owners resting | Under 1%, and 1 |
+
+**Wrong guesses.** We had blamed the tail on owners with two tiles, on silent attesters and on slow machines. Two tiles came only 1 to 3 s later than one, and the machines' medians were alike.
+An earlier try at choosing attesters by their own failures (27696fa6) saved no bytes. It probably failed because late answers never cleared their blame, and members without a tile still counted as absent.
+
+### What bounds a step now
+
+**`far`** takes 20 s once it has settled. The coin is known at 5 s. A machine then sends 2.7 GB, which takes 7 s with all its cores busy. The last committee is ready 6 s later, and the block takes 2.
+Without that tail it would make 70 a second, and its checks allow 116. A calm step still has about 220 needless requests for more attesters, which are a sixth of the bundles.
+A peer's step takes 1.03 s of processor time against an aim of 0.2, which alone limits 128 cores to 124 a second. Training is 11% of the time against an aim of 75%, and a lead of 3 allows 25%.
+
+**`far-attacked`** is bound by its checks. A punctual member makes 6 to 9, which end 22 to 26 s into the step. With one call and the block, that is 30 s, or about 26 a second.
+Every other step had a new lie, which took 12 to 18 s more: the full lead refutes it, a block leaves out its row, and the raised lead has everybody check once more.
+
+**`home-attacked`** was not changed. Its 100 peers compute 1,100 batches on 32 cores, which takes [1.8 s](direct.md#real-peers) before a byte can leave. With the 3.6 s that the simulator's exchange takes, that allows 15.7 a second.
+
+[Late lines for tiles](backdoor-cures.md#rounds-and-tiles) were not built. They would save about 4 s of a calm step, and nothing where the checks set the pace.
 
 ## What lost, or was not built
 
