@@ -45,9 +45,9 @@ Beside [seals](signed-state.md), these are new since format 5 and late enough th
 | Later rules | `revision` | `Release` | `revision` | 1, so that members with different releases found one run |
 | Earlier invitations | `Origin.passes` | | `inherited_invitations` | those of formats 4 and 5 |
 | Sign-up keys and watchers | | `Invitation.delegation` and `.watching`, `Invitations.revoked` | `delegates` | none |
-| Credit and teams | `Origin.checked`, `.names`, `.teams` | `Work.checks`, `Presence.team` | `checked`, `teams` | credit is counted from the old blocks |
+| Credit and teams | `Origin.state` | `Work.checks`, `Presence.team` | `checked`, `teams` | credit is counted from the old blocks |
 | Few trainers | `Rules.few_train` | a draw names up to 32 batches, and a recipe without weights is of inputs | `Cast.batches`, `Lane.left`, `Pick.misses`, `turnover` | not set |
-| Late lines | | `Call.rivals`, and `Work.silent` in single steps | more in `Account`, `Lot`, `Pledges` and `Cast` | empty |
+| Late lines | | `Call.rivals`, `Work.as_pledged`, and `Work.silent` in single steps | more in `Account`, `Lot`, `Pledges` and `Cast` | empty |
 | Roots for every task | no `suspend_gap` | no near misses | no `near_misses`; `Gauge.rare` | |
 
 ## An independent test

@@ -49,13 +49,30 @@ The four peers met a kill or a newcomer every 1,000 steps. The lone one met a ne
 | 1 | 30,000 | 8.0 | 108 | 1.0 to 1.1 | 2.0 to 2.1 | 85 |
 | 1 | 60,000 | 7.1 | 110 | 0.9 to 1.1 | 1.9 to 2.5 | 84 |
 
-No run reached 100,000 steps, which take about 75 minutes with one peer. The row of step 20,000 came near the highest load. The disk swings by the 2 MiB of the log.
-Memory still rose by 2 to 3 MB in 10,000 steps. The cause was not traced: no container of a simulated peer grew between steps 1,300 and 4,000, but for the members and the capped history that waits for downloaders.
+The row of step 20,000 came near the highest load. The disk swings by the 2 MiB of the log.
 Three peers on commit 3b326605, with beats and lines, went from 7.5 to 8.2 MB of disk and from 96 to 102 MB of memory between steps 3,000 and 8,000.
+
+Later runs met a newcomer every 2,500 steps, or with two peers either that or a kill, under a load of 30 to 210. The organizer of the two was never restarted.
+The lone peer was also stopped at step 75,000, since its code was changed under it by mistake, and went on with the code that it began with.
+
+| Peers | Commit | Step | Disk, MB | Memory, MB | Restart, s | Newcomer, s | Newcomer's memory, MB |
+|---|---|---|---|---|---|---|---|
+| 1 | d23f4b3a | 3,000 | 7.3 | 94 | 1.4 to 1.8 | 2.0 to 2.4 | 86 |
+| 1 | | 30,000 | 7.7 | 97 | 1.4 to 1.7 | 2.0 to 3.3 | 85 |
+| 1 | | 60,000 | 8.6 | 103 | 1.3 to 1.6 | 2.3 to 2.6 | 85 |
+| 1 | | 100,000 | 8.5 | 104 | 1.2 to 1.7 | 2.1 to 2.6 | 85 |
+| 2 | b1a65732 | 3,000 | 7.6 | 94 | 2.0 | 2.7 to 3.1 | 84 |
+| 2 | | 30,000 | 8.5 | 101 | 1.3 to 1.9 | 2.6 | 85 |
+
+**The rise in memory is no leak.** A lone peer was probed each minute from step 5,700 to 39,000. What malloc had in use stayed between 17.3 and 18.8 MB, and Python's blocks between 297,000 and 325,000, both without a trend.
+Freed memory that malloc keeps rose from 17.8 to 22.1 MB, in a few jumps, and the process's own pages by 6 MB. A peer asks malloc to keep freed buffers, so we left it.
+
+One run of two peers ended at step 18,700, as the benchmark waited in vain for a restarted peer that was in fact training. Its log had rotated twice unread, which gives the file its old inode again, so the benchmark had most likely skipped the line.
 
 With 100,000 floats and the least limit, 26.7 MB, a lone peer took at most 14.5 MB in 7,000 steps. It made 20 steps a second, and so pruned its recent steps before `verify` had come to replay them, which `verify` said.
 
 `join` foretold 73 kB and 4.01 MB of writes a step for 500 and 3M floats among four peers. The kernel counted 61 kB and 4.03 MB. Both then included a saved bundle. The share of mapped files was not measured.
+One of two peers with 100,000 floats and a limit of 28 MB held at most 11.9 MB. It wrote about 130 kB a step, where `join` had foretold 148.
 
 ## Crashes
 
@@ -64,13 +81,22 @@ with a random half of its unsynced pages and names undone. With SQLite's syncs t
 
 ## Sizes
 
-`benchmarks/signed_state.py state`, with 5% of inputs missing. The last column is what `join` asks for at least. It is a bound by formula, with 8 hops, the log, and 120 bytes of pledges a member in each step, which the other columns leave out.
+`benchmarks/signed_state.py sizes` gives the bytes of calm, simulated steps, in kB. Earlier figures, such as 53 kB at 1,800, were of made-up blocks without roots or pledges.
 
-| Members | Dataset | Block, kB | State, kB | 100,000 blocks, MB | Room at any age, MB |
-|---|---|---|---|---|---|
-| 100 | no | 8.2 | 65 | 820 | 16 |
-| 100 | yes | 8.2 | 485 | 820 | 20 |
-| 1,800 | no | 53 | 1,453 | 5,250 | 83 |
-| 1,800 | yes | 53 | 9,098 | 5,250 | 188 |
+| Members | Pledges | The step's block | The same without pledged roots | `join` foretold for both | It now does | A step where few train |
+|---|---|---|---|---|---|---|
+| 100 | 12.2 | 13.0 | 9.8 | 22 | 25 | 4.6 |
+| 300 | 36.2 | 28.9 | 20.1 | 52 | 57 | 11 |
+| 1,800 | 218 | 123 | 68 | 278 | 295 | 47 |
+
+We set out to remove the tiles' residues, which had been half of a block. By then they were 16 of about 190 bytes a member. The largest part of a step's block was its roots, which the block of pledges had just given, so a step now names only their authors.
+
+| Rejected on paper | Gain at 1,800 | Why |
+|---|---|---|
+| One digest for a column's residues | 29 kB | a member that missed a step would have to fetch the list before it could accept a tile, and a general crash would lose it |
+| Shorter fingerprints of residues | 14 kB | an owner who found a collision could carry any vector |
+| Pledges without signatures | 115 kB | a leader could pledge a lie in an honest author's name |
+
+At 1,800 members with 5% of inputs missing, the state has 1.3 MB, or 8.9 MB with a dataset. `join` sets aside 86 or 192 MB for a run of any length, by a formula with 8 hops and the log. No swarm of that size was simulated for more than four steps.
 
 Bans come on top, with two blocks and the exhibits of each. The state still grows by 200 bytes for each member ever admitted.
