@@ -8,6 +8,6 @@ So the first hurried beat ended the hurry.
 **Failed attempt.** To remember only those who had already failed the poll left one seed of six stuck, in which a step came before the poll's time was up.
 To keep the whole census going also polled those who had answered, and made a change of shift take 12.7 s, where its test allows 12.
 
-**Fix.** A linked voter that has yet to answer stays in the poll for as long as the leavers are counted.
+**Fix.** A linked voter that has yet to answer stays in the poll for as long as the leavers are counted. The census also begins at once: it used to wait for the next search, by when a leaver could be gone.
 
 **Test.** `test_leavers_stay_while_silent_attackers_make_their_votes_needed` in `tests/faults/test_nights.py`.

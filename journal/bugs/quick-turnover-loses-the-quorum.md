@@ -1,22 +1,22 @@
-# Members who come and go within minutes take the quorum with them
+# Members who come and go within a minute take the quorum with them
 
-**Found by** shortened [days and nights](../nights.md), on d67d8f43.
+**Found by** shortened [days and nights](../nights.md#short-days), on d67d8f43.
 
-**How it showed.** Blocks stopped although enough members were awake, and came again at about the same hour of the next day.
+**How it showed.** Blocks stopped although enough members were awake, and came again at about the same hour of the next day. Days of 30 minutes were enough for that.
 
-| Swarm | A stay | Without a block |
-|---|---|---|
-| 100 real peers | 5 minutes | 400 s, from when 40 of 61 voters were reachable and 41 needed, and again later |
-| 370 simulated, with a swing of three | 10 minutes | 0.9 of the day, with 95 seated and 27 to 104 awake |
-| 60 simulated, under `unpunishable` | 15 minutes | 0.8 of the second day, and of the fifth |
+**Cause.** Only a quorum of the old voters can seat new ones, so a lost quorum lasts until the same members are back. Only notices hurried the beats. The silent kept their seats for two minutes, and those who had woken waited for the step.
 
-**Cause.** Only a quorum of the old voters can seat new ones, so a lost quorum lasts until the same members are back.
-Silence costs a seat after two minutes, and the next layout takes some blocks more. In these runs a third of those awake go within two to five minutes.
-Which wait lost the race in each run was not traced. One suspect is the respite in `consensus/departures.py`: after three handovers in a step, leavers count only once the quorum is gone.
+**Fix.** Beats also hurry for the silent, for a committee that has lost half, and to seat those who have woken. Six hurried beats after a tick free a silent seat.
 
-A trace of 60 members without attack shows another. A layout that was ready waited 140 s for the step, while the voters awake fell from 28 to 24, and 22 were needed. For most of that time the ledger had only 3 of the 32 as away.
+**Open.** A dead link shows only after 10 s, and members without one learn of a death from the ledger, after up to a minute. Each dead or stalling leader adds 4 s to a beat, and a voter that has just started sits out its first rounds.
+So the run still pauses if its spare votes go within about a minute and a half. Attackers who keep their seats but withhold their votes use up some of those, unseen.
 
-**Open.** No fix was tried. With a day of two hours under `last-moment`, blocks mostly went on, but no step came for 27 steps' time, which is not explained.
-A quorum and every committee's majority were awake, yet nobody checked anything for up to 500 s at a time. `benchmarks/nights.py --hidden-share 0.85 --attack last-moment --gradient-seconds 30 --day-seconds 7200` stalls after step 12, and takes three CPU minutes. A shorter silence is no free cure, since hostile leaders could feign it more easily. `init` counts how many are awake, but not how quickly they change.
+| Swarm | Lost the quorum when |
+|---|---|
+| 60 simulated, a day of 30 minutes, steps of 52 s | five of 30 voters died in 25 s, after five others had gone |
+| 100 real, a day of 10 minutes, 8 under `last-moment` | 11 of about 50 went in 30 s |
+| 14 real, two of which stall | five died in 80 s, in one try of two |
 
-**Test.** `test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute` in `tests/faults/test_nights.py` is expected to fail.
+To hurry at a quarter of the spare votes would help, but the hostile alone hold that many. It might be free just after a step, while gradients are computed. That was not tried. `init` counts how many are awake, but not how quickly they change.
+
+**Test.** `test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute` in `tests/faults/test_nights.py` passes with one death in 15 s, and is expected to fail with one in 10 s.
