@@ -29,8 +29,11 @@ from cases import DELAY_MS, RATE_MBIT, Case
 from launching import events_of, home_of, local, report_of, table
 from one_core import Kernels, Recipe, final_loss, quickest
 
-from swarmgrad.protocol.types.run import TaskSpec
+from swarmgrad.node.setup.forecast import Expectation, Forecast
+from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.protocol.types.run import Run, TaskSpec
 from swarmgrad.tasks import Machine, Task
+from swarmgrad.tasks.founding.stopwatch import Stopwatch
 from swarmgrad.tasks.registry import load_task, prepare_task
 
 VOCABULARY, HELD_OUT_BATCHES = 2048, 32
@@ -133,6 +136,9 @@ class Rival:
             for trial, loss in zip(trials, work, strict=True):
                 print(json.dumps([*trial, round(loss.result(), 4)]), file=file, flush=True)
 
+    def seconds_for_batch(self) -> float:
+        return self._timed("muon", 4)[0] / 4
+
     def seconds_to(self, loss: float) -> float:
         """NaN if no two of its runs lie on both sides of that loss."""
         curve = [
@@ -156,6 +162,16 @@ def toml(values: dict[str, Any], prefix: str) -> str:
         else f"{prefix}.{key} = {json.dumps(value)}\n"
         for key, value in values.items()
     )
+
+
+def foretold(run: Run, shards: Path, expected: Expectation) -> dict[str, float]:
+    """What `init` would say on this machine."""
+    task, stopwatch = load_task(run.task, Machine(Shelf(shards).path)), Stopwatch()
+    stopwatch.time(task, task.initial(), 0)
+    expected = expected.measured(stopwatch)
+    forecast = Forecast(expected, "internet", run.rules, run.task, run.task.tensors, run.optimizer.name)
+    worth = forecast.worth(run.task.local_steps, run.steps, run.precision)
+    return {"worth": worth, "timed gradient": stopwatch.seconds, "plain share": stopwatch.plain_share}
 
 
 def race(given: argparse.Namespace, run: str, rival: Rival) -> dict[str, object]:
@@ -185,7 +201,8 @@ def race(given: argparse.Namespace, run: str, rival: Rival) -> dict[str, object]
         "counted": fmean(report["honest_gradients"]),
         "median step": report["median_step_seconds"],
         "task CPU": report["task_cpu_seconds_per_peer_step"],
-    }
+        "one core's batch": rival.seconds_for_batch(),
+    } | foretold(founded, home_of(folder, 0).shards, Expectation(int(peers), **expect))
     plan = {"run": run, "steps": f"{founded.steps} x {founded.task.local_steps}", "banned": report["banned"]}
     return plan | {key: float(f"{value:.4g}") for key, value in figures.items()}
 

@@ -91,7 +91,7 @@ def run(arguments: Namespace) -> None:
                 founded, initial = found(charter, home.shards, founders, tell=tell, stopwatch=stopwatch)
             home.save_settings(capacity.with_disk_limit(settings, founded))
             settle(home, founded.encode(), initial, fresh=True)
-    return _describe(founded, home, settings, charter.expected.measured(stopwatch.seconds))
+    return _describe(founded, home, settings, charter.expected.measured(stopwatch))
 
 
 def _continue(old: Home, home: Home, settings: Settings, arguments: Namespace) -> tuple[Run, Charter]:

@@ -169,6 +169,13 @@ class Task(ABC):
     def test_accuracy(self, parameters: Vector) -> None:  # noqa: B027
         """Raise Inexact if exact arithmetic is on, and too coarse for these parameters."""
 
+    def ordinary_gradients(self, parameters: Vector, seed: bytes) -> Sequence[Callable[[], None]]:
+        """The ways in which a lone machine might compute a gradient, if they are not this task's own.
+
+        They are only for timing, and may spoil the task's caches.
+        """
+        return ()
+
     def inaccuracy(self, parameters: Vector, seeds: Sequence[bytes]) -> str | None:
         """Why exact arithmetic has become too coarse for these parameters during a run, if it has."""
         return None

@@ -19,6 +19,7 @@ from swarmgrad.protocol.rules.parts.pledges import Account
 from swarmgrad.protocol.rules.parts.ways import Way
 from swarmgrad.protocol.step.coin import PLEDGE_ROUND_TRIPS
 from swarmgrad.protocol.types.run import Rules, TaskSpec
+from swarmgrad.tasks.founding.stopwatch import Stopwatch
 from swarmgrad.tasks.registry import is_from_scratch
 
 UPLINK_MBIT: dict[Network, float] = {"internet": 20, "private": 1000, "machine": 10_000}
@@ -33,7 +34,7 @@ MATRIX_SECONDS = 3e-4
 SHARED_MUON_OPERATIONS = 6e10
 """In a second. In single steps each peer runs Muon on its processor, in float32."""
 PLAIN_SHARES = {"exact": 0.75, "float64": 1 / 3}
-"""Of a gradient's time, that one machine would take in PyTorch's own arithmetic."""
+"""Of a gradient's time, that one machine would take in PyTorch's own arithmetic, if nobody timed it."""
 FEWEST_ROUNDS = 20
 FEWEST_TOKENS = 1024
 """In a trainer's batch. With half as many on more trainers, rounds fell far behind single steps."""
@@ -64,6 +65,8 @@ class Expectation(Struct, frozen=True, forbid_unknown_fields=True):
     """The default is that of `join`."""
     gradient_seconds: Annotated[float, Meta(ge=1e-6, le=1e6)] | None = None
     """It replaces the estimate from `device`, which only `text` and `hf` have."""
+    plain_share: Annotated[float, Meta(ge=1e-3, le=1e3)] | None = None
+    """It replaces the guess in `PLAIN_SHARES`."""
     hours_awake: Annotated[float, Meta(ge=0.1, le=24)] | None = None
     daily_swing: Annotated[float, Meta(ge=1, le=1000)] = 1
     """How many times as many are awake at the best hour as at the worst."""
@@ -72,8 +75,9 @@ class Expectation(Struct, frozen=True, forbid_unknown_fields=True):
     def names_links(self) -> bool:
         return bool(self.upload_mbit or self.round_trip_ms)
 
-    def measured(self, seconds: float | None) -> "Expectation":
-        return structs.replace(self, gradient_seconds=self.gradient_seconds or seconds)
+    def measured(self, stopwatch: Stopwatch) -> "Expectation":
+        seconds, share = self.gradient_seconds or stopwatch.seconds, self.plain_share or stopwatch.plain_share
+        return structs.replace(self, gradient_seconds=seconds, plain_share=share)
 
     def turnout(self, rules: Rules) -> Turnout | None:
         if self.hours_awake and self.peers:
@@ -213,5 +217,6 @@ class Forecast:
         if is_from_scratch(self.task) and not self._has_muon(length):
             excess *= learning.ADAMW_EXCESS
         batches = learning.taught(steps * length, authors * each * tokens, excess) / tokens
-        alone = batches * (self.gradient_seconds or 0) * PLAIN_SHARES.get(self.task.arithmetic or "exact", 1)
+        share = self.expected.plain_share or PLAIN_SHARES.get(self.task.arithmetic or "exact", 1)
+        alone = batches * (self.gradient_seconds or 0) * share
         return alone / (steps * self.step_seconds(length, steps, precision))

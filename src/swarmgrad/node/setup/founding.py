@@ -195,7 +195,7 @@ def found(
     origin, inviter = (inherited.origin, inherited.inviter) if inherited else (None, founders[0].key)
     blobs = checkpoints.initial(initial, *((inherited.origin.step, inherited.moments) if inherited else ()))
     precision = _precision(charter.precision, spec, calibration)
-    expected = charter.expected.measured(stopwatch.seconds if stopwatch else None)
+    expected = charter.expected.measured(stopwatch or Stopwatch())
     forecast = Forecast(expected, charter.network, rules, spec, spec.tensors, optimizer.name)
     if charter.chooses_crews and not spec.has_rounds:
         forecast = with_best_crews(forecast, charter.steps, precision)

@@ -1,7 +1,10 @@
 """How long one thread of the founder's machine takes for a gradient."""
 
 import time
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.founding.calibrate import proven_batches
@@ -14,13 +17,27 @@ PATIENCE_SECONDS = 1.0
 class Stopwatch:
     seconds: float | None = None
     """In a run of rounds, they include the local optimizer's step."""
+    plain_share: float | None = None
+    """Of those, that a gradient takes in the quickest of PyTorch's own arithmetics."""
 
     def time(self, task: Task, parameters: Vector, seed: int) -> None:
-        """By the processor's clock, which other programs disturb least."""
-        times: list[float] = []
-        for batch in proven_batches(seed):
-            if sum(times) < PATIENCE_SECONDS:
-                began = time.process_time()
-                task.gradient(parameters, batch, 1.0)
-                times.append(time.process_time() - began)
-        self.seconds = min(times) / (TRIAL_STEPS if isinstance(task, Rounds) else 1)
+        """The task is not fit to train afterwards."""
+        batches = proven_batches(seed)
+        inner, steps = (task.inner, TRIAL_STEPS) if isinstance(task, Rounds) else (task, 1)
+        self.seconds = _least(partial(task.gradient, parameters, batch, 1.0) for batch in batches) / steps
+        shares = []
+        for way in zip(*(inner.ordinary_gradients(parameters, batch) for batch in batches), strict=True):
+            with suppress(Exception):  # A model need not work in an arithmetic that the run does not use.
+                shares.append(_least(way) / self.seconds)
+        self.plain_share = min(shares, default=None)
+
+
+def _least(computations: Iterable[Callable[[], object]]) -> float:
+    """By the processor's clock, which other programs disturb least."""
+    times: list[float] = []
+    for compute in computations:
+        if sum(times) < PATIENCE_SECONDS:
+            began = time.process_time()
+            compute()
+            times.append(time.process_time() - began)
+    return min(times)
