@@ -17,7 +17,26 @@ Five of 16 members train, since each round needs two checkers. The gain over one
 That processor lacked VNNI. On one with it, a local step took about 42 ms and plain bfloat16 27 to 34 for a batch, from which we estimate 1.1 to 1.4. Even at equal speeds 16 members would only just reach 2, so the lines and the rounds' extra tokens are the bound, and the exchange is not.
 Two attackers left four rounds in most steps, and doubled five of 35.
 
-**So the worth that `init` prints was twice too high there,** although its time was only 21 to 25% too low. It takes plain PyTorch's speed as a fixed share of the exact one's, and should time that too. Its model of rounds was also fitted on runs a third as long.
+**So the worth that `init` prints was twice too high there,** although its time was only 21 to 25% too low. It took plain PyTorch's speed as a fixed share of the exact one's. Its model of rounds was also fitted on runs a third as long.
+
+## Three more races
+
+We expected that timing plain PyTorch would remove most of that error. It removed an eighth of the figure, and the rest of what we had blamed on it is the difference between a gradient alone and one among busy peers.
+
+| 16 calm peers | `text` | Llama of 4M |
+|---|---|---|
+| The worth with a fixed share of 0.75 | 1.86 | 1.77 |
+| With the timed share, 0.67 and 0.65 | 1.65 | 1.52 |
+| And with a knee of 8 in place of 11 | 1.48 | 1.37 |
+| **The race** | **0.96** | **1.34** |
+| Plain PyTorch for a batch, ms: timed by `init`; in the rival's loop | 49; 48 | 376; 410 |
+| A local step, ms: timed by `init`; in the swarm | 73; 94 | 582; 622 |
+| One machine's batches for each local step, measured | 2.25 | 2.4 |
+
+We moved the knee because 11 was too hopeful for both races and for all three runs of 100 rounds below. The price is that it is now about a tenth too gloomy for the short runs. **No run checks the new fit.** The sections below keep the figures of the old knee.
+
+With 28 peers and four that shirk, `text` was only 0.60 times as soon. Four rounds counted in a step, no more than among 16, since lines are longer from 20 members on. A round also took 12.9 s of the processor in place of 9.4, with nearly all cores busy.
+The same race of the Llama was stopped unfinished after 880 s.
 
 ## `init` had the wrong question
 

@@ -14,7 +14,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Training resumes slowly after faults](slow-resumption.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
-- [`init` can overstate a swarm's worth twofold](worth-is-too-hopeful.md)
+- [`init` can overstate a swarm's worth by half](worth-is-too-hopeful.md)
 
 ## Limits of the design
 

@@ -1,5 +1,7 @@
 """What `init` chooses for the links and machines that the organizer expects, and what it foretells."""
 
+import time
+
 import pytest
 from msgspec.structs import replace
 
@@ -229,10 +231,44 @@ def test_init_says_when_one_machine_would_be_quicker(cli, tmp_path, expect, pays
     assert (1 < worth < 16 / 3) == pays == ("would be quicker" not in said)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="plain PyTorch's speed is assumed")
-def test_the_worth_is_within_30_percent_of_a_real_race():
-    """Sixteen peers on home links trained `text` 0.92 times as soon as one of their cores."""
+TOO_HOPEFUL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gradient is timed alone")
+
+
+@pytest.mark.parametrize(
+    ("thousands", "seconds", "share", "length", "rounds", "sooner"),
+    [
+        pytest.param(4260, 0.582, 0.646, 25, 40, 1.34, id="llama"),
+        pytest.param(382, 0.0734, 0.668, 100, 36, 0.96, id="text", marks=TOO_HOPEFUL),
+    ],
+)
+def test_the_worth_is_within_30_percent_of_a_real_race(thousands, seconds, share, length, rounds, sooner):
+    """Of sixteen peers on home links, with the times that `init` took on their machine."""
     task = TaskSpec("text", {"batch": 16, "context": 64})
-    expected = Expectation(peers=16, gradient_seconds=0.095)
-    race = Forecast(expected, "internet", Rules(), task, [TensorSpec("w", (382, 1000), "trained")])
-    assert race.worth(32, 100, Precision(2, 2, 2)) < 1.3 * 0.92
+    expected = Expectation(peers=16, upload_mbit=60, gradient_seconds=seconds, plain_share=share)
+    race = Forecast(expected, "internet", Rules(), task, [TensorSpec("w", (thousands, 1000), "trained")])
+    assert race.worth(length, rounds, Precision(2, 2, 2)) == pytest.approx(sooner, rel=0.3)
+
+
+@pytest.mark.parametrize("rounds", ["local_steps = 1", "local_steps = 8"])
+def test_init_times_plain_pytorch_too(cli, tmp_path, monkeypatch, rounds):
+    """On a clock that only the model moves, exact gradients take the same time on both machines."""
+    from swarmgrad.tasks.builtin.language_model import LanguageModelTask
+    from swarmgrad.tasks.exact import is_exact
+
+    (tmp_path / "data.txt").write_text("".join(f"{n} squared is {n * n}.\n" for n in range(20_000)))
+    file = tmp_path / "run.toml"
+    file.write_text(f'name = "n"\nsteps = 800\n{TEXT}data = ["data.txt"]\n{rounds}\n[expect]\npeers = 16')
+    spent, loss = [], LanguageModelTask.window_loss
+    monkeypatch.setattr(time, "process_time", lambda: sum(spent))
+
+    def worth(plain):
+        def timed(*arguments):
+            spent.append(10 if is_exact() else plain)
+            return loss(*arguments)
+
+        monkeypatch.setattr(LanguageModelTask, "window_loss", timed)
+        said = cli("init", file, "--home", tmp_path / str(plain), "--address", "127.0.0.1:7433")
+        return float(said.partition("is worth ")[2].split()[0]), "would be quicker" in said
+
+    (alike, warned_if_alike), (unlike, warned) = worth(10), worth(1)
+    assert unlike == pytest.approx(alike / 10, abs=0.01) and warned and not warned_if_alike

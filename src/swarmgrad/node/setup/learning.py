@@ -6,7 +6,7 @@ FEWEST_STEPS = 100
 """Even the smallest lesson takes so many, however large their batches."""
 ADAMW_EXCESS = 1.5
 """From scratch, AdamW needs so many times Muon's tokens."""
-ROUND_KNEE, LOST_ROUNDS = 11, 7
+ROUND_KNEE, LOST_ROUNDS = 8, 7
 """R trainers need 1 + R / ROUND_KNEE times the tokens, and about LOST_ROUNDS more rounds."""
 
 
