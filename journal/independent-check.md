@@ -655,3 +655,37 @@ Its first three runs, on cf8abce7, had 14 peers and some newcomers, 2,240 steps 
 | `amendment` | `amended` has the step at which a peer heard, which is later for one that catches up | `same-state` shows that all changed at one step |
 
 `upgraded` takes its step in the same way, so a peer that catches up may print too late a step for the new rules.
+
+### Later loads
+
+None had a fork, an honest ban, a lost step or a wrong export. Only `progress` ever failed. Each ran on one busy machine.
+
+| Code | Way, peers, seed | Steps | Faults | `progress` |
+|---|---|---|---|---|
+| d23f4b3a | few, 14, 11 | 768 | 138 | kept |
+| d23f4b3a | rounds, 14, 12, upgraded at the floor | 547 | 75 | kept |
+| d23f4b3a | all, 10, 13, likewise | 984 | 109 | failed: [the load left a watcher its key](changed-tests.md#lost-folders-in-the-recorded-load) |
+| 9ba8e42a | the same | 824 | 144 | kept |
+| d23f4b3a | few, 13, 14, with six nights | 807 | 40 | kept |
+| 9ba8e42a | few, 14, 15 | 1,299 | 53 | failed: the load did not start a lost folder again after a partition |
+| b3983ffa | the same | 1,083 | 105 | kept |
+| 0cf30f1b | the same | 533 | 50 | **failed**: [drills had raised the floor](bugs/drill-leaves-an-invitation.md) |
+| 36c8c423 | the same | 1,068 | 98 | kept |
+| b3983ffa | all, 28, 16 | 591 | 75 | failed: the load used up its tries for a lost folder before it ended the partition |
+| 0cf30f1b | the same, and ten deaths in turn | 355 | 85 | kept |
+| 0cf30f1b | few, 14, 17, under `purge` and `stall` | 379 | 41 | **failed**: in one of two tries, five deaths in 80 s [took the quorum](bugs/quick-turnover-loses-the-quorum.md) before anybody lost a seat |
+
+### Attempts to break single rules
+
+| Rule | Tried | Result |
+|---|---|---|
+| Striking off the next epoch's batches | 140 simulated schedules with tiny datasets, liars and amendments, counting each batch. 22 steps had gaps | Held |
+| One long pause is one miss | The first load above | No honest peer went over 81 steps without a check |
+| A small swarm follows only a quorum's migration | Four real swarms of format 5, with 3 to 6 members, all killed | Three went on unaided. One with a single dialable member did once two owners had run the printed command |
+| Dialling expired members | Simulated: the last dialable voter dies | [Broken, and fixed](bugs/members-never-dialled.md) |
+| The signers of a snapshot | Forged with real keys | [Broken, and fixed](bugs/past-liars-add-up.md) |
+| Terms for vetoed liars | Only read | Nothing found |
+| Withholders run out of turns | Simulated: their allies fill the places for the silent | Broken, with 60 choices in 400 steps. Since 27f98a97 it is 12. Leaders can still cut one honest trainer's turns to a third |
+| A successor inherits the state | Twelve odd records, simulated | Its place in the data went back to shard 1,000, until df92df32 |
+| Silent voters lose their seats sooner | 15 simulated runs under five attacks, before and after | No honest eviction, and none slower by over 4% |
+| Newcomers train without a vote | 35 simulated schedules with 200 unused invitations | Nobody got a vote. In two, a lone voter's own gradient no longer counted |
