@@ -1,13 +1,14 @@
 """Simulated goodput where processors, round trips or uplinks set the pace, calm and under attack.
 
     python benchmarks/check_cost.py --peers 7 20 100
-
-To compare with a release, run this file with that release's interpreter.
+    python benchmarks/check_cost.py --peers 7 20 100 --unchecked
 """
 
 import argparse
+from contextlib import nullcontext
 from itertools import product
 
+from swarmgrad.lab import weakened
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
 
@@ -34,9 +35,11 @@ def main() -> None:
     parser.add_argument("--attacks", nargs="+", default=["calm", "sign-flip", "idle"])
     parser.add_argument("--steps", type=int, default=12)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--unchecked", action="store_true", help="authors compute twice, and nobody checks")
     given = parser.parse_args()
-    for case in product(given.peers, given.limits, given.attacks):
-        print(*case, f"{goodput(*case, given.steps, given.seed):.2f}", flush=True)
+    with weakened.checkers(0) if given.unchecked else nullcontext():
+        for case in product(given.peers, given.limits, given.attacks):
+            print(*case, f"{goodput(*case, given.steps, given.seed):.2f}", flush=True)
 
 
 if __name__ == "__main__":
