@@ -1,7 +1,7 @@
 """Simulated goodput where processors, round trips or uplinks set the pace, calm and under attack.
 
-    python benchmarks/check_cost.py --peers 7 20 100
-    python benchmarks/check_cost.py --peers 7 20 100 --unchecked
+python benchmarks/check_cost.py --peers 7 20 100
+python benchmarks/check_cost.py --peers 7 20 100 --unchecked
 """
 
 import argparse
@@ -21,11 +21,11 @@ def goodput(peers: int, limit: str, attack: str, steps: int, seed: int) -> float
     gradient, delay, upload = LIMITS[limit]
     machines = [Profile(gradient, delay_seconds=delay, upload_bytes_per_second=upload) for _ in range(peers)]
     sizes = {"task_options": {"floats": FLOATS}, "scale": MODEL_FLOATS / FLOATS}
-    return (
-        Skirmish(attack if attack != "calm" else None, peers, steps, seed, machines=machines, **sizes)
-        .run()
-        .goodput
-    )
+    skirmish = Skirmish(attack if attack != "calm" else None, peers, steps, seed, machines=machines, **sizes)
+    # The trials of 150 liars go on for minutes after the last step.
+    if not skirmish.simulation.run_until(lambda: steps in skirmish.applied_at, 600 * steps):
+        raise SystemExit(f"stalled at step {max(skirmish.applied_at, default=0)}")
+    return skirmish.goodput
 
 
 def main() -> None:
