@@ -86,7 +86,7 @@ def measure_state(peers: int, missing: float, *, data: bool) -> None:
         for _ in range(45):
             before, draft = view, next_step(view, chance, missing)
             view = ledger.extend(view, block := ledger.sealed(view, draft, vouched=True), vouched=True)
-            before.successors.clear()
+            before.children.clear()
         encoded = canonical(view.state)
 
         def rules() -> None:

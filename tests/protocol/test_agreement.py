@@ -193,7 +193,7 @@ def test_refused_proposals_leave_nothing_in_memory(bench):
         bench.propose("a", 1)
     bench.propose("c", 1)
     bench.propose("b", 1)
-    assert not bench.view.successors and bench.agreement.candidate is None
+    assert not bench.view.children and bench.agreement.candidate is None
 
 
 def test_only_the_leader_proposes(bench):

@@ -16,7 +16,7 @@ _NOT_LEFT: dict[Wait | None, tuple[str, str]] = {
         "the voters that take over have made no block of their own",
         _WHILE_TRAINING,
     ),
-    Wait.SUCCESSOR: (
+    Wait.HEIR: (
         "too few members are awake to take its seat",
         f"{_AGAIN} once more are, unless nobody wants the run or its model",
     ),
@@ -28,7 +28,7 @@ _NOT_LEFT: dict[Wait | None, tuple[str, str]] = {
 }
 _WAITS = {
     Wait.SEAT: "The others need this peer's vote to free its seat.",
-    Wait.SUCCESSOR: "The run would pause without this peer, so it waits for others to get ready.",
+    Wait.HEIR: "The run would pause without this peer, so it waits for others to get ready.",
     Wait.NEW_VOTERS: "Waiting until the remaining voters have made a block of their own.",
     Wait.REQUEST: "Waiting until nobody counts on this peer's request for a seat.",
     Wait.OWN_DISK: "Fetching the last steps, so that this folder can found a successor.",

@@ -49,6 +49,8 @@ async def attack(home: Home, parts: Parts) -> None:
             say(f"Attacking as peer {shell.peer.ctx.me} from step {event['step']}.")
         elif name == "unreachable":
             say(f"No peer can be reached ({event['reason']}). Still trying.")
+        elif name == "refused":
+            say(f"Not admitted: {event['reason']}.")
         elif name == "finished" or (name == "banned" and mine):
             say(f"{name.capitalize()} at step {event['step']}.")
             shell.stop()

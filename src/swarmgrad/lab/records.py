@@ -154,7 +154,7 @@ class Records:
             for commit in commits(store, view.height):
                 block, after = ledger.accept(view, commit)
                 yield view, block
-                view.successors.clear()  # Or the first view would keep every later one in memory.
+                view.children.clear()  # Or the first view would keep every later one in memory.
                 view = after
 
     def _step(self, view: View, work: Work) -> StepRecord:

@@ -295,7 +295,7 @@ class Context:
         self.committed_at = self.now
         self._earlier_views.add(self.view)
         for view in [view for view in self._earlier_views if view.height + LINKED_VIEWS < self.view.height]:
-            view.successors.clear()
+            view.children.clear()
             self._earlier_views.remove(view)
         self.blobs.sweep(self.view.opened, self._is_residue)
         self.detector.forget(self.exchanges)

@@ -64,7 +64,7 @@ class Contribution:
 
 @dataclass(frozen=True)
 class Unfinished:
-    """A round was abandoned between two local steps, since it was no longer `wanted`."""
+    """A local round was abandoned between two of its steps, since it was no longer `wanted`."""
 
     share: float
     """How much of it was done."""

@@ -88,7 +88,7 @@ class Wait(Enum):
     """Somebody may still enter my request for a seat."""
     NOTICE = auto()
     SEAT = auto()
-    SUCCESSOR = auto()
+    HEIR = auto()
     NEW_VOTERS = auto()
     """They have not shown that they can go on from the block that seats them."""
     LAST_BLOCK = auto()

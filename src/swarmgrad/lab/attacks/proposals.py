@@ -120,7 +120,7 @@ class Sprawl(Attack):
 
 
 class Bequest(Attack):
-    """As leader, plans a tile that does not exist in one column, for its successor to inherit."""
+    """As leader, plans a tile that does not exist in one column, for the next leader to inherit."""
 
     punishable: ClassVar[bool] = False
 

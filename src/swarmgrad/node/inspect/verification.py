@@ -174,7 +174,7 @@ class _Verification:
 
     def _accept(self, before: View, commit: Commit) -> tuple[Block, View]:
         block, view = ledger.accept(before, commit)
-        before.successors.clear()  # Or the first view would keep every later one in memory.
+        before.children.clear()  # Or the first view would keep every later one in memory.
         banned = (news for news in view.news if news.event == "banned")
         self._report.bans += [Ban(news, block.height, before.state) for news in banned]
         self._report.ruled.append(block.height)

@@ -112,7 +112,7 @@ class Chain:
         view = self.view
         for commit in commits(store, view.height):
             previous, view = view, ledger.extend(view, commit.block)
-            previous.successors.clear()
+            previous.children.clear()
             if (step := view.state.training.step) > previous.state.training.step:
                 self._due[step] = previous.grid.place.keys() - previous.dues.idle
                 self._due.pop(step - RECENT_STEPS, None)

@@ -20,8 +20,8 @@ LEAVE_SECONDS = 60.0
 """The longest that most leavers wait, while the others need their votes and fail to use them."""
 NOTICE_SECONDS = 3.0
 """A leaver stays this long after its notice, to hear of the others who leave with it."""
-SUCCESSOR_SECONDS = 45.0
-"""A leaver that the run needs waits this long for successors to get ready. Seating them fills its minute."""
+HEIR_SECONDS = 45.0
+"""A leaver that the run needs waits this long for heirs to get ready. Seating them fills its minute."""
 
 
 class Leaver:
@@ -30,7 +30,7 @@ class Leaver:
         self._had_a_vote = self._passes_the_run = False
         self._voters, self._voters_since = frozenset[PeerId](), 0
         self.standing_by = False
-        """I stay only for successors that are catching up, and further steps would outrun them."""
+        """I stay only for heirs that are catching up, and further steps would outrun them."""
 
     @property
     def is_replaced(self) -> bool:
@@ -61,7 +61,7 @@ class Leaver:
         self._ctx.membership.insisting = self._ctx.me != NOBODY and self.voters_are_new
         stood_by = self.standing_by
         hurried = self._departures.hurried
-        self.standing_by = self._expects_answers() if hurried else self._expects_successors(trainees=False)
+        self.standing_by = self._expects_answers() if hurried else self._expects_heirs(trainees=False)
         self._passes_the_run |= self.standing_by or self._awaits_new_voters
         return stood_by and not self.standing_by
 
@@ -97,7 +97,7 @@ class Leaver:
         if self._departures.hurried or (soon and ctx.now < told_at + QUICK_SECONDS):
             return Wait.SEAT
         trainees = ctx.now < ctx.committed_at + QUICK_SECONDS
-        return Wait.SUCCESSOR if self._expects_successors(trainees=trainees) else None
+        return Wait.HEIR if self._expects_heirs(trainees=trainees) else None
 
     def _others_have_voted(self) -> bool:
         """A quorum of them, if there is one. A voter that has just come back sits out its first heights."""
@@ -110,20 +110,20 @@ class Leaver:
         return shown >= view.quorum or len(others) < view.quorum
 
     def _expects_answers(self) -> bool:
-        """From successors that I have waited for. Their roll call lasts only so many blocks."""
+        """From heirs that I have waited for. Their roll call lasts only so many blocks."""
         ctx, view, told_at = self._ctx, self._ctx.view, self._departures.told_at or 0
-        if not self._passes_the_run or ctx.now >= told_at + SUCCESSOR_SECONDS + self.extra_seconds:
+        if not self._passes_the_run or ctx.now >= told_at + HEIR_SECONDS + self.extra_seconds:
             return False
         awaited = {peer for peer in ctx.links - view.grid.voters if membership.owes_answer(view, peer)}
         signers = (entry.signer for entry in self._bearings.mempool.entries() if isinstance(entry, Signed))
         return bool(awaited) and awaited.isdisjoint(signers)
 
-    def _expects_successors(self, *, trainees: bool) -> bool:
+    def _expects_heirs(self, *, trainees: bool) -> bool:
         """The run stops when I go, unless it passes to peers that are catching up, or to `trainees` too."""
         ctx, view, departures = self._ctx, self._ctx.view, self._departures
         if (
             departures.told_at is None
-            or ctx.now >= departures.told_at + SUCCESSOR_SECONDS + self.extra_seconds
+            or ctx.now >= departures.told_at + HEIR_SECONDS + self.extra_seconds
         ):
             return False
         if (

@@ -28,7 +28,7 @@ PATIENCE = PATIENCE_FOR_A_BLOCK | {
     Wait.WITNESSES: PAUSE_SECONDS,
     Wait.MEMBERSHIP: LAST_BLOCKS_SECONDS,
     Wait.INVITATIONS: LAST_BLOCKS_SECONDS,
-    Wait.SUCCESSOR: DOWNLOAD_SECONDS,
+    Wait.HEIR: DOWNLOAD_SECONDS,
 }
 """For anything else I wait as long as the run takes."""
 
@@ -51,7 +51,7 @@ class Resignation:
             self._waited.update(dict.fromkeys(PATIENCE_FOR_A_BLOCK, 0))
         self._waited[wait] += ctx.now - self._reviewed_at
         self._height, self._reviewed_at = ctx.view.height, ctx.now
-        nobody_calls = wait is Wait.SUCCESSOR and not ctx.links - ctx.watchers
+        nobody_calls = wait is Wait.HEIR and not ctx.links - ctx.watchers
         return self._waited[wait] >= (PAUSE_SECONDS if nobody_calls else PATIENCE.get(wait, inf))
 
     def wait(self) -> Wait | None:
@@ -82,7 +82,7 @@ class Resignation:
         if ctx.me == NOBODY:
             return Wait.MEMBERSHIP
         if not membership.can_spare(state, ctx.me):
-            return Wait.SEAT if membership.could_go_on(rules, state, set()) else Wait.SUCCESSOR
+            return Wait.SEAT if membership.could_go_on(rules, state, set()) else Wait.HEIR
         return Wait.NEW_VOTERS if self._leaver.voters_are_new else None
 
     def _is_witnessed(self) -> bool:

@@ -33,7 +33,7 @@ class Departures:
     def __init__(
         self, ctx: Context, router: Router, pending: Callable[[], list[Entry]], on_change: Callable[[], None]
     ) -> None:
-        """`pending` gives the entries that I hold, which may be of successors that wait for a block."""
+        """`pending` gives the entries that I hold, which may be of heirs that wait for a block."""
         self._ctx, self._router, self._pending, self._on_change = ctx, router, pending, on_change
         self._notices: dict[PeerId, tuple[Signed, Presence]] = {}
         self._reviewed = 0
@@ -168,7 +168,7 @@ class Departures:
             return True
         if not self._frees_seats(pending := self._pending()):
             return False
-        # The successors have told only a few voters that they are here. One asks only once it is ready.
+        # The heirs have told only a few voters that they are here. One asks only once it is ready.
         ctx = self._ctx
         early = self._due_since is None or ctx.now < self._due_since + QUICK_SECONDS
         if early and ctx.me in ctx.view.grid.voters:

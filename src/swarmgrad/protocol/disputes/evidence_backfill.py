@@ -26,7 +26,7 @@ class EvidenceBackfill:
 
     def search(self) -> None:
         """Call at a start. Only the state names a case's jury, so I replay my ledger up to its last ban."""
-        # Holding the view instead would keep all its successors in memory.
+        # Holding the view instead would keep all later ones in memory.
         ctx, goal = self._ctx, self._ctx.view.state
 
         def found(result: tuple[View, list[Case]] | None) -> None:

@@ -12,7 +12,7 @@ FIRST_SECONDS, LONGEST_SECONDS = 0.5, 60.0
 """The pause between requests for a call. It doubles, and so does the number of neighbours that I ask."""
 MAX_ASKED = 16
 CLOSED_AFTER = 4
-"""The rounds of requests after which my port counts as closed. A lost first packet is resent by then."""
+"""The waves of requests after which my port counts as closed. A lost first packet is resent by then."""
 
 
 class Reachability:

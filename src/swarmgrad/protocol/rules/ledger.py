@@ -352,12 +352,12 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
     its parent's certificate, which are most of the cost of catching up.
     """
     tip = digest(data)
-    if known := view.successors.get(tip):
+    if known := view.children.get(tip):
         return known
     after = _apply(view, block := decode_block(data), tip, vouched=vouched)
     if block.seal != seal_of(after.state):
         raise WrongSeal("a seal that names other voters or another state")
-    view.successors[tip] = after
+    view.children[tip] = after
     return after
 
 

@@ -120,7 +120,7 @@ class Contributor:
 
         due = gradients.due(view, ctx.me, stage.model.state_hash)
         if self.last and (self.last.spec, len(self.last.inputs)) == (due, len(columns)):
-            # The step is being redone, and the model's queue may be taken for as long as a round.
+            # The step is being redone, and the model's queue may be taken for as long as a local round.
             return computed(replace(self.last, seconds=0))
         unchecked = not view.lines.standard(ctx.me).lead
         job = Contribute(
@@ -242,7 +242,7 @@ class Contributor:
         return None
 
     def _fit_round(self) -> None:
-        """A round must be done before the tiles are, which is long before its checks and the step.
+        """A local round must be done before the tiles are, which is long before its checks and the step.
 
         A run has few steps, so one miss is enough, and a far slower peer acts on the time of its checks.
         """

@@ -91,7 +91,7 @@ class StandIns:
             self._stage.scope.after(due - ctx.now, self._on_change)
 
     def _enough_have_reported(self) -> bool:
-        """Rounds have so few checkers that those of one short round could be a third of them."""
+        """Local rounds have so few checkers that those of a short one could be a third of them."""
         view, words = self._stage.view, self._reports.words
         if view.few_train and 2 * sum(bool(words[a]) for a in view.authors) <= len(view.authors):
             return False

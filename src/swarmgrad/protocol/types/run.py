@@ -23,7 +23,7 @@ HONOURED_RUNS = 4
 MAX_SHARDS = 1 << 22
 MAX_SHARD_BYTES = 4_000_000
 MAX_BATCH_BYTES = 64_000_000
-"""Of a member's data for one step, which in a run of rounds is a whole round's. It may be a larger shard."""
+"""Of a member's data for one step, which may be a whole local round's. It may be a larger shard."""
 BATCH_NUMBER_BYTES = 6
 """The end of a gradient's seed says which batch of the dataset it reads."""
 
@@ -128,7 +128,7 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     names_read: tuple[bytes, ...] = ()
     """Likewise, of the names of all files that it read, its own caches included."""
     counts_gradients: bool = False
-    """Whether the run file left the rounds' length to `init`, and so counted its steps in gradients."""
+    """Whether the run file left the local rounds' length to `init`, and counted its steps in gradients."""
     needed_files: tuple[str, ...] = ()
     """The paths of the configuration files that its build read, within its code's or its working folder."""
 
@@ -198,7 +198,7 @@ class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     expiry_days: Annotated[float, Meta(ge=0)] = 14
     """So long an absence takes a member, or an unused invitation, off the roll. 0 is never."""
     trainers: Annotated[int, Meta(ge=1, le=64)] = 32
-    """The most members that train in one step of a run of rounds. The others recompute their rounds."""
+    """The most members that train in one step of local rounds. The others repeat their work."""
     few_train: bool | None = None
     """In single steps, one member of each line trains for all of it. None lets founding choose."""
     aggregation: str = CENTERED_CLIPPING

@@ -20,7 +20,7 @@ from swarmgrad.protocol.types.run import PeerId
 RUN_ODDS = Fraction(2, 10_000)
 """The chance that a wrong gradient ever counts in a whole run. Tiles and slices each have as much again."""
 FEWEST_TRAINERS = 3
-"""A step of rounds has as many trainers as can be checked in one turn, but takes more turns to have these."""
+"""A step has as many trainers as can be checked in one turn, but takes more turns to have these."""
 SPARES_AT = 0.4, 1.2
 """If so many checkers go in a usual step, fewer train, so that each line can lose one, or two."""
 MOST_SPARES = len(SPARES_AT)
@@ -32,7 +32,7 @@ SILENT_ONE_IN = 4
 SPARE_MISSES = 3
 """Each unused gradient of a trainer beyond these, and beyond the usual allowance, halves its turns."""
 NEWCOMER_SHARE = 4
-"""Members on probation train out of turn, in up to one place of so many, since they need rounds to pass."""
+"""Members on probation train out of turn, in up to one place of so many, since they need work to pass."""
 
 
 def step_odds(planned: int, step: int = 1) -> Fraction:
@@ -192,5 +192,5 @@ def choose_trainers(
 
 
 def turns(peers: int, authors: int, steps: int) -> int:
-    """How many gradients or rounds the busiest member of a calm swarm computes in a step."""
+    """How many gradients or local rounds the busiest member of a calm swarm computes in a step."""
     return _turns(peers, most_hostile(peers), step_odds(steps), authors)

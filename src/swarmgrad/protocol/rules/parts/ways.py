@@ -11,7 +11,7 @@ from swarmgrad.protocol.types.statements import MAX_BATCHES
 class Crews(NamedTuple):
     trainers: int
     batches: int
-    """Of each. A round counts as one."""
+    """Of each. A local round counts as one."""
 
 
 class Way(NamedTuple):

@@ -45,7 +45,7 @@ Picks = dict[PeerId, tuple[Pick, ...]]
 
 
 def _in_rounds(run: Run, batches: int) -> int:
-    """A round's batch holds those of all its steps. A hand of dozens would outlast most runs of rounds."""
+    """A local round's batch holds those of all its steps. A hand of dozens would outlast most runs."""
     return max(batches // run.task.local_steps, LANES)
 
 

@@ -90,7 +90,7 @@ class Mark(Struct, frozen=True):
 
 
 class Silence(NamedTuple):
-    """A member's record of missed rounds."""
+    """A member's record of missed gradients and checks."""
 
     strikes: int
     until: int
@@ -257,7 +257,7 @@ class Training(_Part, kw_only=True):
     excluded: set[PeerId] = set()
     """Those who therefore stand at the end of every line at this step, and seldom train."""
     slow: set[PeerId] = set()
-    """In a run of rounds, those who train but stand at the end of every line."""
+    """Where few train, those who train but stand at the end of every line."""
     unused: dict[PeerId, int] = {}
     omissions: dict[PeerId, int] = {}
     """Where few train, the gradients that steps have done without, by their trainer and by their leader."""

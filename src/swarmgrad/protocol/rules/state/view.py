@@ -67,7 +67,7 @@ class View:
     state: State
     news: tuple[LedgerEvent, ...] = ()
     """What the last block did."""
-    successors: dict[bytes, "View"] = field(default_factory=dict)
+    children: dict[bytes, "View"] = field(default_factory=dict)
     """Blocks that have passed `ledger.extend`, by digest."""
     coming: dict[bool, list[frozenset[PeerId]]] = field(default_factory=dict)
     """Results of `membership.coming_voters`, which a starting peer needs at every answer that it hears."""
@@ -307,7 +307,7 @@ class View:
         reserves = len(self.grid.voters - self.terms.unfit - self.terms.away) - present
         count, each = way.crews(present, self.hostile, self.odds, spares, reserves)
         if way.most_rounds and count >= present:
-            # So few all train, and newcomers need rounds to pass their probation.
+            # So few all train, and newcomers need work to pass their probation.
             count = min(count + len(self.grid.place) - len(self.grid.voters), way.most_rounds)
         return Crews(count, each)
 
@@ -363,7 +363,7 @@ class View:
 
     @cached_property
     def checks_saved(self) -> int:
-        """By a late line. Rounds are checked while they are trained."""
+        """By a late line. Where few train, checks run beside the training."""
         if self.few_train:
             return 0
         late = self.state.training.pledges.account.lead(len(self.lines.regulars), self.hostile)
@@ -453,12 +453,12 @@ class View:
         return float(min(max(self.state.training.turnout or most, inputs / MAX_STEP_GAIN), most))
 
     def divisor(self, inputs: int) -> float:
-        """Of a slice's sum. A shorter round is scaled by its share of the tokens, and counts as that."""
+        """Of a slice's sum. A short local round is scaled by its share of the tokens, and counts as that."""
         return self.usual_inputs(inputs) * self.share_of_effort
 
     @property
     def share_of_effort(self) -> float:
-        """How much of a whole round the trainers compute, on average."""
+        """How much of a whole local round the trainers compute, on average."""
         trainers = self.authors if self.few_train else ()
         return sum(map(self.effort, trainers)) / (FULL_EFFORT * len(trainers)) if trainers else 1
 

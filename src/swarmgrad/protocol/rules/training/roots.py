@@ -1,4 +1,4 @@
-"""One Merkle root names a gradient or a round on any grid, and each of its inputs opens under that root."""
+"""One Merkle root names a gradient or a local round on any grid, and each input opens under that root."""
 
 from collections.abc import Sequence
 from typing import NamedTuple

@@ -1,4 +1,4 @@
-"""Ledger rules that keep the slow and the silent out of the lines of rounds, where a stand-in doubles a step.
+"""Ledger rules that keep the slow and the silent out of lines, where a stand-in can double a step.
 
 Only a leader can tell who was silent, and it may lie. So few are out at once, and a line's lead allows for
 all the hostile among the rest. journal/one-turn.md has the reasons.
@@ -38,7 +38,7 @@ def timed_out(state: State) -> set[PeerId]:
 
 
 def owing(view: View, confirmed: Iterable[PeerId]) -> set[PeerId]:
-    """The trainers and the fronts of confirmed rounds' lines, or else the rings of late lines."""
+    """The trainers and the fronts of confirmed gradients' lines, or else the rings of late lines."""
     if not view.few_train:
         lots = view.state.training.pledges.lots
         return {peer for lot in lots for peer in bitmap.among(lot.checkers, view.grid.voters)}
