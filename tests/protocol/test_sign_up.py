@@ -169,6 +169,16 @@ def test_each_voter_has_three_of_the_invited_at_work():
     assert len(members(swarm).waiting) == 12 and all(map(swarm.contributed, hosts))
 
 
+@pytest.mark.parametrize("voters", [1, 2])
+def test_quick_newcomers_do_not_crowd_out_the_voters(voters):
+    swarm = running(voters)
+    swarm.feed(swarm.hosts[0], fx.Issued(200))
+    swarm.advance(2)
+    swarm.advance(24, [swarm.join(Profile(0.05)) for _ in range(3 * voters)], seconds=600)
+    works = [block.work for block in swarm.checker.blocks if block.work][-16:]
+    assert all(any(map(work.share_of, range(voters))) for work in works)
+
+
 def trained(swarm):
     earned = credit.batches(swarm.checker.view.state.training.credit, len(members(swarm).members))
     return set(earned.nonzero()[0])

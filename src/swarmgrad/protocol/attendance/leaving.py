@@ -121,10 +121,7 @@ class Leaver:
     def _expects_heirs(self, *, trainees: bool) -> bool:
         """The run stops when I go, unless it passes to peers that are catching up, or to `trainees` too."""
         ctx, view, departures = self._ctx, self._ctx.view, self._departures
-        if (
-            departures.told_at is None
-            or ctx.now >= departures.told_at + HEIR_SECONDS + self.extra_seconds
-        ):
+        if departures.told_at is None or ctx.now >= departures.told_at + HEIR_SECONDS + self.extra_seconds:
             return False
         if (
             ctx.me not in view.grid.voters

@@ -6,6 +6,7 @@ from typing import TypeVar
 
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.detector import Duty
+from swarmgrad.protocol.types.run import FULL_EFFORT
 
 T = TypeVar("T")
 JITTER_SECONDS = 0.04
@@ -22,6 +23,8 @@ WORTH = 1.25
 """A share of the parts is worth a wait, beyond their habit, of this many times that share of a step."""
 SILENCE = 3
 """Whatever their habit, the wait since the last arrival is at most this many times their worth."""
+CROWD_GRADIENTS = 1.5
+"""In a crowd without votes, voters are awaited for so many times as long as my own gradient takes."""
 SMALL_SWARM_STEPS = 3
 """Divided among the members, it gives a longer limit to so few that each is a large part of the work."""
 
@@ -79,6 +82,10 @@ class Gather:
         self._limit_steps = max(limit, SMALL_SWARM_STEPS / len(stage.grid.place))
         self.awaited = {part for part, usual in self._usual.items() if (usual or 0) <= self._limit}
         """The outstanding parts that are worth waiting for."""
+        voters = stage.grid.voters if 2 * len(stage.grid.voters) <= len(stage.grid.place) else ()
+        self._outnumbered = {part for part in self.outstanding if part.peer in voters}
+        """Those of voters beside a crowd that may be hostile. Its checks take longer than I wait for them."""
+        self.awaited |= self._outnumbered
         self._count = len(self.outstanding)
         self._trusted = len(self.awaited - self._suspects)
         absent = stage.view.state.training.speeds.laggards | {ctx.me}
@@ -178,12 +185,18 @@ class Gather:
             here = len(self._others & self._arrived)
             if self._arrived and 2 * here >= len(self._others) - unlikely:
                 self._middle = max(ctx.now, self._earliest)
-        deadline = min(self._deadline(), self._cap)
+        deadline = max(min(self._deadline(), self._cap), self._voters_due)
         if deadline <= ctx.now + TIMER_SLACK_SECONDS or not self.outstanding:
             self.close()
         elif deadline < self._timer:
             self._timer = deadline
             self._stage.scope.after(deadline - ctx.now, self._wake)
+
+    @property
+    def _voters_due(self) -> float:
+        if self._outnumbered.isdisjoint(self.outstanding):
+            return -inf
+        return self._stage.started + CROWD_GRADIENTS * FULL_EFFORT * self._ctx.pace.typical("gradient", 0)
 
     def _wake(self) -> None:
         if self._timer <= self._ctx.now + TIMER_SLACK_SECONDS:
@@ -212,6 +225,10 @@ class Gather:
         if not self._arrived:
             # There is nothing to work on, so the first arrival closes.
             self._cap = 0
+            return
+        if self._voters_due > self._ctx.now + TIMER_SLACK_SECONDS:
+            self._cap = 0
+            self._review()
             return
         self.closed = True
         for part in self.outstanding:
