@@ -5,6 +5,7 @@ from collections import defaultdict
 import msgspec
 
 from swarmgrad.crypto.hashing import digest
+from swarmgrad.lab import invariants
 from swarmgrad.lab.simulator import Host, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.node.compute.history import WAL_RECORD
@@ -125,7 +126,9 @@ class Checker:
             self._check_gradients(block.step, block.work)
         if block.state_hash:
             self._check_hash(block.hashed_step, block.state_hash.hex(), f"block {block.height}")
-        self.view = ledger.extend(self.view, commit.block)
+        before, self.view = self.view, ledger.extend(self.view, commit.block)
+        for claim in invariants.broken(before, self.view):
+            raise BrokenPromise(f"after block {block.height} it is false that {claim}")
         self._tips.append(tip)
         self.blocks.append(block)
         hostile = {host.identity.key for host in self._simulation.hosts if host.number in self.hostile}
