@@ -23,7 +23,7 @@ The machines' links are tunnels, which took about a sixth of their processor tim
 
 ## The first run congested
 
-On 35c18203's source, calm steps took 37 and 39 s, and attacked ones 78 to 138. Nine steps made 18.2 gradients a second. The ninth was committed while the site was cut off.
+On fe85f741, calm steps took 37 and 39 s, and attacked ones 78 to 138. Nine steps made 18.2 gradients a second. The ninth was committed while the site was cut off.
 **No step came in the 590 s after it, and no block in the last 370,** from when the nights began. Then we stopped it. Every verdict on its logs held but `progress`.
 Fewer than 30% were asleep at once. But the processors that we looked at were all busy, and sampled stacks showed these costs:
 
@@ -40,3 +40,15 @@ Fewer than 30% were asleep at once. But the processors that we looked at were al
 These were changed together, so no gain is known for one alone.
 
 By a mistake in our script, a start before this one had every disk unproven, as after a reboot of all machines. All polled all, and no block came in the 139 s that we gave it. That was not tried again.
+
+## The second run stalled at night
+
+It had the same faults at the same times, on 5788315f and other machines. That commit also has quicker evictions and other work, so not all of the gain need come from the changes above.
+[The results](../docs/results.md#1800-peers) have its figures. Calm steps took half as long, and the first came after 40 s instead of 94. A peer's step took 3.1 s of processor time instead of 5.5, and the busiest had 508 links.
+Steps went on through both cuts. Peers took up to 370 MB, and 13 attackers were banned.
+
+**Step 16 never came.** The site's 350 peers lost their seats half a minute after it was back, and the nights began 15 s later, so the two faults are not separated.
+For 300 s hurried beats came every 3 to 31 s, and the marks of the peer that we watched show no plan. At one time 504 members were away. Then blocks took 41, 70 and 112 s, in up to ten rounds, with that peer's machine fully busy.
+
+We guess that each hurried beat takes the step from a leader who needs over 10 s to read its reports, and that new layouts also cost each peer most of its links. Neither was traced, and no cure was tried.
+The run ended four fifths of the way through its day, so it does not show whether steps resume once all are back. Its members came and went 144 times as fast as in a real day.

@@ -12,4 +12,6 @@ Where members are awake for a sixth of the day, `init` allows few hostile, so co
 Most likely a committee had lost its majority, which members without links to it learn only by timeouts. A test of that alone gives 2.4 to 3.2 steps, so the rest is not explained.
 In another run the only dialable member awake was the attacker, and the run stopped. `init` does not count relays in its margin.
 
+[1,800 real peers](../collective.md#the-second-run-stalled-at-night) took no step in 560 s, for most of which 2.5 went to sleep each second. Blocks went on. The cause was not traced, and no test repeats it at that size.
+
 **Tests.** `test_a_small_committee_behind_nat_that_loses_its_majority_costs_at_most_one_step`, `test_a_round_is_hardly_late_when_one_checker_goes_near_its_end` and `test_eleven_of_twenty_take_steps_while_they_relieve_each_other` in `tests/faults/test_nights.py` are expected to fail, the last only at 5 s.
