@@ -9,6 +9,9 @@ from urllib.parse import urlsplit
 # Before NumPy and PyTorch load. A pool with a thread for each core spins on small arrays, for up to 20 times
 # the processor time, and starves the other tests' swarms. A test of several threads asks for them itself.
 os.environ.update(dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1"))
+# Mirrors of the hub may ask for years, but httpcore2 cannot connect with a time-out of over 2**31 ms.
+if int(os.environ.get("HF_HUB_ETAG_TIMEOUT", 0)) > 2_000_000:
+    os.environ["HF_HUB_ETAG_TIMEOUT"] = "2000000"
 
 import pytest
 from hypothesis import HealthCheck, settings
