@@ -89,7 +89,7 @@ The rest was a tail in which the machines were half idle. The simulator has no l
 Where [few train](crews.md) there are no tiles, and so no bundles. Is that quicker in `far-attacked`, and does it hold at 1,000 real peers? If not, where do the bytes and the tail come from, and do the cures shorten real steps?
 
 The method is the same, with counters added to most runs. Goodput counts honest batches, of which a gradient holds one, or 13 where few train. No promise broke.
-The first two rows had one set of machines, and the others another. Their speed drifted: at its peak a machine sent 200 MB/s in the first run of `far`, and 390 in the second.
+The first two rows had one set of machines, and the others another. At its peak a machine sent 200 MB/s in the first run of `far`, and 390 in the second. Part of that may be drift, since in the first run two machines lost 40% of their time to their hosts.
 
 | Case | Code | Steps | Goodput | Median step, s | Longest | Honest work used | MB for a peer and step |
 |---|---|---|---|---|---|---|---|
@@ -115,6 +115,8 @@ Among 120 with `shirk` or `sign-flip`, a first version lost 4% and 9%, for one s
 | One silent checker cost a further call, and each coin began a whole step's wait anew | Spares in every call and for pledges after the plan. Later waits go by one check | 2 to 4 calls in an attacked step | 0 to 3 |
 | **The gauge held uploads far too low** | [It can rise again](bugs/measured-rate-sticks.md) (da1b754b) | 6 to 15% of tiles never attested, and 185 owners resting | Under 1%, and 1 |
 
+None of these changes a rule of the ledger. On da1b754b, `single_steps.py` with 60 peers, width 32 and 30 steps counted none of a burst's 15 lies, and left the trigger at 0.00007. The `tile` tactic found no chance to lie.
+
 **Wrong guesses.** We had blamed the tail on owners with two tiles, on silent attesters and on slow machines. Two tiles came only 1 to 3 s later than one, and the machines' medians were alike.
 An earlier try at choosing attesters by their own failures (27696fa6) saved no bytes. It probably failed because late answers never cleared their blame, and members without a tile still counted as absent.
 
@@ -125,7 +127,7 @@ Without that tail it would make 70 a second, and its checks allow 116. A calm st
 A peer's step takes 1.03 s of processor time against an aim of 0.2, which alone limits 128 cores to 124 a second. Training is 11% of the time against an aim of 75%, and a lead of 3 allows 25%.
 
 **`far-attacked`** is bound by its checks. A punctual member makes 6 to 9, which end 22 to 26 s into the step. With one call and the block, that is 30 s, or about 26 a second.
-Every other step had a new lie, which took 12 to 18 s more: the full lead refutes it, a block leaves out its row, and the raised lead has everybody check once more.
+Every other step had a new lie, which took 12 to 18 s more: the full lead refutes it, a block leaves out its row, and the raised lead has everybody check once more. That trace is of 90a7fe7d. With the mended gauge, three runs made 14.3 to 16.1.
 
 **`home-attacked`** was not changed. Its 100 peers compute 1,100 batches on 32 cores, which takes [1.8 s](direct.md#real-peers) before a byte can leave. With the 3.6 s that the simulator's exchange takes, that allows 15.7 a second.
 
