@@ -674,6 +674,8 @@ None had a fork, an honest ban, a lost step or a wrong export. Only `progress` e
 | b3983ffa | all, 28, 16 | 591 | 75 | failed: the load used up its tries for a lost folder before it ended the partition |
 | 0cf30f1b | the same, and ten deaths in turn | 355 | 85 | kept |
 | 0cf30f1b | few, 14, 17, under `purge` and `stall` | 379 | 41 | **failed**: in one of two tries, five deaths in 80 s [took the quorum](bugs/quick-turnover-loses-the-quorum.md) before anybody lost a seat |
+| 40606e8a | rounds, 14, 18, with two series of deaths | 454 | 79 | kept |
+| 5c3864ac | all, 28, 19 | 378 | 43 | kept |
 
 ### Attempts to break single rules
 
@@ -688,4 +690,4 @@ None had a fork, an honest ban, a lost step or a wrong export. Only `progress` e
 | Withholders run out of turns | Simulated: their allies fill the places for the silent | Broken, with 60 choices in 400 steps. Since 27f98a97 it is 12. Leaders can still cut one honest trainer's turns to a third |
 | A successor inherits the state | Twelve odd records, simulated | Its place in the data went back to shard 1,000, until df92df32 |
 | Silent voters lose their seats sooner | 15 simulated runs under five attacks, before and after | No honest eviction, and none slower by over 4% |
-| Newcomers train without a vote | 35 simulated schedules with 200 unused invitations | Nobody got a vote. In two, a lone voter's own gradient no longer counted |
+| Newcomers train without a vote | 35 simulated schedules with 200 unused invitations | Nobody got a vote. In two, a lone voter's own gradient no longer counted, until 5c3864ac |
