@@ -117,8 +117,8 @@ MUTANTS = {
         [
             Edit(
                 "protocol/disputes/juror.py",
-                "partial(self._cast, trial)",
-                "lambda _: self._cast(trial, Finding.GUILTY)",
+                "partial(self._cast, trial, tag)",
+                "lambda _: self._cast(trial, tag, Finding.GUILTY)",
             ),
             # A ban takes two convictions of one peer, which must not stop computing after the first.
             Edit("protocol/disputes/health.py", "if mark and mark.case and", "if False and"),
