@@ -324,7 +324,15 @@ Each stage is safe by itself, and the later ones only save time.
 Stage 1 is all that a swarm of up to 26 needs. A large one should not be released before stage 3, since it would compute each gradient 11 to 16 times.
 `lab/planting/plot.py` then needs three more tactics: lying when allies lead the early line, an allied leader that withholds the coin, and a pledge whose author plays dead.
 
-## Not shown
+## The built cure under attack
+
+[backdoor-runs.tsv](backdoor-runs.tsv) has 112 runs of `single_steps.py` under the product's rules, each with its own seed, and six without checkers. [The threat model](../docs/threat-model.md#backdoors-in-single-steps) sums up the 108 in which somebody lied.
+In the other four, no hostile owner found an ally at the head of its line.
+
+These runs show that the code keeps its rule. They cannot show the odds: up to 26 members no lie can count, and only 18 runs were larger. For those, `lie_odds.py` gives at worst 0.74% from 100 to 1,800 members.
+Width 32 is a weak test of the trigger, since three unchecked lies leave only 0.003 and 0.006 there. The weight that counted is read from the ledger, and does not depend on that.
+
+## Not shown by the models
 
 - Any of the design on the real protocol, or the dealing of keys among members who come and go.
 - A model over 1.7M parameters, a large vocabulary, or batches beyond the critical size. Most cells are one seed, and seeds differ tenfold near the threshold.

@@ -16,7 +16,9 @@ At 20 peers that shifted each of 1,600 steps by 0.018 ± 0.003 deviations of one
 **Fix.** The ledger counts each unused gradient against its trainer and its leader, with the allowance of all other forfeits. Each role's choices raise the other's allowance by only 30% of themselves, so together they die out.
 By quarters of that run, the errors that were left out came to 0.0068, 0.0008, 0.0021 and 0.0006. A trainer is first taken out of the lines like a silent checker, with the same notice, so no leader gains a choice of lines.
 
-At first that needed one of the f places for the silent. An independent attack filled those by naming honest members, and withheld 60 gradients in 400 steps among 14 peers, against 18. So the f worst now need no place.
+At first that needed one of the f places for the silent. An independent attack filled those by naming honest members, and withheld 60 gradients in 400 steps among 14 peers, against 18. So the f worst now need no place, and it withholds 12.
+
+Simulated `home-attacked` made 20.5 and 18.0 batches a second with the first rule, and 19.6 and 18.5 without, in 60 steps of two seeds.
 
 **Limit.** Attackers may still fail twice as often as honest members do. Each also has three gradients and a step's worth to spare, which in a swarm of 1,000 lasts its leaders some 3,000 steps. By our sum those gain 0.004 meanwhile.
 Leaders can also spend theirs on one honest member: eight omissions cut its turns to a third.
