@@ -8,13 +8,11 @@ from msgspec.structs import replace
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.consensus.outbox import Outbox
 from swarmgrad.protocol.rules.state import clock
 from swarmgrad.protocol.step.checker import Checker
 from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Poll, Routed, Submit, read_sent
-from swarmgrad.protocol.types.statements import EntryBatch, Vote
 
 
 @pytest.mark.parametrize("seconds", [120, 3600])
@@ -249,24 +247,6 @@ def test_nobody_relies_on_the_votes_of_members_that_come_and_go(monkeypatch):
     assert swarm.run_until(lambda: not swarm.checker.view.state.membership.away, 60)
     swarm.leave(swarm.hosts[-6:], 60)
     assert len(swarm.checker.view.grid.voters) == 20
-
-
-def test_nobody_relies_on_the_votes_of_members_that_only_say_that_they_are_there(monkeypatch):
-    """Of eight spare votes, three are withheld and three leave."""
-
-    def withhold(self, statement, *others, tell=Outbox.tell_leader, **options):
-        if self._ctx.me < 3 and isinstance(statement, Vote):
-            return self._ctx.sign(statement)
-        if self._ctx.me < 3 and isinstance(statement, EntryBatch):
-            statement = replace(statement, present=None)
-        return tell(self, statement, *others, **options)
-
-    monkeypatch.setattr(Outbox, "tell_leader", withhold)
-    swarm = in_a_long_step(26, monkeypatch)
-    assert swarm.run_until(lambda: swarm.checker.view.missing, 100)
-    assert swarm.run_until(lambda: not swarm.checker.view.missing, 100)
-    swarm.leave(swarm.hosts[-3:], 60)
-    assert len(swarm.checker.view.grid.voters) == 23
 
 
 def test_a_presence_that_a_leader_accepts_is_not_too_old_for_its_block(monkeypatch):

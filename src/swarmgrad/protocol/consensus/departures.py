@@ -129,14 +129,11 @@ class Departures:
 
         The hostile could come and go for ever. So the fickle, up to that number, count only once the quorum
         is lost without them, when they could as well stop the run by silence. In a respite, so do all,
-        until more have gone in it than can be hostile. Nobody relies on the votes of those who do not count,
-        nor of those who have lately needed an entry to show that they are there.
+        until more have gone in it than can be hostile. Nobody relies on the votes of those who do not count.
         """
         view, state, gone = self._ctx.view, self._ctx.view.state, self.gone()
         if state.height >= state.membership.next_layout_at:
             gone |= state.membership.unanswered
-        lately = clock.ticks_ago(state, clock.ABSENCE_TICKS // 2) or inf
-        tardy = {peer for peer, height in state.membership.announced.items() if height > lately}
         for seats in (
             view.grid.voters,
             state.membership.next_layout.seats if state.membership.next_layout else (),
@@ -145,8 +142,7 @@ class Departures:
             fickle = min(view.hostile, sum(map(self._is_fickle, lost)))
             feigned = state.clock <= self._respite and len(lost - self._away_before) <= view.hostile
             doubted = (len(lost) if feigned else fickle) * (len(lost) <= spare)
-            unsure = min(len(tardy.intersection(seats) - lost), view.hostile - fickle) * (not feigned)
-            yield len(lost) - doubted, max(spare - doubted - unsure, 0)
+            yield len(lost) - doubted, spare - doubted
 
     def _is_short_of_votes(self) -> bool:
         """Above the floor, half of the spare votes is more than the hostile hold."""
