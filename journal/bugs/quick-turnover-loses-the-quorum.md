@@ -15,8 +15,11 @@ So the run still pauses if its spare votes go within about a minute and a half. 
 |---|---|
 | 60 simulated, a day of 30 minutes, steps of 52 s | five of 30 voters died in 25 s, after five others had gone |
 | 100 real, a day of 10 minutes, 8 under `last-moment` | 11 of about 50 went in 30 s |
+| 300 simulated, a day of 30 minutes, 24 under `last-moment` | 26 of 151 went in three minutes. A layout took eight steps, and the hurry began just as the honest ceased to be a quorum |
 | 14 real, two of which stall | five died in 80 s, in one try of two |
 
-To hurry at a quarter of the spare votes would help, but the hostile alone hold that many. It might be free just after a step, while gradients are computed. That was not tried. `init` counts how many are awake, but not how quickly they change.
+To hurry at a quarter of the spare votes would help, but the hostile alone hold that many. It might be free just after a step, while gradients are computed. That was not tried.
+To discount voters that show themselves only by entries (fd27792e) changed nothing among the 300, and was dropped. Most likely a late sign of life still reaches the same height's block.
+`init` counts how many are awake, but not how quickly they change.
 
 **Test.** `test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute` in `tests/faults/test_nights.py` passes with one death in 15 s, and is expected to fail with one in 10 s.

@@ -14,4 +14,6 @@ In another run the only dialable member awake was the attacker, and the run stop
 
 [1,800 real peers](../collective.md#the-second-run-stalled-at-night) took no step in 560 s, for most of which 2.5 went to sleep each second. Blocks went on. The cause was not traced, and no test repeats it at that size.
 
+Among 1,800 real peers with 2.5 leavers a second, hurried beats kept the quorum, but no step came for 350 s. Each beat sends all reports to a new leader, who needs over 10 s to read them.
+
 **Tests.** `test_a_small_committee_behind_nat_that_loses_its_majority_costs_at_most_one_step`, `test_a_round_is_hardly_late_when_one_checker_goes_near_its_end` and `test_eleven_of_twenty_take_steps_while_they_relieve_each_other` in `tests/faults/test_nights.py` are expected to fail, the last only at 5 s.
