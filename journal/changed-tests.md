@@ -621,3 +621,7 @@ A second reader accepted these. The last is a promise that was given up, which t
 | `test_roll.py`: attackers that join first | Steps may now come. They must still have no vote, after 150 s in place of 60, and although the invitations could have expired |
 | `test_amend.py`: other text | It waits for 100 steps on the new data before it ends the run. The limit on the loss is the same |
 | `test_sign_up.py`: the first of many invited never outnumber the voters | Deleted |
+
+## Broken jurors, after ballots gained a tag
+
+A second reader accepted this. The edit `jurors_convict_unseen` in `test_broken_builds.py` no longer matched the source, and now passes the tag on. Its trial and verdicts are the same.
