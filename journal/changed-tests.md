@@ -625,3 +625,8 @@ A second reader accepted these. The last is a promise that was given up, which t
 ## Broken jurors, after ballots gained a tag
 
 A second reader accepted this. The edit `jurors_convict_unseen` in `test_broken_builds.py` no longer matched the source, and now passes the tag on. Its trial and verdicts are the same.
+
+## Restored
+
+0a0c8730 replaced two expected failures in `test_few_train.py`, and the verdict `contributors` where few train. Their second reader found the replacements less strict. So all three are back, and the new checks stand beside them.
+The loads that ran between the two commits had the weaker verdict.

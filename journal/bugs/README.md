@@ -15,18 +15,18 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
 - [`init` can overstate a swarm's worth by half](worth-is-too-hopeful.md)
+- [Where few train, attackers can supply most of a step's inputs](hostile-trainers-are-most-of-a-step.md)
+- [Where few train, attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
+- [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
+- [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
+- [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
 
 ## Limits of the design
 
-- [Where few train, attackers can supply most of a step's inputs](hostile-trainers-are-most-of-a-step.md)
-- [Where few train, attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [An honest checker that is late twice is out for 128 steps](late-checker-is-out-for-long.md)
 - [`leave` could answer while the peer's own request to join was pending](leave-overtakes-a-request-to-join.md)
-- [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
 - [Liars in a large model in float64 are not banned, and could veto steps without end](acquitted-liars-veto-steps.md)
 - [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
-- [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
-- [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
 - [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
 - [A flaky machine signed wrong results, and one whose fault repeats still does](flaky-machine-signs.md)

@@ -14,7 +14,7 @@
 
 **Cost.** A layout begins one block later if its quorum is completed only in the block at which it is due.
 
-**Limit.** A voter that answers the roll call and then dies can still get the only seat. The others must then wait for it, since it may have gone on alone. No further roll call would help: the heir can die after the last one, and to the others that looks just like a cut link behind which it saves steps. In the simulator the window is one block, or 0.2 s. By the code, they also wait for one that died just before the deal, if they stop at the very next block and cannot rule out that it was a redraw.
+**Open.** A voter that answers the roll call and then dies can still get the only seat. The others must then wait for it, since it may have gone on alone. No further roll call would help: the heir can die after the last one, and to the others that looks just like a cut link behind which it saves steps. In the simulator the window is one block, or 0.2 s. By the code, they also wait for one that died just before the deal, if they stop at the very next block and cannot rule out that it was a redraw.
 
 **Failed attempts.** We first tried to call no further handover once the coming seats are all away and known to be dead. Real leavers then went after 17 seconds and 54 blocks. But in the simulator they stopped at a block where the layout was due, and did not resume.
 Delaying the answers in redraws too kept a redraw straight after the deal from seating newcomers, which six cases in tests/faults/test_handovers.py showed.

@@ -10,8 +10,8 @@ A slice is divided by the usual number of inputs, so leaving out the honest give
 
 Before that rule, leaders kept their allies' gradients and as few others as they could (`benchmarks/true_values.py TEXT few_train=true,tactic=majority`). Half of the inputs were hostile in 19 of 200 steps, against 18 by chance, and the trigger ended at 0.000007.
 
-**Fix.** Where few train, the verdict now asks that an honest peer has computed *every* input, and that a step has over a third of its trainers. No rule of the ledger changed for this.
+**What does hold.** Where few train, the verdict also asks that an honest peer has computed *every* input, and that a step has over a third of its trainers. No rule of the ledger changed for this.
 
-**Limit.** Attackers can still be most of a step's trainers.
+**Open.** Attackers can still be most of a step's trainers, and `contributors` then fails. `test_most_inputs_of_each_step_are_honest` is a strict expected failure.
 
 **Test.** `test_an_honest_member_has_made_every_input_although_attackers_are_half_of_the_trainers` in `tests/faults/test_few_train.py`.

@@ -20,7 +20,7 @@ At first that needed one of the f places for the silent. An independent attack f
 
 Simulated `home-attacked` made 20.5 and 18.0 batches a second with the first rule, and 19.6 and 18.5 without, in 60 steps of two seeds.
 
-**Limit.** Attackers may still fail twice as often as honest members do. Each also has three gradients and a step's worth to spare, which in a swarm of 1,000 lasts its leaders some 3,000 steps. By our sum those gain 0.004 meanwhile.
-Leaders can also spend theirs on one honest member: eight omissions cut its turns to a third.
+**Open.** Attackers may still fail twice as often as honest members do. Each also has three gradients and a step's worth to spare, which in a swarm of 1,000 lasts its leaders some 3,000 steps. By our sum those gain 0.004 meanwhile.
+Leaders can also spend theirs on one honest member: eight omissions cut its turns to a third. `test_a_gradient_that_is_left_out_comes_back_with_its_rounding_error` is a strict expected failure.
 
 **Test.** `test_whoever_leaves_out_gradients_by_choice_runs_out_of_turns` in `tests/faults/test_few_train.py`. In 500 steps a leader left out 58 gradients before and 6 now, and a trainer with a shrunk batch 160 and 13.

@@ -12,6 +12,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.jobs import Queue
 from swarmgrad.protocol.rules.training import confirmations, gradients
 from swarmgrad.protocol.step.contributor import Contributor
+from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types.run import Rules
 from swarmgrad.protocol.types.statements import Input
 
@@ -133,3 +134,25 @@ def test_an_honest_member_has_made_every_input_although_attackers_are_half_of_th
         assert {(view.state.training.step + 1, p, roots[p][:8].hex()) for p in used & {12, 13}} <= made
         crowded += 2 * len(used & {12, 13}) >= len(used)
     assert crowded
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its batches are rounded afresh")
+def test_a_gradient_that_is_left_out_comes_back_with_its_rounding_error(monkeypatch):
+    swarm, plan = swarm_of(14), Planner.plan
+    victim = min(swarm.checker.view.authors)
+    with monkeypatch.context() as picky:
+        picky.setattr(Planner, "plan", lambda me: (columns := plan(me)) and tuple(c[1:] for c in columns))
+        swarm.advance(1, swarm.hosts)
+    (root,) = {note["root"] for note in swarm.noted("checked") if note["peer"] == victim}
+    swarm.advance(8)
+    later = [confirmations.of_step(*step) for step in simulated_records(swarm).works()][1:]
+    assert root in {used[:8].hex() for roots in later for used in roots.values()}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two of four trainers can be hostile")
+def test_most_inputs_of_each_step_are_honest():
+    swarm = swarm_of(14, hostile=[12, 13], attack="accomplice")
+    for _ in range(300):
+        swarm.advance(1)
+        work = [block.work for block in swarm.checker.blocks if block.work][-1]
+        assert sum(map(work.share_of, range(12))) > work.share_of(12) + work.share_of(13)

@@ -96,7 +96,7 @@ def archives(swarm: Swarm, history: History) -> list[Verdict]:
 def limits(swarm: Swarm, history: History) -> list[Verdict]:
     """The radius keeps to its bounds, and each slice is mostly of honest inputs, with none of the banned.
 
-    Few trainers can all be attackers. So there *every* input must be one that an honest peer has computed.
+    Where few train, *every* input must also be one that an honest peer has computed.
     """
     bounded, mixed = Verdict("radius"), Verdict("contributors")
     bans = {event["peer"]: event["height"] for _, event in history.of("banned")}
@@ -112,7 +112,7 @@ def limits(swarm: Swarm, history: History) -> list[Verdict]:
                 honest = len(peers) > 2 * len(hostile)
                 if step.view.few_train:
                     theirs = {(g.peer, g.statement.root[:8].hex()) for g in part.inputs if g.peer in hostile}
-                    honest = all((step.step, *made) in repeated for made in theirs)
+                    honest &= all((step.step, *made) in repeated for made in theirs)
                     honest &= 3 * len(peers) > min(step.view.places, len(step.view.grid.voters))
                 mixed.expect(
                     honest and len(set(peers)) == len(peers) and not hostile & banned,
