@@ -630,3 +630,12 @@ A second reader accepted this. The edit `jurors_convict_unseen` in `test_broken_
 
 0a0c8730 replaced two expected failures in `test_few_train.py`, and the verdict `contributors` where few train. Their second reader found the replacements less strict. So all three are back, and the new checks stand beside them.
 The loads that ran between the two commits had the weaker verdict.
+
+## The last readings
+
+| Test | Change | A second reader |
+|---|---|---|
+| `contributors`, and two expected failures in `test_few_train.py` | Restored, beside their replacements | Accepted: stricter than either alone |
+| `test_membership.py`: withdrawn invitations | It no longer asserts step 0, since the run may now begin after a minute | Accepted. It still asserts the seats, and the message of a run that has not begun |
+| `test_forfeits.py` | The case of former members gave way to one of members without a vote | Accepted. Those without a vote still set no allowance, but can now exceed it |
+| The recorded load | A lost folder tries once more after the partition, not during it. Liars get the new release after an upgrade | **None yet** |

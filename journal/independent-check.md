@@ -676,6 +676,7 @@ None had a fork, an honest ban, a lost step or a wrong export. Only `progress` e
 | 0cf30f1b | few, 14, 17, under `purge` and `stall` | 379 | 41 | **failed**: in one of two tries, five deaths in 80 s [took the quorum](bugs/quick-turnover-loses-the-quorum.md) before anybody lost a seat |
 | 40606e8a | rounds, 14, 18, with two series of deaths | 454 | 79 | kept |
 | 5c3864ac | all, 28, 19 | 378 | 43 | kept |
+| c55f7b2a | few, 14, 17 again, with a policy that was then reverted | 513 | 48 | kept |
 
 ### Attempts to break single rules
 
@@ -691,3 +692,15 @@ None had a fork, an honest ban, a lost step or a wrong export. Only `progress` e
 | A successor inherits the state | Twelve odd records, simulated | Its place in the data went back to shard 1,000, until df92df32 |
 | Silent voters lose their seats sooner | 15 simulated runs under five attacks, before and after | No honest eviction, and none slower by over 4% |
 | Newcomers train without a vote | 35 simulated schedules with 200 unused invitations | Nobody got a vote. In two, a lone voter's own gradient no longer counted, until 5c3864ac |
+
+### After the last fixes
+
+Three loads ran on 3fb9b799. None had a fork, an honest ban, a lost step or a wrong export.
+
+| Way, peers, seed | Steps | Faults | Verdicts |
+|---|---|---|---|
+| few, 14, 21 | 622 | 60 | None failed, but [one step took 121 s](bugs/slow-resumption.md). It ended before its partition and blackout |
+| all, 10, 22 | 706 | 95 | `two-thirds` failed for blocks 598 to 603 |
+| rounds, 10, 23 | 780 | 99 | None failed |
+
+That failure is the checker's. Each stored certificate has 9 signers of 13 voters, and the honest signers' logs show their votes. One was a leaver that kept its seat for ten blocks, where the checker allows about four. The checker is not yet mended.

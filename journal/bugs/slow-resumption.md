@@ -9,6 +9,7 @@
 **Open.** It still shows in the simulator, but takes a second fault. After a loss of all power alone, the first step of 7 or 12 peers took 0.2 to 5.1 s, where steps took 0.15 to 1 s.
 If the next two leaders of seven peers lose power just after a general restart, two steps of 0.15 s take 10.2 to 12 s with each of eight seeds. That is about as long as their dead links stay open. Without the restart the same takes 1.3 to 5.3 s.
 Real processes showed it once in [the recorded loads](../independent-check.md#faults-at-delicate-moments). After an upgrade and five faults, a block came 18 s after the quorum had started again, where steps took 0.5 s.
+On 3fb9b799, where few trained, one such step took 121 s although blocks went on. Two attackers had fallen silent at an upgrade, and honest peers had just restarted. Peers said that too few gradients came in time, until just after those two were evicted. That was not traced, and has no test.
 
 Until it has timed a commit, a peer does not wait for a leader's announcement, so only the long wait for a plan ends a dead leader's round.
 
