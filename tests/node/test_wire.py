@@ -2,6 +2,7 @@
 
 import struct
 from contextlib import suppress
+from math import inf
 from unittest.mock import Mock
 
 import pytest
@@ -70,7 +71,7 @@ class End:
         self.sent, self.messages = bytearray(), []
         hub = Hub(
             Credentials(identity, b"run"),
-            uplink=Mock(),
+            uplink=Mock(gauge=Mock(bytes_per_s=inf)),
             scratch=memoryview(bytearray(4096)),
             greeted=lambda link: link.start(Pace(FRAMES_PER_S)),
             closed=Mock(),
