@@ -6,6 +6,7 @@ from pathlib import Path
 
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.protocol.rules.revisions import KNOWN
 
 next_release = runpy.run_path(Path(__file__).parents[1] / "promises/checker/release.py")["next_release"]
 
@@ -29,7 +30,7 @@ def test_the_run_goes_on_through_an_upgrade_and_a_laggard_is_told_what_to_instal
     assert laggard.wait() == 2 and "install swarmgrad 9.1" in laggard.output
     with closing(Reader(Home(laggard.home))) as reader:
         state = reader.view().state
-        assert reader.history.block(state.height).checkpoint and state.revision.number == 2
+        assert reader.history.block(state.height).checkpoint and state.revision.number == KNOWN + 1
     assert "install swarmgrad 9.1" in collective.command("join", "--home", laggard.home).stderr
     assert "install swarmgrad 9.1" in collective.succeed("status", "--home", laggard.home)
     peers["a"].advances(20)

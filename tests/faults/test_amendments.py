@@ -325,28 +325,31 @@ def test_random_faults_among_amendments_and_upgrades(seed):
     AmendingSchedule(seed).run()
 
 
+NEXT = revisions.KNOWN + 1
+
+
 def test_new_rules_wait_for_enough_voters_and_stop_the_others_at_a_checkpoint(monkeypatch):
     swarm = WatchedSwarm(7, rules={"checkpoint_steps": 4})
-    monkeypatch.setattr(revisions, "KNOWN", 2)
-    monkeypatch.setitem(revisions.UPGRADES, 2, lambda state: state.membership.names.update({0: "new"}))
+    monkeypatch.setattr(revisions, "KNOWN", NEXT)
+    monkeypatch.setitem(revisions.UPGRADES, NEXT, lambda _, state: state.membership.names.update({0: "new"}))
 
-    def install(hosts, revision=2):
+    def install(hosts, revision=NEXT):
         for host in hosts:
             host.profile = with_fields(host.profile, revision=revision)
             swarm.restart([host])
             swarm.advance(2, [host])
 
     install(swarm.hosts[:5])
-    install(swarm.hosts[:1], revision=1)
+    install(swarm.hosts[:1], revision=NEXT - 1)
     install(swarm.hosts[5:6])
     swarm.advance(12, swarm.hosts)
-    assert swarm.checker.view.state.revision.number == 1
+    assert swarm.checker.view.state.revision.number == NEXT - 1
     install(swarm.hosts[:1])
     swarm.advance(16, swarm.hosts[:6])
     stop = swarm.hosts[6].stop
     assert stop.turn is Turn.OUTDATED and swarm.checker.blocks[stop.height - 1].checkpoint
     assert swarm.hosts[6].store.height() == stop.height
-    assert swarm.checker.view.state.revision.applied == 2
+    assert swarm.checker.view.state.revision.applied == NEXT
     install(swarm.hosts[6:])
     assert swarm.run_until(lambda: swarm.contributed(swarm.hosts[6]), 120)
 
@@ -356,14 +359,14 @@ def test_a_newcomer_with_old_rules_is_told_even_if_it_cannot_read_the_state(monk
     monkeypatch.setattr(upkeep, "HISTORY_STEPS", 8)
     monkeypatch.setattr(horizon, "RECENT_BLOCKS", 8)
     swarm = WatchedSwarm(4, rules={"checkpoint_steps": 4})
-    monkeypatch.setattr(revisions, "KNOWN", 2)
+    monkeypatch.setattr(revisions, "KNOWN", NEXT)
     for host in swarm.hosts:
-        host.profile.revision = 2
+        host.profile.revision = NEXT
     swarm.restart(swarm.hosts)
     assert swarm.run_until(lambda: all(host.store.first() > 20 for host in swarm.hosts), 300)
     if not readable:
         monkeypatch.setattr(trust, "proved", lambda *_: require(False, "malformed"))
-    newcomer = swarm.join(Profile(revision=1))
+    newcomer = swarm.join(Profile(revision=NEXT - 1))
     swarm.wait(15)
     if readable:
         assert newcomer.stop.turn is Turn.OUTDATED

@@ -1,8 +1,9 @@
 """How a run goes over to a later release's rules, which `State.revision` numbers.
 
-To change a rule, raise `KNOWN`, and let the rule ask the state for its revision. If the state itself must
-change, add a function to `UPGRADES`. Until then seals must stay as the last release makes them, so a new
-field is `msgspec.UNSET`, and no record or message may have a new form.
+To change a rule, raise `KNOWN`, and let the rule ask `State.follows`. If the state itself must change, add a
+function to `UPGRADES`. Until then seals must stay as the last release makes them, so a new field is
+`msgspec.UNSET`, and no record or message may have a new form. A revision cannot change the bytes of a
+gradient, a batch or the optimizer's step: those go by `Run.revision`, at which the run was founded.
 """
 
 from collections import Counter
@@ -11,12 +12,19 @@ from collections.abc import Callable
 from swarmgrad.protocol.rules.state.state import Knowledge, Revision, State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Signed, require
+from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.statements import Release
 
-KNOWN = 1
+KNOWN = 2
 """The latest that this release can follow."""
-UPGRADES: dict[int, Callable[[State], None]] = {}
-"""By revision, what its first block does to the state before anything else."""
+
+
+def _to_revision_2(run: Run, state: State) -> None:
+    """Gives the state's new fields their first values."""
+
+
+UPGRADES: dict[int, Callable[[Run, State], None]] = {2: _to_revision_2}
+"""By revision, what its first block does before anything else. A run founded at it begins with the same."""
 
 
 def declare(view: View, state: State, signed: Signed, release: Release) -> None:
@@ -42,14 +50,17 @@ def review(view: View, state: State) -> None:
     revision.coming = common if common > revision.number else 0
 
 
-def begin(state: State) -> None:
-    """Call first for each block."""
+def require_known(state: State) -> None:
+    require(state.revision.number <= KNOWN, "the run has gone over to the rules of a later swarmgrad")
+
+
+def begin(run: Run, state: State) -> None:
+    """Call first for each draft, and for the first state, before it has a layout or its inheritance."""
     revision = state.revision
-    require(revision.number <= KNOWN, "the run has gone over to the rules of a later swarmgrad")
-    while revision.applied < revision.number:
+    while revision.applied < min(revision.number, KNOWN):
         revision.applied += 1
         if upgrade := UPGRADES.get(revision.applied):
-            upgrade(state)
+            upgrade(run, state)
 
 
 def what_to_install(revision: Revision) -> str:

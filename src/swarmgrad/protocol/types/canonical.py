@@ -4,10 +4,10 @@ It is plain MessagePack, which the type's usual decoder reads.
 """
 
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
-from msgspec import Meta, Struct, inspect, msgpack
+from msgspec import UNSET, Meta, Struct, inspect, msgpack
 from msgspec.structs import replace
 
 ORDERED = Meta(extra={"ordered": True})
@@ -27,6 +27,11 @@ def _tidy_for_class(kind: type) -> _Tidy:
 
 def _same(value: Any) -> Any:
     return value
+
+
+def _tidy_fields(fields: dict[str, _Tidy], old: Struct) -> Struct:
+    values = {name: getattr(old, name) for name in fields}
+    return replace(old, **{name: fields[name](value) for name, value in values.items() if value is not UNSET})
 
 
 def _tidy_for(kind: inspect.Type, order: _Tidy = sorted) -> _Tidy:
@@ -52,7 +57,7 @@ def _tidy_for(kind: inspect.Type, order: _Tidy = sorted) -> _Tidy:
         case inspect.StructType():
             fields = {f.name: tidy for f in kind.fields if (tidy := _tidy_for(f.type)) is not _same}
             if fields:
-                return lambda old: replace(old, **{n: tidy(getattr(old, n)) for n, tidy in fields.items()})
+                return partial(_tidy_fields, fields)
         case inspect.UnionType():
             (item,) = (_tidy_for(each) for each in kind.types if not isinstance(each, inspect.NoneType))
             return _same if item is _same else lambda value: None if value is None else item(value)

@@ -38,8 +38,11 @@ _MOST_DEALT = 1 << 48
 
 
 def _inherited_fields(state: State) -> Iterator[tuple[Struct, msgspec.structs.FieldInfo]]:
+    """A field of a later revision than the state's is unset, and stays so."""
     for part in state, *(getattr(state, name) for name in _PARTS):
-        yield from ((part, each) for each in msgspec.structs.fields(part) if each.name not in _SKIPPED)
+        for field in msgspec.structs.fields(part):
+            if field.name not in _SKIPPED and getattr(part, field.name) is not msgspec.UNSET:
+                yield part, field
 
 
 def inherited(state: State) -> dict[str, Any]:

@@ -350,7 +350,7 @@ class Revision(_Part, kw_only=True):
     """Which release's rules hold."""
 
     number: int = 1
-    """For the next block."""
+    """For the next block. It rises within the last block of the old rules, so no rule may ask it."""
     applied: int = 1
     """That of the last block."""
     coming: int = 0
@@ -386,6 +386,10 @@ class State(_Part, kw_only=True):
     def tries(self) -> int:
         """The blocks that were steps or took the place of one. Beats do not hasten what counts these."""
         return self.height - self.beats
+
+    def follows(self, revision: int) -> bool:
+        """Whether the block that made this state, or is making this draft, has those rules."""
+        return self.revision.applied >= revision
 
     def effort_of(self, peer: PeerId) -> tuple[int, int]:
         """The eighths of a batch that a peer computes, and the block that last changed that."""
