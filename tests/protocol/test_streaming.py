@@ -77,6 +77,21 @@ def test_no_batch_is_used_twice_in_an_epoch_and_little_more_is_fetched(streaming
     assert not events(swarm, "awaiting_data")
 
 
+def test_a_batch_is_lacking_only_until_it_has_come(streaming):
+    swarm = streaming([Profile() for _ in range(4)], 4000, 100)
+    assert reaches(swarm, 5)
+    peer, seen = swarm.hosts[1].peer, []
+
+    def look():
+        for spec in peer._repeats.jobs:
+            names = [swarm.run.task.dataset.batch(seed).name for seed in spec.batch_seeds]
+            seen.append((all(map(swarm.hosts[1].shelf.serve, names)), peer._repeats.is_stuck(spec)))
+        return swarm.step_of(swarm.hosts[1]) >= 30
+
+    assert swarm.run_until(look, 60)
+    assert {(True, False), (False, True)} <= set(seen) and (True, True) not in seen
+
+
 def test_epochs_follow_each_other_and_a_departed_members_batches_are_not_lost(streaming):
     swarm = streaming([Profile() for _ in range(6)], 500, 200, room=300_000, absence_blocks=16)
     assert reaches(swarm, 10)
