@@ -17,10 +17,10 @@ from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.run import Run, TaskSpec
 
 _OWN = {
-    "the chain": "height tip beacon quorum clock recent_ticks beats first_step seen banned_at",
+    "the chain": "height tip beacon quorum clock recent_ticks beats first_step seen voted banned_at",
     "the run file": "members banned away away_since waiting step checkpoint amendments revision",
     "its `passes`": "invitations withdrawn void_below issued_invitations inherited_invitations invited_at "
-    "unused_invitations counted_invitations delegates gathered_at",
+    "unused_invitations counted_invitations delegates gathered_at places enrolled_at",
     "who is present": "announced offering returned_at unproven_steps doubted missed resting excluded slow "
     "turnover turnout",
     "the seating": "uncounted counted_next layout layout_since layout_tries deals roster next_layout "

@@ -3,7 +3,7 @@
 import copy
 from typing import Annotated, Literal, NamedTuple, Self
 
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.protocol.rules.parts.carries import Carries
@@ -15,7 +15,7 @@ from swarmgrad.protocol.rules.parts.pledges import Pledges
 from swarmgrad.protocol.rules.parts.radius import Radii
 from swarmgrad.protocol.rules.parts.speeds import Speeds
 from swarmgrad.protocol.types.amendments import Edition, Motion
-from swarmgrad.protocol.types.blocks import Finding, Signed, encode
+from swarmgrad.protocol.types.blocks import Count, Finding, Signed, encode
 from swarmgrad.protocol.types.canonical import ORDERED
 from swarmgrad.protocol.types.run import FULL_EFFORT, Member, Name, PeerId
 from swarmgrad.protocol.types.statements import Charge
@@ -108,6 +108,24 @@ class Allowance(NamedTuple):
     """Zero between days."""
 
 
+class Census(Struct, frozen=True):
+    """The roll at one block. Whoever has gone since, the hostile among its members are a share of `size`."""
+
+    size: Count
+    """With all who could still be admitted then."""
+    members: bytes
+    """A bitmap."""
+
+
+class Places(NamedTuple):
+    """What the run file says of the invited."""
+
+    planned: int
+    """So many members are expected, until the unused invitations are withdrawn or expire."""
+    most: int
+    """Of invitations that this ledger takes."""
+
+
 class Suspension(Struct, frozen=True):
     until: int
     """In `State.tries`."""
@@ -154,6 +172,10 @@ class Membership(_Part, kw_only=True):
     members: list[Member]
     seen: list[int]
     """For each member, the last height at which the ledger showed it alive."""
+    voted: list[int] | UnsetType = UNSET
+    """For each member, the last height that it is known to have reached as a voter."""
+    enrolled_at: dict[PeerId, int] | UnsetType = UNSET
+    """The block from which those who waited for the first step must show that they are there."""
     announced: dict[PeerId, int] = {}
     offering: set[PeerId] = set()
     """Members that offer to own tiles although they may have no address."""
@@ -193,7 +215,12 @@ class Membership(_Part, kw_only=True):
     """The clock at the last of them."""
     unused_invitations: int = 0
     counted_invitations: int = 0
-    """How many were unused when the roll last grew."""
+    """How many were unused when the roll last grew. From revision 2 on, `census` takes its place."""
+    census: Census | UnsetType = UNSET
+    """The smallest since the roll last grew, of those whose members filled their floor of seats."""
+    places: Places | UnsetType = UNSET
+    expired_invitations: tuple[Count, ...] | UnsetType = UNSET
+    """The last number that has expired, of this run and then of each that its `passes` name."""
     delegates: dict[bytes, Allowance] = {}
     """The sign-up keys that have admitted anybody."""
 
