@@ -173,6 +173,8 @@ class Finding(IntEnum):
     UNCOMPUTABLE = 1
     """The accused has signed a gradient for a batch that raises an error, or whose gradient is not finite."""
     GUILTY = 2
+    UNSURE = 3
+    """Jurors got another root than the refuted one, and an honest machine might have rounded to either."""
 
 
 class Verdict(Record, tag="verdict", frozen=True):
