@@ -1,6 +1,7 @@
 """Peers go on from a signed state once the blocks before it are pruned, and never from a false one."""
 
 from dataclasses import replace
+from itertools import islice, pairwise
 
 import pytest
 from msgspec import structs
@@ -14,6 +15,7 @@ from swarmgrad.node.compute import bases, horizon, upkeep
 from swarmgrad.node.compute.history import commits, remember
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
+from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.trust import TRUST_DAYS, trust_in
 from swarmgrad.protocol.sync import snapshots
@@ -25,6 +27,7 @@ from swarmgrad.protocol.types.messages import (
     MAX_PIECE_BYTES,
     MAX_STATE_PIECES,
     Base,
+    Commits,
     Pruned,
     Status,
     WantBase,
@@ -33,6 +36,7 @@ from swarmgrad.protocol.types.messages import (
 from swarmgrad.protocol.types.statements import Vote
 
 RULES = {"checkpoint_steps": 4}
+PHASES = Phase.PRECOMMIT, Phase.AUDITED
 
 
 @pytest.fixture(autouse=True)
@@ -431,3 +435,103 @@ def test_a_liar_that_is_heard_first_cannot_stall_a_return_by_sending_slowly():
     swarm.run_until(lambda: offers, 30)
     swarm.heal()
     assert swarm.run_until(lambda: swarm.noted("snapshot", sleeper), 60)
+
+
+def true_offer(liar, height, first=0):
+    """The state after a true block, with the true blocks that prove it."""
+    view = ledger.genesis(liar.engine.run, liar.peer.ctx.view.domain.run_id, FakeVerifier())
+    for commit in islice(commits(liar.store), height):
+        view = ledger.extend(view, commit.block)
+    liar.store.write_pack("initial", height, [piece := Blob.of(canonical(view.state))])
+    return Base(tuple(islice(commits(liar.store, height), 3)), ((piece.digest, piece.size),), first)
+
+
+def asleep_for(monkeypatch, steps, **rules):
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 10**6)
+    swarm = WatchedSwarm(7, rules=RULES | rules)
+    swarm.advance(3, swarm.hosts)
+    swarm.leave([sleeper := swarm.hosts[1]], 30)
+    swarm.advance(steps)
+    return swarm, swarm.hosts[0], sleeper
+
+
+def wake(swarm, sleeper, pages_come):
+    """Host 0 claims to be thousands of blocks ahead, and the next true ones are late, as on a slow line."""
+    swarm.start(sleeper)
+
+    def handle(event, now, usual=sleeper.peer.handle):
+        match event:
+            case fx.Received(0, Status() as said):
+                event = fx.Received(0, structs.replace(said, height=said.height + 5000))
+            case fx.Received(_, Commits(start)) if start <= sleeper.peer.ctx.view.height and not pages_come():
+                event = fx.Tick()
+        return usual(event, now)
+
+    sleeper.peer.handle = handle
+
+
+def test_two_true_blocks_of_one_step_are_not_taken_for_two_ledgers(monkeypatch):
+    swarm, liar, sleeper = asleep_for(monkeypatch, 2, checkpoint_steps=1)
+    swarm.propose(then="pause")
+    assert swarm.run_until(lambda: swarm.checker.view.state.amendments.paused_at, 30)
+    swarm.propose()
+    swarm.advance(8)
+    pairs = pairwise(block for block in swarm.checker.blocks[sleeper.store.height() :] if block.checkpoint)
+    twins = next(pair for pair in pairs if pair[0].hashed_step == pair[1].hashed_step)
+    offers = [true_offer(liar, block.height) for block in twins]
+    answer_with(liar, lambda _, got: offers.pop(0) if isinstance(got, Base) and offers else got)
+    wake(swarm, sleeper, lambda: swarm.noted("snapshot"))
+    swarm.run_until(lambda: swarm.noted("forked") or swarm.noted("snapshot"), 30)
+    assert not offers and not swarm.noted("forked") and takes_part(swarm, sleeper)
+
+
+def test_a_liar_that_sends_true_states_slowly_keeps_nobody_from_the_blocks(monkeypatch):
+    swarm, liar, sleeper = asleep_for(monkeypatch, 60)
+    offers = [true_offer(liar, height) for height in bases.heights(liar.store)[:-1]]
+    offers = [
+        offer for offer in offers if decode_block(offer.commits[0].block).height > sleeper.store.height()
+    ]
+    answer_with(liar, lambda _, got: offers.pop(0) if isinstance(got, Base) and offers else got)
+
+    def slowly(host, event, feed=swarm.feed):
+        given = host is liar and isinstance(event, fx.Done) and isinstance(event.request.job, jobs.ReadBlobs)
+        return swarm.at(1.5, lambda: feed(host, event)) if given else feed(host, event)
+
+    swarm.feed, requests = slowly, swarm.sent(WantBase)
+    missed = swarm.checker.view.height
+    wake(swarm, sleeper, lambda: requests)
+    assert swarm.run_until(lambda: requests, 30)
+    assert swarm.run_until(lambda: sleeper.peer.ctx.view.height >= missed, 1.5)
+
+
+@pytest.mark.parametrize("seats", [False, True], ids=["an ordinary block", "one that changes the voters"])
+def test_the_first_block_of_a_snapshot_needs_a_quorum_too(monkeypatch, seats):
+    swarm, liar, sleeper = asleep_for(monkeypatch, 20, checkpoint_steps=1, layout_blocks=7)
+    swarm.leave([swarm.hosts[6]], 30)
+    swarm.start(swarm.hosts[6])
+    swarm.advance(12)
+    later = swarm.checker.blocks[sleeper.store.height() + 2 : -4]
+    first = next(block for block in reversed(later) if block.work and bool(block.seal.keys) == seats)
+    offer, domain = true_offer(liar, first.height + 1, first.height), liar.peer.ctx.view.domain
+
+    def alone(commit):
+        if decode_block(commit.block).height != first.height:
+            return commit
+        votes = (domain.vote(first.height, 0, each, digest(commit.block)) for each in PHASES)
+        proof, audit = (Certificate(0, bitmap.pack([0]), liar.identity.bls_sign(vote)) for vote in votes)
+        return structs.replace(commit, certificate=proof, audit=audit)
+
+    def lie(job, got):
+        return (
+            [*map(alone, got)]
+            if isinstance(job, jobs.ReadCommits)
+            else offer
+            if isinstance(got, Base)
+            else got
+        )
+
+    answer_with(liar, lie)
+    wake(swarm, sleeper, lambda: swarm.noted("rejected", sleeper))
+    assert swarm.run_until(lambda: swarm.noted("rejected", sleeper) or swarm.noted("snapshot"), 30)
+    assert not swarm.noted("snapshot") and "lacks a quorum" in swarm.noted("rejected", sleeper)[0]["reason"]
+    assert takes_part(swarm, sleeper)

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from math import inf
+from typing import NamedTuple
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
@@ -11,14 +12,17 @@ from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.jobs import FindBase, SaveBase
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.net.fetch import SLOW_SECONDS_PER_BYTE, Fetcher
+from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts.grid import quorum
 from swarmgrad.protocol.rules.state import trust
 from swarmgrad.protocol.rules.state.roll import DAY_SECONDS
+from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.sync.sync import NEAR_BLOCKS
-from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, decode_block, require
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Block, decode_block, require
 from swarmgrad.protocol.types.messages import (
     MAX_COMMITS,
     Base,
@@ -45,8 +49,27 @@ RENEW = "ask a member whom you trust for a line from `swarmgrad invite --renew`,
 TWO_LEDGERS = "members have signed two ledgers of this run"
 
 
+class _Proved(NamedTuple):
+    height: int
+    step: int
+    state_hash: bytes | None
+
+    def excludes(self, other: "_Proved") -> bool:
+        """Of two different blocks. One ledger may publish a step's hash in many."""
+        return self.height == other.height or (
+            self.step == other.step and self.state_hash != other.state_hash
+        )
+
+
 def _step_of(base: Base) -> int:
     return decode_block(base.commits[0].block).hashed_step
+
+
+def _voters_of(block: Block, view: View) -> bytes:
+    """Empty if only its parent can tell."""
+    if block.height == 1:
+        return seal_of(ledger.first_state(view.run.founded, view.domain.run_id)).voters
+    return block.seal.voters if block.seal and trust.names_own_voters(block) else b""
 
 
 class _Transfer:
@@ -105,10 +128,14 @@ class _Transfer:
     def _ask_for_page(self, view: View) -> None:
         block, first = decode_block(self.tail[0].block), self.base.first
         needed = stripes.first_step(view.run, view.state.training.checkpoint[0])
-        if not first or (block.work and block.step <= needed):
+        if not first:
             return self._then(self, "")
-        require(first < block.height, "it lacks the blocks of its checkpoint")
-        self.awaited = max(first, block.height - self._span)
+        if block.hashed_step >= needed:
+            require(first < block.height, "it lacks the blocks of its checkpoint")
+        elif voters := _voters_of(block, view):
+            trust.check_certificates(view, self.tail[:1], voters)
+            return self._then(self, "")
+        self.awaited = max(min(first, block.height - 1), block.height - self._span)
         self._allow_for(MAX_BLOCK_BYTES)
         return self._ctx.send([self.source], WantCommits(self.awaited))
 
@@ -121,7 +148,7 @@ class _Transfer:
             else:
                 joined = [*page.commits[:lacking], self.tail[0]]
                 require(trust.are_linked(joined), "its blocks are out of order")
-                trust.check_certificates(view, joined)
+                trust.check_certificates(view, joined[1:], bitmap.pack(trust.seated_by(joined[0])))
                 self.tail[:1] = joined
             self._ask_for_page(view)
 
@@ -143,8 +170,9 @@ class Snapshots:
         self._callers: set[PeerId] = set()
         self._failed: set[PeerId] = set()
         self._tries: Counter[PeerId] = Counter()
-        self._proved: dict[int, bytes] = {}
-        """The digest of each step's base."""
+        self._proved: dict[bytes, _Proved] = {}
+        """By the digest of each base."""
+        self._searches = 0
         self._reached: Trust | None = None
         self._scope: Scope | None = None
         self._asked: set[PeerId] = set()
@@ -184,8 +212,11 @@ class Snapshots:
 
     @property
     def has_the_line(self) -> bool:
-        """Pages of blocks would hold up a transfer. But a liar may hold them up only once."""
-        return self._scope is not None and not self._retry_at
+        """Pages of blocks would hold up a transfer. They wait only once, and never on a minority's word."""
+        if self._scope is None or self._searches > 1:
+            return False
+        asked = {peer for peer in self._heard if peer >= 0 or peer not in self._callers}
+        return 2 * len(asked & (self._ahead(FAR_BLOCKS) | self._pruners)) > len(asked)
 
     @property
     def _outdated(self) -> bool:
@@ -244,6 +275,7 @@ class Snapshots:
         dialled = [peer for peer in sources if peer not in self._callers][: SOURCES - 1]
         self._asked = set([*dict.fromkeys(dialled + sources)][:SOURCES])
         self._tries.update(self._asked)
+        self._searches += 1
         self._scope, self._offers = self._ctx.forever.child(), []
         self._ctx.send(sorted(self._asked), WantBase(self._known))
         self._scope.after(self._patience, lambda: self._choose() if self._asked else None)
@@ -251,7 +283,8 @@ class Snapshots:
     def on_base(self, peer: PeerId, base: Base) -> None:
         if peer in self._asked:
             passed = self._ctx.view.state.height if base.first else (self._known.later or self._known).height
-            if base.commits and decode_block(base.commits[0].block).height > passed:
+            block = decode_block(base.commits[0].block) if base.commits else None
+            if block and block.checkpoint and block.height > passed:
                 self._offers.append((peer, base))
             self._asked.remove(peer)
             if not self._asked:
@@ -291,8 +324,8 @@ class Snapshots:
     def _ended(self, best: _Transfer | None, transfer: _Transfer, fault: str) -> None:
         """Once one base is proved, I look only at others of its step."""
         block, step = transfer.base.commits[0].block, _step_of(transfer.base)
-        if transfer.view and self._proved.setdefault(step, digest(block)) != digest(block):
-            self._ctx.note("forked", step=step, blocks=[self._proved[step].hex(), digest(block).hex()])
+        if transfer.view and (rival := self._rival_of(block)):
+            self._ctx.note("forked", step=step, blocks=[rival.hex(), digest(block).hex()])
             self._ctx.refused(TWO_LEDGERS, Turn.TWO_LEDGERS)
             best, self._offers, self._retry_at = None, [], inf
         elif fault := fault or (self._objection(transfer, transfer.view.state) if transfer.view else ""):
@@ -302,6 +335,14 @@ class Snapshots:
             others = (offer for offer in self._offers if offer[1].commits[0].block != block)
             best, self._offers = transfer, [offer for offer in others if _step_of(offer[1]) == step]
         self._go_on(best, fault)
+
+    def _rival_of(self, proved: bytes) -> bytes | None:
+        """The digest of an earlier proved base that cannot be on its ledger."""
+        block, name = decode_block(proved), digest(proved)
+        new = self._proved[name] = _Proved(block.height, block.hashed_step, block.state_hash)
+        return next(
+            (other for other, old in self._proved.items() if other != name and new.excludes(old)), None
+        )
 
     def _objection(self, transfer: _Transfer, state: State) -> str:
         """Why a proved state is of no use, if so."""

@@ -20,7 +20,7 @@ from swarmgrad.protocol.rules.state.seals import digest_of, seal_of
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Commit, Phase, decode_block, encode, parse, require
+from swarmgrad.protocol.types.blocks import Block, Commit, Phase, decode_block, encode, parse, require
 from swarmgrad.protocol.types.messages import Base, Roll, Trust
 from swarmgrad.protocol.types.run import Member, PeerId, Rules
 
@@ -75,12 +75,12 @@ def checkable(commits: Iterable[Commit], members: float) -> list[Commit]:
     return [commit for commit in commits if max(_signers(commit), default=members) < members]
 
 
-def _seated_by(commit: Commit) -> list[PeerId]:
+def seated_by(commit: Commit) -> list[PeerId]:
     return bitmap.unpack(seal.voters) if (seal := decode_block(commit.block).seal) else []
 
 
 def _names_keys(handover: Commit, members: Sequence[Member]) -> bool:
-    seal, last = decode_block(handover.block).seal, max(_seated_by(handover), default=0)
+    seal, last = decode_block(handover.block).seal, max(seated_by(handover), default=0)
     return seal is not None and seal.keys == digest_of(members[: last + 1])
 
 
@@ -97,7 +97,7 @@ def witnesses(trust: Trust, offer: Base, members: float = inf) -> list[Commit]:
         return honest or (seated and len(peers) > known.faulty)
 
     for commit in checkable(() if known.faulty else offer.handovers, members):
-        voters, later = _seated_by(commit), decode_block(commit.block).height > known.height
+        voters, later = seated_by(commit), decode_block(commit.block).height > known.height
         if later and max(voters, default=0) < members and suffice(trusted.intersection(_signers(commit))):
             groups.append(voters)
             trusted.update(voters)
@@ -165,20 +165,24 @@ def could_follow(old: State, new: State) -> bool:
     )
 
 
-def check_certificates(view: View, commits: Iterable[Commit]) -> None:
-    """Of true blocks up to `view`, whose digests do not cover them. Nothing names the first one's voters."""
-    voters = None
+def names_own_voters(block: Block) -> bool:
+    """Its seal has the next block's, and their keys if it has changed them."""
+    return block.seal is not None and block.seal.keys is None
+
+
+def check_certificates(view: View, commits: Iterable[Commit], voters: bytes) -> None:
+    """Of true blocks up to `view`, whose digests do not cover them. The `voters` are the first one's."""
     for commit in commits:
         block = decode_block(commit.block)
         require((commit.audit is None) == (block.work is None), "a misplaced proof of audit")
         for phase, proof in (Phase.PRECOMMIT, commit.certificate), (Phase.AUDITED, commit.audit):
             if proof:
-                signers, named = bitmap.unpack(proof.signers), voters or proof.signers
-                enough = len(signers) == len(bitmap.among(named, signers)) >= quorum(bitmap.count(named))
+                signers = bitmap.unpack(proof.signers)
+                enough = len(signers) == len(bitmap.among(voters, signers)) >= quorum(bitmap.count(voters))
                 require(
                     enough and signers[-1] < len(view.state.membership.members),
                     "a block lacks a quorum of its voters",
                 )
                 vote = view.domain.vote(block.height, proof.round, phase, digest(commit.block))
                 view.certificates.check_bls(signers, vote, proof.signature)
-        voters = block.seal.voters if block.seal else None
+        voters = bitmap.pack(seated_by(commit))
