@@ -66,6 +66,8 @@ class Task(ABC):
     """Set for a migrated task, as in `TaskSpec`."""
     keeps_modes: bool = True
     """Cleared for a migrated task, as in `TaskSpec`."""
+    decides_in_float32: bool = True
+    """As in `TaskSpec`."""
     between_steps: Callable[[], None] = staticmethod(lambda: None)
     """Called before each of several batches. A peer may replace it, and raise to abandon the others."""
     check_files: Callable[[], None] = staticmethod(lambda: None)

@@ -5,7 +5,7 @@ from collections.abc import Collection
 from typing import Annotated, Any, Literal, NewType, TypeVar
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from swarmgrad.crypto.merkle import ROOT_BYTES, Part
 from swarmgrad.errors import UserError
@@ -131,6 +131,8 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """Whether the run file left the local rounds' length to `init`, and counted its steps in gradients."""
     needed_files: tuple[str, ...] = ()
     """The paths of the configuration files that its build read, within its code's or its working folder."""
+    decides_in_float32: bool | UnsetType = UNSET
+    """Whether a widened task compares and truncates as float32 would. Runs founded at revision 1 do not."""
 
     @property
     def has_rounds(self) -> bool:
