@@ -1,18 +1,49 @@
 """Real peers go over to a release with another rule, one by one, while they train."""
 
 import runpy
+import subprocess
+import sys
 from contextlib import closing
+from importlib.metadata import version
 from pathlib import Path
+
+import pytest
 
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.protocol.rules.revisions import KNOWN
 
+LAST_RELEASE = "00a47b9d"
 next_release = runpy.run_path(Path(__file__).parents[1] / "promises/checker/release.py")["next_release"]
 
 
+def last_release(folder):
+    """Built from the repository's history."""
+    packed = subprocess.run(
+        ["git", "archive", LAST_RELEASE], cwd=Path(__file__).parents[2], capture_output=True
+    )
+    if packed.returncode:
+        pytest.skip(f"this clone lacks commit {LAST_RELEASE}")
+    folder.mkdir()
+    subprocess.run(["tar", "--extract"], input=packed.stdout, cwd=folder, check=True)
+    install = [sys.executable, "-m", "pip", "install", "--quiet", "--no-deps", "--target", "installed", "."]
+    subprocess.run(install, cwd=folder, check=True)
+    return str(folder / "installed")
+
+
+@pytest.mark.timeout(600)
+def test_a_run_of_the_last_release_goes_over_to_this_one(collective):
+    present = collective.environment["PYTHONPATH"]
+    collective.environment["PYTHONPATH"] = last_release(collective.folder / "release")
+    upgrade(collective, present, KNOWN, f"install swarmgrad {version('swarmgrad')}")
+
+
 def test_the_run_goes_on_through_an_upgrade_and_a_laggard_is_told_what_to_install(collective):
-    release, names = next_release(collective.folder / "release"), ["organizer", *"abcdef"]
+    upgrade(collective, next_release(collective.folder / "release"), KNOWN + 1, "install swarmgrad 9.1")
+
+
+def upgrade(collective, release, revision, advice):
+    names = ["organizer", *"abcdef"]
     collective.found(min_peers=7, checkpoint_steps=8, task={"name": "synthetic", "floats": 50_000})
     lines = dict(zip(names[1:], collective.invite(6), strict=True))
     peers = {"organizer": collective.join("organizer", "--archive")}
@@ -27,12 +58,12 @@ def test_the_run_goes_on_through_an_upgrade_and_a_laggard_is_told_what_to_instal
         peer.until(lambda peer=peer: any(event["share"] for event in peer.events("applied")))
         peers[name] = peer
 
-    assert laggard.wait() == 2 and "install swarmgrad 9.1" in laggard.output
+    assert laggard.wait() == 2 and advice in laggard.output
     with closing(Reader(Home(laggard.home))) as reader:
         state = reader.view().state
-        assert reader.history.block(state.height).checkpoint and state.revision.number == KNOWN + 1
-    assert "install swarmgrad 9.1" in collective.command("join", "--home", laggard.home).stderr
-    assert "install swarmgrad 9.1" in collective.succeed("status", "--home", laggard.home)
+        assert reader.history.block(state.height).checkpoint and state.revision.number == revision
+    assert advice in collective.command("join", "--home", laggard.home).stderr
+    assert advice in collective.succeed("status", "--home", laggard.home)
     peers["a"].advances(20)
     lives.append(laggard := collective.join("f", PYTHONPATH=release))
     laggard.takes_part().until(lambda: any(event["share"] for event in laggard.events("applied")[-1:]))

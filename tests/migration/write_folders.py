@@ -1,6 +1,6 @@
 """Writes the folders that the tests of migration open, in the format of the swarmgrad that is installed.
 
-Commits a9ad0b6, dad6e3a and 5bb052e wrote the archives of formats 3, 4 and 5. Each folder is a small
+Commits a9ad0b6, dad6e3a, 5bb052e and 00a47b9d wrote the archives of formats 3 to 6. Each folder is a small
 `swarmgrad local` run, beside what that release exported from its first peer. Give the format's number.
 With `_rounds` after it, this writes an archive with only a custom task's local rounds, which are not exact.
 """
@@ -111,6 +111,17 @@ RUNS_OF_FORMAT_5 = {
     "inexact_script": ("--task points:main --data points --peers 2 --steps 6", "[task]\n" + INEXACT),
     "inexact_text": ("--peers 2 --steps 6 --data LICENSE", TINY_TEXT + INEXACT),
 }
+POINTS = "--task points:main --data points --peers 2 --steps 6"
+RUNS_OF_FORMAT_6 = {
+    "script": (POINTS, ""),
+    "script_rounds": (POINTS, "[task]\nlocal_steps = 3\n"),
+    "float64": (POINTS, '[task]\narithmetic = "float64"\n'),
+    "rounds": ("--peers 3 --steps 4 --data LICENSE", TINY_TEXT + "local_steps = 2\n"),
+    "hf_rounds": (RUNS["hf"][0], '[task]\nmodel = "./model"\ncontext = 16\nlocal_steps = 2\n'),
+    "muon": (RUNS["text"][0], TINY_TEXT + '[optimizer]\nname = "muon"\n[rules]\ncheckpoint_steps = 2\n'),
+    "few": ("--peers 7 --steps 4 --data LICENSE", TINY_TEXT + "[rules]\nfew_train = true\n"),
+    "successor": RUNS_OF_FORMAT_4["successor"],
+}
 
 
 def swarmgrad(*words, check=True):
@@ -127,11 +138,12 @@ def write_model():
 
 
 def write_script(archive):
-    """With a helper module, a configuration file, and an empty folder that the release left out."""
-    for name, text in ("points.py", SCRIPT), ("layers.py", LAYERS), ("sizes.json", '{"width": 8}'):
+    """With a helper module, a configuration file, and an empty folder that format 5 left out."""
+    script = SCRIPT if FORMAT == 5 else SCRIPT.replace("(optimizer, 8)", "(optimizer, 32)")
+    for name, text in ("points.py", script), ("layers.py", LAYERS), ("sizes.json", '{"width": 8}'):
         Path(name).write_text(text)
         archive.add(name)
-    Path("points/empty").mkdir(parents=True)
+    Path("points/empty" if FORMAT == 5 else "points").mkdir(parents=True)
     for name, sign in ("left", -1), ("right", 1):
         Path("points", name).mkdir()
         Path("points", name, "rows.json").write_text(str([[sign * n / 16, n % 5 / 4] for n in range(32)]))
@@ -156,6 +168,7 @@ def write_continued_runs(here):
 if __name__ == "__main__":
     here = Path(__file__).resolve().parent
     runs = RUNS | (RUNS_OF_FORMAT_4 if FORMAT >= 4 else {}) | (RUNS_OF_FORMAT_5 if FORMAT >= 5 else {})
+    runs = RUNS_OF_FORMAT_6 | RUNS if FORMAT == 6 else runs
     if suffix := "".join(sys.argv[2:]):
         scenario = "[task]\n" + (INEXACT if FORMAT > 3 else "local_steps = 4\n")
         runs = {"custom": ("--task normed:make --peers 2 --steps 4", scenario)}
