@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from swarmgrad.lab.attacks import statement_in
+from swarmgrad.lab.attacks.checks import Babble
 from swarmgrad.lab.attacks.roles import Accomplice
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.promises import BrokenPromise
@@ -16,7 +17,7 @@ from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Inspect
 from swarmgrad.protocol.types.run import Rules
-from swarmgrad.protocol.types.statements import Attestation
+from swarmgrad.protocol.types.statements import MAX_RESULTS, Attestation
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 
 
@@ -127,3 +128,15 @@ def test_voters_do_not_take_a_leaders_word_for_the_checks(monkeypatch, method, t
     except BrokenPromise as broken:
         assert (harmed := "unchecked gradient" in str(broken))
     assert harmed == trusting
+
+
+def test_a_proof_full_of_roots_costs_a_leader_less_than_one_look_at_each(monkeypatch):
+    looks, confirming = Counter(), Reports._confirming
+
+    def counted(reports, *claim, **how):
+        looks[reports._stage.ctx.me, reports._stage.height] += 1
+        return confirming(reports, *claim, **how)
+
+    monkeypatch.setattr(Reports, "_confirming", counted)
+    skirmish = Skirmish("swarmgrad.lab.attacks.checks:Babble", 7, 200).run_until_caught()
+    assert skirmish.banned.keys() == {6} and max(looks.values()) < Babble().reports * MAX_RESULTS

@@ -24,9 +24,11 @@ from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Inspect
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
+    MAX_RESULTS,
     Call,
     Checked,
     Input,
+    Proof,
     Result,
     Statement,
     Strays,
@@ -146,3 +148,22 @@ class BlindSpot(BadTile):
             if self._is_covered(self.ctx.view, tile.row, tile.column):
                 return [replace(send, to=[peer for peer in send.to if peer in self.allies])]
         return [send]
+
+
+class Babble(Attack):
+    """As the second round's leader, hides hundreds of its own roots for one gradient in a proof."""
+
+    covers: ClassVar[bool] = False
+    reports: int = 16
+
+    def on_height(self) -> None:
+        ctx, view = self.ctx, self.ctx.view
+        if view.leader(1) != ctx.me or ctx.me not in view.authors:
+            return
+        spec, words = gradients.due(view, min(view.authors), self.state_hash), []
+        for _ in range(self.reports):
+            roots = (ctx.random.randbytes(len(spec.name)) for _ in range(MAX_RESULTS))
+            results = tuple(Result(spec.peer, spec.effort, spec.draw, root) for root in roots)
+            words.append(ctx.sign(Checked(view.opened, spec.step, spec.state_hash, results)))
+        self.send(self.victims, ctx.sign(Proof(view.height, 1, None, (), tuple(words))))
+        self.lied = True

@@ -141,16 +141,13 @@ class Referee:
 
     def _wrong(self, roots: dict[PeerId, bytes]) -> Iterator[tuple[PeerId, Word]]:
         """Authors come first, since a step needs them out."""
-        words, view = sorted(self._reports.words.items()), self._stage.view
+        view = self._stage.view
         out = view.benched | view.state.suspended("author")
         told = [
             (signer != author, signer, word)
-            for author, versions in words
-            for root, signers in versions.items()
-            if root != roots.get(author)
-            for signer, word in signers.items()
-            if (signer not in out or (signer == author and view.is_in_play(author)))
-            and self._reports.refutes(author, root, signer)
+            for author in sorted(self._reports.words)
+            for signer, word in self._reports.refuted(author, roots.get(author))
+            if signer not in out or (signer == author and view.is_in_play(author))
         ]
         return ((signer, word) for _, signer, word in sorted(told, key=lambda each: each[:2]))
 
@@ -172,6 +169,8 @@ class Referee:
             del self._unknown[column]
             self._used.update(news)
             self._open += news
+            for told in news:
+                self._reports.heed(*told)
 
     def _ask(self, slices: Sequence[SliceResult], attempt: int) -> None:
         stage, ctx = self._stage, self._stage.ctx
@@ -197,11 +196,11 @@ class Referee:
             return
         self._stage.signatures.verify(signed, strays)
         asked.remove(signed.signer)
-        roots = confirmations.unpack(strays.others)
-        roots |= {given.signer: read_as(given, Input).root for given in strays.inputs}
+        roots, inputs = confirmations.unpack(strays.others), {given.signer: given for given in strays.inputs}
+        roots |= {author: read_as(given, Input).root for author, given in inputs.items()}
         with suppress(Invalid):
             fresh = confirmations.held_in(self._stage.view, strays.column, self._slices[strays.column], roots)
-            for given in strays.inputs:
+            for given in inputs.values():
                 self._reports.add(given)
             if all(author in self._reports.backers(author, roots[author]) for author in fresh):
                 self._try(strays.column, roots)
