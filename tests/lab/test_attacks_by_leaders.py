@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from swarmgrad.lab.attacks import parts_for, statement_in
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.promises import Checker
@@ -10,7 +12,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Phase, encode
 from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, WantTile
-from swarmgrad.protocol.types.statements import Certified, Plan
+from swarmgrad.protocol.types.statements import Certified, Complaint, Plan
 
 
 def test_a_commit_without_its_audit_is_completed_and_passed_on_once():
@@ -111,3 +113,22 @@ def test_a_spoiled_plan_costs_its_authors_round_and_not_its_successors():
 def test_a_proposal_that_names_blobs_of_another_size_crashes_nobody():
     skirmish = Skirmish("swarmgrad.lab.attacks.proposals:Misfit", 14, steps=20).run()
     assert any(block.round for block in skirmish.checker.blocks)
+
+
+@pytest.mark.parametrize("peers", [8, 20])
+@pytest.mark.parametrize("at", ["start", "inputs", "tiles"])
+def test_an_early_plan_draws_no_complaint_and_costs_only_its_own_round(at, peers):
+    machines = [Profile(0.5 + peer / peers / 10, upload_bytes_per_second=1e6) for peer in range(peers)]
+    skirmish = Skirmish(
+        "swarmgrad.lab.attacks.proposals:Hustle", peers, 30, settings={"at": at}, machines=machines,
+        task_options={"floats": 4000}, scale=100,
+    )  # fmt: skip
+    checker, leaders = skirmish.checker, {}
+    complaints = count_honest_sends(skirmish, lambda send: isinstance(statement_in(send.message), Complaint))
+    skirmish.simulation.observers.append(
+        lambda *_: leaders.setdefault(checker.view.height, checker.view.leader)
+    )
+    skirmish.run()
+    failed = {leaders[block.height](round) for block in checker.blocks[1:] for round in range(block.round)}
+    assert not complaints.total() and not any(block.redraw for block in checker.blocks)
+    assert failed and failed <= skirmish.attackers

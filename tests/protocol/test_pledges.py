@@ -24,11 +24,12 @@ from swarmgrad.protocol.rules.state.state import Mark
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import confirmations, gradients, pledging
 from swarmgrad.protocol.step.coin import Coin
+from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.step.proofs import Proofs
 from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Refuted, Roots, encode
-from swarmgrad.protocol.types.statements import Accusation, Charge, Checked, Result, WrongShare
+from swarmgrad.protocol.types.statements import Accusation, Charge, Checked, Result, WrongShare, read
 
 AUTHOR, LIE = 7, bytes([1] * 32)
 
@@ -353,3 +354,34 @@ def test_a_leader_cannot_drop_a_pledge_by_leaving_its_gradient_out(swarm):
     assert not voter.proofs.uphold(block)
     voter.hear(AUTHOR, voter.reports.pledge(AUTHOR), 3)
     assert voter.proofs.uphold(block)
+
+
+def test_a_checker_with_many_roots_lengthens_no_search_and_still_counts_in_a_proof(swarm):
+    voter = Voter(swarm)
+    for number in range(2, 50):
+        voter.hear(AUTHOR, bytes([number] * 32), 1)
+    voter.hear(AUTHOR, root := voter.reports.pledge(AUTHOR), 3)
+    assert voter.reports.confirms(AUTHOR, root) and len(voter.reports.words[AUTHOR]) == 3
+
+
+def caught_without_a_place(swarm):
+    """As if a block had taken `AUTHOR`'s seat between its pledge and the interlude that refutes that."""
+    view = excised(swarm, AUTHOR)
+    state = view.state.draft()
+    layout = state.membership.layout
+    state.membership.layout = replace(layout, seats=tuple(peer for peer in layout.seats if peer != AUTHOR))
+    state.training.terms = replace(view.terms, speeds=view.terms.speeds[1:])
+    return View(view.run, view.domain, view.verifier, state)
+
+
+def test_a_report_counts_although_an_interlude_has_taken_out_one_of_its_authors(swarm):
+    voter = Voter(swarm)
+    first, second = (read(word(swarm, 1, author, LIE)) for author in (AUTHOR, 0))
+    report = sign(swarm, 1, replace(first, results=first.results + second.results))
+    voter.reports._stage.view = caught_without_a_place(swarm)
+    assert voter.reports.add(report) and voter.reports.backers(0, LIE) == {1: (report, 1)}
+
+
+def test_a_leader_plans_on_after_an_interlude_has_refuted_an_author_without_a_place(swarm):
+    view = caught_without_a_place(swarm)
+    assert Planner(SimpleNamespace(view=view, grid=view.grid))._tiles(0) == ()

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from itertools import islice
-from typing import ClassVar
+from typing import ClassVar, Literal
 
 from msgspec import structs
 
@@ -21,6 +21,7 @@ from swarmgrad.protocol.types.blocks import (
     decode_block,
 )
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.signing import NO_SUBJECT
 from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
     Certified,
@@ -162,3 +163,44 @@ class Misfit(Attack):
             )
             block = structs.replace(block, work=structs.replace(work, slices=tuple(slices)))
         return self.sign_as_twin(structs.replace(proposal, block=ledger.sealed(self.ctx.view, block)))
+
+
+class Hustle(Attack):
+    """As leader, plans before the tiles are due and then resigns, so that the honest seem to have failed."""
+
+    punishable: ClassVar[bool] = False
+    at: Literal["start", "inputs", "tiles"] = "start"
+    """When it does so. As the first "tiles" come it plans those, and before that some that do not exist."""
+
+    def start(self) -> None:
+        self._struck = 0
+        self._first: dict[int, tuple[int, bytes]] = {}
+
+    def on_height(self) -> None:
+        self._first.clear()
+        if self.at == "start":
+            self._strike()
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        if self.at == "inputs" and isinstance(statement_in(send.message), Input):
+            self._strike()
+        return [send]
+
+    def hears(self, received: Received) -> bool:
+        signed, tile, view = received.message, statement_in(received.message), self.ctx.view
+        if isinstance(signed, Signed) and isinstance(tile, Tile) and tile.height == view.opened:
+            self._first.setdefault(tile.column, (tile.row, signed.digest[:FINGERPRINT_BYTES]))
+            if self._first.keys() >= set(view.grid.columns_of(self.ctx.me)):
+                self._strike()
+        return True
+
+    def _strike(self) -> None:
+        ctx, view = self.ctx, self.ctx.view
+        if view.leader(0) != ctx.me or self._struck == view.height:
+            return
+        self._struck, phantom = view.height, (0, bytes(FINGERPRINT_BYTES))
+        columns = tuple((self._first.get(column, phantom),) for column in range(view.grid.columns))
+        self.send(self.victims, self.sign_as_twin(Plan(view.height, 0, columns)))
+        leaving = view.height, 0, Phase.TIMEOUT, NO_SUBJECT
+        vote = Vote(*leaving, ctx.options.identity.bls_sign(view.domain.vote(*leaving)))
+        self.send_later(ctx.round_trip_seconds, Send(self.victims, ctx.sign(vote)))

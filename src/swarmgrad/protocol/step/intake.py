@@ -249,7 +249,7 @@ class Intake:
         if self._awaited is None:
             return
         for column in self.columns.values():
-            due = not column.reported and (column.has_contributors or self._given_up)
+            due = not column.ripe and (column.has_contributors or self._given_up)
             if due and all(len(self._words[author]) > 1 for author in self._awaited.difference(column.ready)):
                 column.report()
 

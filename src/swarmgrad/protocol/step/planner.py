@@ -10,7 +10,7 @@ from swarmgrad.protocol.step.gather import MOST, stragglers
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Signed, SliceResult
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Claim, Holdings, TileList
+from swarmgrad.protocol.types.statements import Claim, Holdings, Plan, TileList, plan_digest
 
 MIN_ROW_SHARE = 0.45
 """The share of each column's tiles that a plan needs, until a round has failed."""
@@ -90,7 +90,7 @@ class Planner:
         voters = len(self._stage.grid.column_voters[column])
         needed = max(majority(self._reports[column]), voters // 3 + 1)
         view = self._stage.view
-        spoilt = {view.dues.row(peer, column) for peer in view.caught}
+        spoilt = {view.dues.row(peer, column) for peer in view.caught if peer in view.grid.place}
         common = dict(tile for tile, held in self._holders[column].items() if held >= needed)
         return tuple(sorted(tile for tile in common.items() if tile[0] not in spoilt))
 
@@ -105,6 +105,20 @@ class Planner:
                 return None
         columns = tuple(self._tiles(column) for column in range(grid.columns))
         return self._whole(columns) if self._stage.view.few_train else columns
+
+    def may_keep(self, kept: Plan, columns: tuple[TileList, ...]) -> bool:
+        """Whether an earlier plan will do in place of these columns.
+
+        A hostile leader may have named a tile that nobody holds, or too few for a step.
+        """
+        for settled, old, new in zip(self._settled, kept.columns, columns, strict=True):
+            if result := settled.get(plan_digest(old, afresh=kept.afresh)):
+                enough = bitmap.count(result.contributors) >= self._stage.view.min_contributors
+            else:
+                enough = len(old) >= MOST * len(new)
+            if not enough or list(old) != sorted(set(old).intersection(new)):
+                return False
+        return not kept.afresh or self._stage.view.state.training.carries.may_lose(COLUMNS)
 
     def _whole(self, columns: tuple[TileList, ...]) -> tuple[TileList, ...] | None:
         """The gradients that every column holds. So that a few liars drop none, a majority must lack it."""
