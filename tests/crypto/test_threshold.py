@@ -73,3 +73,8 @@ def test_a_wrong_share_or_commitment_is_noticed(ceremony):
     assert [place for place in range(KEEPERS) if ceremony.share(spoilt, place) is None] == [0]
     malformed = dealt._replace(commitments=(*dealt.commitments[:-1], bytes(96)))
     assert ceremony.share(malformed, 1) is None
+
+
+def test_two_dealers_of_one_secret_do_not_spoil_the_signature(ceremony):
+    ceremony.dealings.append(ceremony.dealings[0])
+    assert ceremony.key.combine(MESSAGE, ceremony.parts(range(NEEDED)))

@@ -5,6 +5,7 @@ from typing import ClassVar
 
 from msgspec.structs import replace
 
+from swarmgrad.crypto import threshold
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.protocol.effects import Received, Send
@@ -22,6 +23,20 @@ class Jam(Attack):
         if isinstance(statement, CoinPart):
             return replace(statement, signature=self.ctx.options.identity.bls_sign(b"another coin"))
         return statement
+
+
+class Twins(Attack):
+    """All the allies deal one secret, each with a proof of its own."""
+
+    punishable: ClassVar[bool] = False
+
+    def statement(self, statement: Statement) -> Statement:
+        view, key = self.ctx.view, self.ctx.view.state.training.next_key
+        if not (key and isinstance(statement, Dealing)):
+            return statement
+        bls_keys = [view.state.membership.members[keeper].bls_key for keeper in key.keepers]
+        label, terms = view.domain.dealing(key.seed, self.ctx.me), range(1, key.needed + 1)
+        return Dealing(statement.height, *threshold.share_out(view.verifier.curve, terms, label, bls_keys))
 
 
 class Palm(Attack):

@@ -97,7 +97,7 @@ class FakeVerifier(Verifier):
 
     def bls_verify(self, bls_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
         expected = sum(map(_number, bls_keys)) * _number(message) % _MODULUS
-        return bool(bls_keys) and signature == expected.to_bytes(48)
+        return 0 < len(bls_keys) == len(set(bls_keys)) and signature == expected.to_bytes(48)
 
     def bls_combine(self, signatures: Sequence[bytes]) -> bytes | None:
         return (sum(map(int.from_bytes, signatures)) % _MODULUS).to_bytes(48)

@@ -103,7 +103,11 @@ class Coin:
     @property
     def _shared_key(self) -> SharedKey:
         view, key = self._stage.view, self._stage.view.state.training.key
-        self._key = self._key or SharedKey(view.verifier, list(key.dealings.values()) if key else [])
+        if not self._key:
+            dealings = list(key.dealings.values()) if key else []
+            # Peers of revision 1 take the coin of two equal secrets for a forgery.
+            usable = view.state.follows(2) or len({each.commitments[0] for each in dealings}) == len(dealings)
+            self._key = SharedKey(view.verifier, dealings if usable else [])
         return self._key
 
     def sign(self) -> None:
@@ -119,7 +123,7 @@ class Coin:
 
     def on_part(self, signed: Signed, part: CoinPart) -> None:
         key, lot = self._stage.view.state.training.key, part.lot
-        if not key or lot >= len(self._lots) or signed.signer not in key.keepers:
+        if not (key and lot < len(self._lots) and self._shared_key.dealings and signed.signer in key.keepers):
             return
         if (place := key.keepers.index(signed.signer)) in (parts := self._parts[lot]) or lot in self._coins:
             return
