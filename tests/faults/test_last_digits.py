@@ -96,6 +96,22 @@ def test_a_checker_that_copies_roots_is_banned_although_no_judge_is_sure_of_any_
     assert swarm_with(on_an_edge, 30, "echo", peers=14, floats=3 * FLOATS).banned.keys() == {12, 13}
 
 
+@pytest.mark.parametrize(("wide", "sure"), [(True, False), (True, True), (False, True)])
+def test_an_owner_accuses_a_false_debt_only_if_a_jury_would_convict(swarm_with, wide, sure):
+    attack = "swarmgrad.lab.attacks.trials:FalseDebt"
+    skirmish = swarm_with(tipped(lambda _: not sure, ()), 40, attack, wide=wide, peers=8)
+    assert skirmish.lies and skirmish.suspended.keys() == ({7} if sure else set())
+
+
+def test_a_liar_whose_roots_no_judge_is_sure_of_sits_out_ever_longer(swarm_with):
+    edge = tipped(lambda _: True, ())
+    skirmish = swarm_with(
+        lambda true, machine, spec: edge(-true if machine == 6 else true, machine, spec), 60
+    )
+    vetoes = [block for block in skirmish.checker.blocks if not block.work and block.step < 60]
+    assert not skirmish.suspended and 3 <= len(vetoes) <= 4
+
+
 @pytest.mark.parametrize("wide", [True, False], ids=["float64", "plain"])
 @pytest.mark.parametrize(("size", "times"), [(1, 1.001), (1e-3, 0), (1e-5, -1), (1e-8, 1.2)])
 def test_a_lie_is_kept_out_however_well_the_model_fits(swarm_with, size, times, wide):

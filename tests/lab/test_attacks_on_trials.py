@@ -4,6 +4,7 @@ import pytest
 
 from swarmgrad.lab.attacks.accusers import sham_charge
 from swarmgrad.lab.attacks.skirmish import Skirmish
+from swarmgrad.lab.simulator import Profile
 from swarmgrad.protocol.effects import Note
 from swarmgrad.protocol.rules.trials.cases import accusation_of
 from swarmgrad.protocol.types.blocks import Verdict
@@ -45,3 +46,12 @@ def test_allies_cannot_keep_a_jury_at_work_with_true_charges(monkeypatch):
     assert skirmish.banned.keys() <= skirmish.suspended.keys() == {min(skirmish.attackers)}
     # One for each of two suspensions, and one for the ban.
     assert len(verdicts) <= 3
+
+
+@pytest.mark.parametrize(("revision", "batches"), [(1, 24), (2, 1)])
+def test_no_voter_takes_a_refutation_of_a_gradient_that_was_not_due(revision, batches):
+    machines = [Profile(revision=revision) for _ in range(7)]
+    attack = "swarmgrad.lab.attacks.trials:Ordeal"
+    skirmish = Skirmish(attack, 7, 30, settings={"batches": batches}, machines=machines).run()
+    assert not any(note.event == "accused" for *_, note in skirmish.simulation.notes)
+    assert skirmish.checker.view.state.lost_turns.keys() == {6}

@@ -7,11 +7,12 @@ from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.parts.grid import hostile_odds
-from swarmgrad.protocol.rules.state.state import FIRST_SUSPENSION_BLOCKS
+from swarmgrad.protocol.rules.state.state import FIRST_SUSPENSION_BLOCKS, Suspension
 from swarmgrad.protocol.rules.trials import cases, juries, ladder
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Equivocation, Finding, Refuted
-from swarmgrad.protocol.types.statements import Attestation, Charge, read
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES
+from swarmgrad.protocol.types.statements import DRAW_BYTES, Attestation, Charge, read
 
 LIFE = cases.TERMS * cases.TERM_BLOCKS
 
@@ -394,7 +395,7 @@ def test_an_author_that_is_always_acquitted_cannot_veto_a_step_after_each_pardon
     for _ in range(3):
         court.commit(entry := refutation(court, 1))
         start = court.state.height
-        assert not decide(court, entry.accusations[0], Finding.INNOCENT)
+        assert not decide(court, entry.accusations[0], Finding.UNSURE)
         while 1 in court.view.benched:
             court.wait(1)
         terms.append(court.state.height - start)
@@ -409,11 +410,51 @@ def test_whoever_cannot_be_confirmed_sits_out_ever_longer_but_not_for_good(court
         court.wait(pause)
         court.commit(entry := refutation(court, 1))
         start = court.state.height
-        assert not decide(court, entry.accusations[0], Finding.INNOCENT)
+        assert not decide(court, entry.accusations[0], Finding.UNSURE)
         while 1 in court.view.benched:
             court.wait(1)
         terms.append(court.state.height - start)
     assert terms == [4, 16, 64, 4] and not court.state.trials.convicted
+
+
+@pytest.mark.parametrize("expires", [False, True])
+def test_a_refutation_that_no_jury_bears_out_leaves_no_term_and_lengthens_none(court, expires):
+    court.commit(entry := refutation(court, 1))
+    decide(court, entry.accusations[0], Finding.UNSURE)
+    court.wait(cases.SITTING_OUT)
+    for _ in range(3):
+        court.commit(entry := refutation(court, 1))
+        court.wait(LIFE + 1) if expires else decide(court, entry.accusations[0], Finding.INNOCENT)
+        trials = court.state.trials
+        assert not court.view.benched and trials.vetoed[1].count == trials.suspensions["author"][1].count == 1
+
+
+def test_only_a_refutation_of_revision_2_can_end_unsure(court):
+    refused(court, "cannot have", court.verdict(accusation := accuse(court), Finding.UNSURE))
+    decide(court, accusation, Finding.GUILTY)
+    court.state.revision.number = court.state.revision.applied = 1
+    court.commit(entry := refutation(court, 2))
+    refused(court, "cannot have", court.verdict(entry.accusations[0], Finding.UNSURE))
+    decide(court, entry.accusations[0], Finding.INNOCENT)
+    assert 2 in court.view.benched
+
+
+@pytest.mark.parametrize("kind", ["court", "rounds_court"])
+def test_no_case_makes_a_juror_compute_more_batches_than_a_step_asks_for(request, kind):
+    court = request.getfixturevalue(kind)
+    draw = bytes(DRAW_BYTES + (court.view.batches + 1) * BATCH_NUMBER_BYTES)
+    refused(court, "more batches", court.accusation(0, court.input(1, draw=draw)[0], gross=False))
+    refused(court, "more batches", refutation(court, 1, draw=draw))
+
+
+@pytest.mark.parametrize(("lapsed", "passed_over"), [(6, True), (17, False)])
+def test_lapses_cannot_leave_all_the_turns_to_a_few(court, lapsed, passed_over):
+    court.state.training.lapses = dict.fromkeys(range(lapsed), Suspension(1000, 1))
+    leaders = set()
+    for _ in range(30):
+        court.commit()
+        leaders.add(court.view.leader(0))
+    assert leaders.isdisjoint(range(lapsed)) == passed_over and len(leaders) > 9
 
 
 def test_only_work_from_before_the_last_step_can_be_accused_after_it(court):

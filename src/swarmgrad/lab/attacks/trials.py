@@ -1,27 +1,37 @@
 """Attacks on trials by allies who accuse each other, or time their accusations."""
 
+from collections.abc import Iterable
 from typing import Any, ClassVar
 
+from msgspec.structs import replace
+
 from swarmgrad.lab.attacks.accusers import CryWolf, phantom, sham_charge
-from swarmgrad.lab.attacks.base import Scene
+from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.lab.attacks.gradients import Drift, Size
 from swarmgrad.lab.attacks.harness import statement_in
-from swarmgrad.protocol.effects import Received
+from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import Contribute, Contribution, Job, ModelState, SaveBlobs
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.trials.juries import is_hung
 from swarmgrad.protocol.types.blocks import (
     Finding,
+    Refuted,
     Signed,
     Verdict,
     decode_block,
 )
-from swarmgrad.protocol.types.run import FULL_EFFORT
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT
 from swarmgrad.protocol.types.statements import (
+    DRAW_BYTES,
+    MAX_BATCHES,
     Accusation,
     Charge,
     EntryBatch,
     Input,
+    Proof,
     Proposal,
+    Statement,
 )
 from swarmgrad.tasks.base import Vector
 
@@ -108,3 +118,43 @@ class Coup(CryWolf):
         entries = decode_block(said.block).entries if isinstance(said, Proposal) else ()
         acquits = any(isinstance(entry, Verdict) and entry.finding is Finding.INNOCENT for entry in entries)
         return not (honest and (acquits or isinstance(said, EntryBatch))) and super().hears(received)
+
+
+class Ordeal(Attack):
+    """As leader, refutes its own root for batches that nobody has asked for, so that jurors compute those."""
+
+    covers: ClassVar[bool] = False
+    punishable: ClassVar[bool] = False
+    batches: int = MAX_BATCHES
+
+    def statement(self, statement: Statement) -> Statement:
+        ctx, view = self.ctx, self.ctx.view
+        if isinstance(statement, Proof):
+            return replace(statement, committee=None)
+        if not isinstance(statement, Proposal) or statement.justification or ctx.me not in view.authors:
+            return statement
+        draw = ctx.random.randbytes(DRAW_BYTES + self.batches * BATCH_NUMBER_BYTES)
+        spec = replace(gradients.due(view, ctx.me, self.state_hash), draw=draw)
+        word = ctx.sign(spec.statement(view.opened, 0, view.grid.columns, spec.name, spec.name))
+        refuted = Refuted((ctx.sign(Accusation(view.opened, Charge.GRADIENT, word, False, overruled=True)),))
+        block = replace(decode_block(statement.block), entries=(refuted,))
+        return replace(statement, block=ledger.sealed(view, block))
+
+
+class FalseDebt(Attack):
+    """Leaves out a slice now and then. When that falls due, it also shows the owner one of another root."""
+
+    covers: ClassVar[bool] = False
+    every: int = 8
+    """In steps."""
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        given, view = statement_in(send.message), self.ctx.view
+        if not isinstance(given, Input):
+            return [send]
+        if given.step > view.state.training.step:
+            skipped = (view.grid.place[self.ctx.me][1] + 1) % view.grid.columns
+            return [] if given.step % self.every == 0 and given.column == skipped else [send]
+        self.send(send.to, self.sign_as_twin(replace(given, root=given.digest)))
+        self.lied = True
+        return [send]

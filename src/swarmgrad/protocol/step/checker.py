@@ -7,6 +7,7 @@ its work, but has no say in whose gradients count.
 from collections.abc import Callable, Collection
 from functools import partial
 from itertools import islice
+from math import inf
 
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.health import Health
@@ -49,8 +50,10 @@ class Checker:
         self._call = 0, 0, 0
         """The height, the round and the number of the last call."""
         self._rivals: dict[PeerId, bytes] = {}
-        self._pressed: set[PeerId] = set()
-        """Those of my authors for whom a leader has called."""
+        self._patience: dict[PeerId, float] = {}
+        """For each author that a leader has called me for, the seconds that were left at the last call."""
+        self._deadlines: dict[PeerId, float] = {}
+        self._timers = stage.scope.child()
         self._holding = False
         """I keep my results back for others that lack their batch."""
         self._after_a_gradient: Callable[[], None] | None = None
@@ -179,18 +182,29 @@ class Checker:
         duties = dict.fromkeys([*begun, *filter(wanted.__contains__, self._duties), *mine])
         self._duties = [author for author in duties if author not in self._done][: lines.reach]
         self._repeats.keep_only(set(map(self._spec, self._duties)))
+        self._press()
+
+    def _press(self) -> None:
+        """My patience runs only while I try, or a leader could withdraw a call and renew it at the end."""
+        stage, ctx, lines = self._stage, self._stage.ctx, self._stage.view.lines
+        self._patience |= {author: max(due - ctx.now, 0) for author, due in self._deadlines.items()}
+        self._timers.close()
+        self._deadlines, self._timers = {}, stage.scope.child()
         for author in self._duties:
             # A leader could swamp an author with checkers from far back, so those never give up.
             late = self._coin.way(author)
             fronts = (
                 islice(each.line(author), each.reach) for each in (lines, late.lines if late else lines)
             )
-            if author not in self._pressed and any(me in front for front in fronts):
-                self._pressed.add(author)
-                stage.scope.after(max(stage.ctx.step_seconds, stage.elapsed), partial(self._give_up, author))
+            left = self._patience.get(author, max(ctx.step_seconds, stage.elapsed))
+            if left >= 0 and any(ctx.me in front for front in fronts):
+                self._deadlines[author] = ctx.now + left
+                self._timers.after(left, partial(self._give_up, author))
 
     def _give_up(self, author: PeerId) -> None:
         """No step may wait for a gradient that nobody can repeat."""
+        del self._deadlines[author]
+        self._patience[author] = -inf
         if author in self._duties and self._repeats.is_stuck(self._spec(author)) and self._health.fit:
             self._note(author, b"")
             self._report()

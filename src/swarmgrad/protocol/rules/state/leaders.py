@@ -1,6 +1,5 @@
 """Which voter leads each round of one height."""
 
-from itertools import islice
 from typing import NamedTuple
 
 from swarmgrad.crypto.hashing import derive, digest
@@ -44,7 +43,11 @@ def leader_order(state: State, voters: frozenset[PeerId], *, owners_are_scarce: 
     # It could also leave out each trainer whose rounding error it dislikes. A step's worth may be chance.
     unreliable.update(forfeits.excess(state.training.omissions, voters, round(state.training.turnout)))
     # A rest counts from its second block, since the last leader may have chosen to cause it.
-    unreliable.update(state.training.resting.keys() - state.training.missed.keys(), state.lapsed())
-    unreliable.update(() if owners_are_scarce else state.training.speeds.laggards)
-    alive = (peer for peer in able if state.membership.seen[peer] > oldest and peer not in unreliable)
-    return LeaderOrder(list(islice(alive, FAVOURED_ROUNDS)) or able[:FAVOURED_ROUNDS], everybody)
+    slow = (state.training.resting.keys() - state.training.missed.keys()) | state.lapsed().keys()
+    slow.update(() if owners_are_scarce else state.training.speeds.laggards)
+    alive = [peer for peer in able if state.membership.seen[peer] > oldest and peer not in unreliable]
+    quick = [peer for peer in alive if peer not in slow]
+    # The hostile need never be slow, and must not be left with over a third of the turns.
+    if state.follows(2) and len(quick) < 3 * state.membership.layout.hostile:
+        quick = alive
+    return LeaderOrder((quick or able)[:FAVOURED_ROUNDS], everybody)

@@ -1,0 +1,17 @@
+# Honest authors sat out up to 256 blocks because their checkers lacked a batch
+
+**Found by** an independent test of the guards against liars, on real peers (H1), and a test of streamed data behind NAT, without any liar (Y6).
+
+**How it showed.** A leader called everybody to check everybody, or a source was hard to reach. Checkers signed no root, true gradients were refuted, and their authors sat out 4, 16, 64 and 256 blocks although each was acquitted. In the end too few were left for a step.
+
+**Cause.** A checker took a batch for lacking although it had come. And a refutation began a growing term, which no verdict ended. A leader could also run down a checker's patience by withdrawing its call, and renew it just before the end.
+
+**Fix.** A batch lacks only until it has come, and patience runs only while the check is wanted. From revision 2, an acquittal or an expiry ends the term, takes it off the count, and clears the doubt on a contributor without a vote.
+That alone would let [liars in float64](acquitted-liars-veto-steps.md), who are acquitted too, veto a step after each verdict. So a juror that acquits although it got another root also votes for a new finding, `UNSURE`, which a leader prefers and which leaves the term. It casts both ballots, since a jury of unlike machines could otherwise hang.
+We weighed going by the checkers' words, with no term if some gave no root. A liar's allies could always have signed those.
+
+**Cost.** A hostile leader can enter the acquittal in place of that finding, so such a liar's terms grow about 15% more slowly.
+
+**Limit.** A gradient that nobody can repeat in time cannot count. Its exchange is made again, its author is out until the verdict, and its pledge spends the account.
+
+**Tests.** `tests/faults/test_late_batches.py`, `test_a_refutation_that_no_jury_bears_out_leaves_no_term_and_lengthens_none` and `test_a_liar_whose_roots_no_judge_is_sure_of_sits_out_ever_longer`.
