@@ -10,6 +10,7 @@ from swarmgrad.lab.attacks.roles import Accomplice
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.rules.training import pledging
 from swarmgrad.protocol.rules.trials import evidence
 from swarmgrad.protocol.step.proofs import Proofs
 from swarmgrad.protocol.step.referee import Referee
@@ -123,7 +124,7 @@ def test_voters_do_not_take_a_leaders_word_for_the_checks(monkeypatch, method, t
     if trusting:
         monkeypatch.setattr(Proofs, "uphold", lambda *_: True)
     try:
-        harmed = 0 in skirmish.run().checker.view.state.trials.suspensions.get("author", {})
+        harmed = any(0 in pledging.refuted(block.entries) for block in skirmish.run().checker.blocks)
         assert harmed or any(block.round for block in skirmish.checker.blocks)
     except BrokenPromise as broken:
         assert (harmed := "unchecked gradient" in str(broken))
