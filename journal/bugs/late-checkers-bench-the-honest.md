@@ -11,7 +11,6 @@ That alone would let [liars in float64](acquitted-liars-veto-steps.md), who are 
 We weighed going by the checkers' words, with no term if some gave no root. A liar's allies could always have signed those.
 
 **Cost.** A hostile leader can enter the acquittal in place of that finding, so such a liar's terms grow about 15% more slowly.
-
-**Limit.** A gradient that nobody can repeat in time cannot count. Its exchange is made again, its author is out until the verdict, and its pledge spends the account.
+A gradient that nobody can repeat in time still cannot count. Its exchange is made again, its author is out until the verdict, and its pledge spends the account.
 
 **Tests.** `tests/faults/test_late_batches.py`, `test_a_refutation_that_no_jury_bears_out_leaves_no_term_and_lengthens_none` and `test_a_liar_whose_roots_no_judge_is_sure_of_sits_out_ever_longer`.
