@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import Buffer
-from swarmgrad.errors import UserError
+from swarmgrad.errors import Inexact, UserError
 from swarmgrad.numeric.specs import OptimizerSpec, TensorSpec
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.workspace import Workspace
@@ -29,6 +29,16 @@ class DamagedData(HiddenState):
 
     def __init__(self, name: str, remedy: str = "check the disk, and that the task does not write there"):
         super().__init__(f"{name} changed while in use: {remedy}")
+
+
+class Unfaithful(Inexact):
+    """Widened to float64, a task does not train as it does in PyTorch."""
+
+    def __init__(self, obstacle: str, remedy: str = 'avoid that, or found a run with arithmetic = "plain"'):
+        super().__init__(obstacle, remedy)
+
+    def __str__(self) -> str:
+        return f"the task's gradients cannot be computed in float64, because {self.obstacle}: {self._remedy}"
 
 
 @dataclass(frozen=True)
@@ -169,7 +179,7 @@ class Task(ABC):
         """Raise UserError if this machine gets hard cases of the task's arithmetic wrong."""
 
     def test_accuracy(self, parameters: Vector) -> None:  # noqa: B027
-        """Raise Inexact if exact arithmetic is on, and too coarse for these parameters."""
+        """Raise Inexact if the run's arithmetic is too far from PyTorch's own at these parameters."""
 
     def ordinary_gradients(self, parameters: Vector, seed: bytes) -> Sequence[Callable[[], None]]:
         """The ways in which a lone machine might compute a gradient, if they are not this task's own.
@@ -179,7 +189,7 @@ class Task(ABC):
         return ()
 
     def inaccuracy(self, parameters: Vector, seeds: Sequence[bytes]) -> str | None:
-        """Why exact arithmetic has become too coarse for these parameters during a run, if it has."""
+        """How the run's arithmetic has come to differ from PyTorch's own at these parameters, if it has."""
         return None
 
     def tensors(self, parameters: Vector) -> dict[str, Vector]:

@@ -6,11 +6,14 @@ A norm does that to a feature that is the same in all rows, and a ReLU behind it
 from collections.abc import Callable, Iterable
 from contextvars import ContextVar
 from functools import partial
+from itertools import chain
 
 import numpy as np
 
-from swarmgrad.errors import UserError
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.errors import UserError, is_machines_fault
 from swarmgrad.tasks.base import Task, Vector
+from swarmgrad.tasks.survey import timely
 
 SHAKE = 2.0**-43
 """The most by which each term of a sum is changed, as a share of itself. That is 1,024 roundings."""
@@ -18,6 +21,7 @@ LAST_DIGITS = np.float32(2.0**-22)
 """One is the task's own rounding, and a smaller batch's weight adds another."""
 MOST_USUAL_ERROR = 2.0**-33
 """Of a shaken gradient. Beyond it, unlike machines would send other bytes for many batches."""
+SHAKEN_BATCHES, MOST_UNSTEADY = 32, 1 / 4
 SHAKE_NOW = ContextVar("the shake that widened operators give their terms", default=0.0)
 
 
@@ -35,13 +39,20 @@ def shaken_error(gradient: Vector, compute: Callable[[], Vector]) -> float:
 
 
 def require_steady(task: Task, parameters: Vector, seeds: Iterable[bytes]) -> None:
-    """Refuse a task if all of these batches blow errors up."""
-    for seed in seeds:
-        gradient = (compute := partial(task.gradient, parameters, seed, 1.0))().copy()
-        largest = np.abs(gradient[: len(gradient) - task.buffer_floats]).max(initial=1)
-        if shaken_error(gradient, compute) <= MOST_USUAL_ERROR * largest:
-            return
-    raise UserError(
-        "unlike machines would not agree on this task even in float64, as when a norm gets a feature that "
-        'is large or the same in all rows: standardize or drop it, or set arithmetic = "plain"'
-    )
+    """Refuse a task if many batches blow errors up, among these and as many more as there is time for."""
+    unsteady = []
+    for seed in chain(seeds, (derive("shaken", number) for number in timely(SHAKEN_BATCHES))):
+        try:
+            gradient = (compute := partial(task.gradient, parameters, seed, 1.0))().copy()
+            largest = np.abs(gradient[: len(gradient) - task.buffer_floats]).max(initial=1)
+            if np.isfinite(largest):
+                unsteady.append(not shaken_error(gradient, compute) <= MOST_USUAL_ERROR * largest)
+        except Exception as error:  # A bad record is no reason to refuse the task.
+            if isinstance(error, UserError | OSError) or is_machines_fault(error):
+                raise
+    if sum(unsteady) > max(MOST_UNSTEADY * len(unsteady), 1):
+        raise UserError(
+            "unlike machines would not agree on this task even in float64, as when it sorts distances that "
+            "tie, or a norm gets a feature that is large or the same in all rows: "
+            'change that, or set arithmetic = "plain"'
+        )

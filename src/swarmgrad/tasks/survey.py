@@ -4,6 +4,7 @@ Such a transform may touch one example in hundreds, so a few gradients would not
 """
 
 import time
+from collections.abc import Iterator
 from itertools import takewhile
 
 from swarmgrad.crypto.hashing import derive
@@ -17,10 +18,14 @@ Survey = tuple[int, bytes]
 """A number of batches, and their digest."""
 
 
+def timely(most: int) -> Iterator[int]:
+    """The numbers of as many batches as there is time for."""
+    end = time.monotonic() + SECONDS
+    return takewhile(lambda _: time.monotonic() < end, range(most))
+
+
 def survey(task: Task, batches: int | None = None) -> Survey:
     """Of so many batches, or of as many as there is time for."""
-    end = time.monotonic() + SECONDS
-    timely = takewhile(lambda _: time.monotonic() < end, range(MOST_BATCHES))
-    numbers = timely if batches is None else range(min(batches, MOST_BATCHES))
+    numbers = timely(MOST_BATCHES) if batches is None else range(min(batches, MOST_BATCHES))
     digests = [task.examples_digest(derive("survey", number)) for number in numbers]
     return (len(digests), derive("survey", *digests)) if any(digests) else (0, b"")

@@ -1,9 +1,9 @@
-"""When a peer holds exact gradients against PyTorch's own, since weights can become badly conditioned."""
+"""When a peer holds its gradients against PyTorch's own, since weights can become badly conditioned."""
 
 from swarmgrad.errors import Inexact
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.types.run import Run
-from swarmgrad.tasks.base import Task, Vector
+from swarmgrad.tasks.base import Task, Unfaithful, Vector
 from swarmgrad.tasks.rounds.rounds import seed_of_step
 
 INTERVAL_BATCHES = 64
@@ -23,7 +23,7 @@ class AccuracyCheck:
         return (spec.step - 1 - self._run.start) * self._run.task.local_steps // INTERVAL_BATCHES
 
     def is_due(self, spec: GradientSpec) -> bool:
-        return self._run.task.arithmetic == "exact" and self._period(spec) != self._passed
+        return self._run.task.arithmetic in ("exact", "float64") and self._period(spec) != self._passed
 
     def check(self, spec: GradientSpec, parameters: Vector, task: Task) -> None:
         # These seeds name the part of a dataset that is at hand.
@@ -36,6 +36,9 @@ class AccuracyCheck:
             onward = "or go on with `swarmgrad init --from`"
             if self._run.task.has_rounds:
                 onward = "and begin a new run from it, with single steps"
-            raise Inexact(
-                f"by step {spec.step - 1} {fault}", f'export the model, {onward} and arithmetic = "float64"'
+            kind, other = (
+                (Inexact, "float64") if self._run.task.arithmetic == "exact" else (Unfaithful, "plain")
+            )
+            raise kind(
+                f"by step {spec.step - 1} {fault}", f'export the model, {onward} and arithmetic = "{other}"'
             )

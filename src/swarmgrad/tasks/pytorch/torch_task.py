@@ -23,7 +23,15 @@ from swarmgrad.tasks.exact import ExactMode
 from swarmgrad.tasks.exact.device_test import prove
 from swarmgrad.tasks.exact.plain import CacheSafeMode
 from swarmgrad.tasks.factory import Setup
-from swarmgrad.tasks.pytorch.accuracy import later_fault, require_accurate, require_own_failure
+from swarmgrad.tasks.pytorch.accuracy import (
+    EXACT,
+    FLOAT64,
+    Mode,
+    Yardstick,
+    later_fault,
+    require_accurate,
+    require_own_failure,
+)
 from swarmgrad.tasks.pytorch.device_memory import Footprint
 from swarmgrad.tasks.pytorch.float64 import is_widening, widening
 from swarmgrad.tasks.pytorch.half_precision import autocast_to_float32, refuse_half_precision
@@ -92,7 +100,7 @@ class TorchTask(Task, Generic[Model]):
         self._in_evaluation = kept_in_evaluation(self._model)
         self._untouched = True
         self._exact = False
-        self._mode: Callable[[], ExactMode] = ExactMode
+        self._mode: Mode = ExactMode
         self._footprint = Footprint(self.device, self.recompute_activations)
         self._slots = find_slots(self._model)
         if not any(slot.trainable for slot in self._slots.values()):
@@ -161,21 +169,28 @@ class TorchTask(Task, Generic[Model]):
             prove(self.device)
 
     def test_accuracy(self, parameters: Vector) -> None:
-        if self._exact:
-            require_accurate(self._gradient_in, self._with_role("trained"), parameters)
-        else:
+        if not self._exact:
             refuse_half_precision(lambda seed: self.gradient(parameters, seed, self._compared_share))
+        if by := self._yardstick:
+            require_accurate(self._gradient_in, self._with_role("trained"), parameters, by)
 
     def inaccuracy(self, parameters: Vector, seeds: Sequence[bytes]) -> str | None:
-        if not self._exact:
+        if not (by := self._yardstick):
             return None
-        return later_fault(self._gradient_in, self._with_role("trained"), parameters, seeds, self.initial)
+        return later_fault(self._gradient_in, self._with_role("trained"), parameters, seeds, self.initial, by)
 
-    def _gradient_in(self, parameters: Vector, seed: bytes, mode: type[ExactMode]) -> Vector:
+    @property
+    def _yardstick(self) -> Yardstick | None:
+        return EXACT if self._exact else FLOAT64 if self.in_float64 else None
+
+    def _widening(self) -> AbstractContextManager[None]:
+        return widening(decides_in_float32=self.decides_in_float32)
+
+    def _gradient_in(self, parameters: Vector, seed: bytes, mode: Mode) -> Vector:
         """In some arithmetic. A device that takes rounds has no room for a buffer, so the host holds it."""
         self._mode = mode
         try:
-            if "_output" in vars(self) or type(self).gradient is not TorchTask.gradient:
+            if self.in_float64 or "_output" in vars(self) or type(self).gradient is not TorchTask.gradient:
                 return self.gradient(parameters, seed, self._compared_share)
             parts = list(self._views(output := torch.zeros(self._floats)).values())
             self._add_gradient(self._on_device(parameters), seed, self._compared_share, parts)
@@ -185,7 +200,7 @@ class TorchTask(Task, Generic[Model]):
 
     def evaluating(self) -> AbstractContextManager[object]:
         if self.in_float64:  # A cache must hold the same whichever call filled it.
-            return widening()
+            return self._widening()
         return CacheSafeMode() if self._exact else nullcontext()
 
     def left_behind(self) -> list[str]:
@@ -203,9 +218,10 @@ class TorchTask(Task, Generic[Model]):
 
     def gradient(self, parameters: Vector, seed: bytes, share: float) -> Vector:
         point = self._on_device(parameters)
-        total = torch.zeros_like(point, dtype=torch.float64) if self.in_float64 else self._output.zero_()
+        wide = self.in_float64 and self._mode is ExactMode
+        total = torch.zeros_like(point, dtype=torch.float64) if wide else self._output.zero_()
         self._add_gradient(point, seed, share, list(self._views(total).values()))
-        if self.in_float64:
+        if wide:
             self._output.copy_(total)
         return self._output.cpu().numpy()
 
@@ -231,15 +247,28 @@ class TorchTask(Task, Generic[Model]):
 
         `out` holds zeros. Without it this takes one pass, and keeps nothing.
         """
-        add = partial(self._add_passes, point, seed, share, out)
-        if out and self._exact and self._mode is ExactMode:
-            require_own_failure(add, out, self._exact_mode)
-        elif self.in_float64:
-            self._add_passes(point.double(), seed, share, out, widening())
-        elif self._exact:
-            add(self._mode())
-        else:  # A kernel's order of adding can depend on the alignment, which in a copy is always the same.
+
+        def add(mode: Mode) -> None:
+            self._add_passes(point, seed, share, out, mode())
+
+        def add_wide() -> None:
+            self._add_passes(point.double(), seed, share, out, self._widening())
+
+        def add_narrow() -> None:
+            totals = [part.float() for part in out or ()]
+            self._add_passes(point, seed, share, totals, FLOAT64.later())
+            for part, total in zip(out or (), totals, strict=True):
+                part.copy_(total)
+
+        if not (by := self._yardstick):
+            # A kernel's order of adding can depend on the alignment, which in a copy is always the same.
             self._add_passes(point.clone(), seed, share, out, nullcontext())
+        elif not out or self._mode is not ExactMode:
+            add(self._mode)
+        elif by is EXACT:
+            require_own_failure(partial(add, self._exact_mode), partial(add, by.later), out, by)
+        else:
+            require_own_failure(add_wide, add_narrow, out, by)
 
     def _add_passes(
         self,
