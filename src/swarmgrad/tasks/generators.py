@@ -31,12 +31,15 @@ def seeded_generators(seed: bytes) -> Iterator[None]:
 
 
 @contextmanager
-def seeded_build(seed: bytes) -> Iterator[None]:
+def seeded_build(seed: bytes, *, one_thread: bool = False) -> Iterator[None]:
     """The same for code that may be the first to import torch.
 
     It is not imported here, since a task may do without it, or set its variables first.
+    With `one_thread`, torch adds up the data in one order everywhere, until a `TorchTask` sets its threads.
     """
-    finder = _TorchSeeder(seed)
+    finder = _TorchSeeder(seed, one_thread)
+    if one_thread and (torch := sys.modules.get("torch")):
+        torch.set_num_threads(1)
     sys.meta_path = [finder, *sys.meta_path]  # A new list, since another thread may be going through it.
     try:
         with seeded_generators(seed):
@@ -48,8 +51,8 @@ def seeded_build(seed: bytes) -> Iterator[None]:
 class _TorchSeeder:
     """Finds torch as the finders after it do, and seeds it as soon as it is imported."""
 
-    def __init__(self, seed: bytes) -> None:
-        self._seed, self._asking = seed, False
+    def __init__(self, seed: bytes, one_thread: bool) -> None:
+        self._seed, self._one_thread, self._asking = seed, one_thread, False
 
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
         if name != "torch" or self._asking or self not in (finders := sys.meta_path):
@@ -67,6 +70,8 @@ class _TorchSeeder:
                 run(torch)
                 if self in sys.meta_path:
                     torch.default_generator.manual_seed(torch_seed(self._seed))
+                    if self._one_thread:
+                        torch.set_num_threads(1)
 
             vars(loader)["exec_module"] = run_and_seed
         return spec

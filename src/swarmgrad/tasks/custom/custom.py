@@ -15,6 +15,7 @@ from swarmgrad.plugins import LIBRARIES, Plugins, helpers_in, top_of
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import HiddenState, Machine, Task
 from swarmgrad.tasks.custom.configuration import Files, Loaded, is_noting, noting_build, noting_files
+from swarmgrad.tasks.custom.listings import intercept_listings, listings
 from swarmgrad.tasks.custom.outside import building
 from swarmgrad.tasks.custom.times import noting_time, spans_in
 from swarmgrad.tasks.extras import missing_module
@@ -74,6 +75,7 @@ def hold_to_founders_files(
             with (
                 noting_files(spec.name, data, founders, batch=batch) as read,
                 timed(spec.name, machine) if evaluation else nullcontext(),
+                listings(by_name=spec.sorts_listings is True),
             ):
                 yield
         except ModuleNotFoundError as error:
@@ -181,6 +183,7 @@ def run_factory(name: str, expected_digest: bytes, setup: Setup) -> Task:
 @contextmanager
 def _loading(name: str, digest: bytes) -> Iterator[None]:
     script = BUILDING.get(None)
+    intercept_listings()
     with (
         building(packages_of(name, digest)),
         _without_command_line(name),

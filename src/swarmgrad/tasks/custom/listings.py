@@ -1,0 +1,51 @@
+"""Lists a folder by name while a task's code runs, since each file system has an order of its own."""
+
+import os
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager
+from contextvars import ContextVar
+from os import listdir, scandir
+from typing import Any
+
+_SORTING = ContextVar("whether folders are listed by name", default=False)
+
+
+def intercept_listings() -> None:
+    """For good, and before the task is imported, since its modules may keep the functions."""
+    vars(os).update(listdir=_listdir, scandir=_scandir)
+    os.supports_fd.update(own for real, own in _OWN.items() if real in os.supports_fd)
+
+
+@contextmanager
+def listings(*, by_name: bool) -> Iterator[None]:
+    token = _SORTING.set(by_name)
+    try:
+        yield
+    finally:
+        _SORTING.reset(token)
+
+
+def _listdir(path: Any = None) -> list[Any]:
+    return sorted(listdir(path)) if _SORTING.get() else listdir(path)
+
+
+def _scandir(path: Any = None) -> Iterator[os.DirEntry[Any]]:
+    return _SortedEntries(path) if _SORTING.get() else scandir(path)
+
+
+_OWN: dict[Any, Any] = {listdir: _listdir, scandir: _scandir}
+
+
+class _SortedEntries(Iterator[os.DirEntry[Any]], AbstractContextManager[Any]):
+    def __init__(self, path: Any) -> None:
+        with scandir(path) as entries:
+            self._entries = iter(sorted(entries, key=lambda entry: entry.name))
+
+    def __next__(self) -> os.DirEntry[Any]:
+        return next(self._entries)
+
+    def close(self) -> None:
+        self._entries = iter(())
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

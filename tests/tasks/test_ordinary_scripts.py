@@ -1,0 +1,111 @@
+"""What any script may do gives one task on all machines, and an epoch is a whole one."""
+
+import os
+import subprocess
+import sys
+
+import msgspec
+import pytest
+
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.node.setup.founding import found
+from swarmgrad.node.setup.runfile import RunFile
+from swarmgrad.protocol.types.signing import member_of
+
+torch = pytest.importorskip("torch")
+
+SCRIPT = """
+import glob, os, torch
+from os import listdir
+from torch.utils.data import DataLoader
+from swarmgrad.tasks import training_script
+from swarmgrad.tasks.script import ScriptTask
+
+@training_script
+def main(setup):
+    model, loader, scheduler = torch.nn.Linear(4, 1), DataLoader(torch.ones(128, 4), 1), None
+    optimizer, seen = torch.optim.SGD(model.parameters(), 0.1), None
+    LINE
+    task = ScriptTask(setup, model, lambda x: model(x).sum(), loader, loader, optimizer, scheduler, epochs=99)
+    task.seen = seen
+    return task
+"""
+NAMES = [str(number * 7 % 30 + 10) for number in range(30)]
+
+
+@pytest.fixture
+def spec_of(founder, install):
+    def prepare(line, *data):
+        install("ordinary.py", SCRIPT.replace("LINE", line))
+        return founder.prepare("ordinary:main", *data)
+
+    return prepare
+
+
+@pytest.fixture
+def clips(tmp_path):
+    (folder := tmp_path / "clips").mkdir()
+    (folder / "first").write_text("1")
+    return folder
+
+
+def listing(expression):
+    fill = f"at = setup.folder / 'more'; at.mkdir(); [(at / name).touch() for name in {NAMES}]"
+    return f"{fill}; seen = at, [os.path.basename(each) for each in {expression}]"
+
+
+@pytest.mark.parametrize(
+    "expression",
+    ["listdir(at)", "os.scandir(at)", "glob.glob(f'{at}/*')", "at.iterdir()", "next(os.walk(at))[2]"],
+)
+def test_a_script_finds_files_in_the_order_of_their_names(founder, spec_of, clips, expression):
+    assert founder.load(spec_of(listing(expression), clips)).seen[1] == sorted(NAMES)
+
+
+def test_a_stored_run_finds_them_in_the_order_of_its_disk(founder, spec_of, clips):
+    spec = msgspec.structs.replace(spec_of(listing("listdir(at)"), clips), sorts_listings=msgspec.UNSET)
+    task = founder.load(spec)
+    assert task.seen[1] == os.listdir(task.seen[0]) != sorted(NAMES)
+
+
+BUILDS = """
+import sys, msgspec
+from swarmgrad.protocol.types.run import TaskSpec
+from swarmgrad.tasks import Machine, registry
+from pathlib import Path
+spec = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=TaskSpec)
+for _ in range(2):
+    task = registry.load_task(spec, Machine(lambda name: Path(sys.argv[1], name.hex()), threads=3))
+    print(task.seen, sys.modules["torch"].get_num_threads())
+"""
+
+
+def test_a_script_prepares_its_data_on_one_thread_in_every_build(founder, spec_of):
+    spec = msgspec.msgpack.encode(spec_of("seen = torch.get_num_threads()"))
+    variables = {"OMP_NUM_THREADS": "2", "MKL_NUM_THREADS": "2", "PYTHONPATH": os.pathsep.join(sys.path)}
+    command = [sys.executable, "-c", BUILDS, founder.folder]
+    assert subprocess.check_output(command, input=spec, env=os.environ | variables) == b"1 3\n" * 2
+
+
+def test_a_schedule_whose_peak_is_not_among_its_recorded_points_is_taken(spec_of):
+    rate = "lambda n: min((n + 1) / 4000, (4000 / (n + 1)) ** 0.5)"
+    spec = spec_of(f"scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, {rate})")
+    step, share = max(spec.script_optimizer.schedule, key=lambda point: point[1])
+    assert (step, share) == pytest.approx((4000, 1), rel=0.01)
+
+
+@pytest.mark.parametrize(("rule", "each_step"), [("", 6), ("few_train = true", 6), ("few_train = false", 7)])
+def test_an_epoch_has_a_place_for_every_batch_whoever_trains(founder, story, rule, each_step):
+    (path := story.with_name("run.toml")).write_text(
+        'name = "n"\nepochs = 1\n[task]\nname = "text"\ndata = "story.txt"\ncontext = 8\nbatch = 2\n'
+        f"local_steps = 1\n[expect]\npeers = 7\nupload_mbit = 1\n[rules]\n{rule}"
+    )
+    charter = RunFile(path).charter(founder.folder)
+    run = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
+    batches = run.task.dataset.batches
+    assert run.rules.few_train == (each_step == 6)
+    assert run.steps == run.optimizer.decay_steps == -(-batches // each_step)
+    # Read again for an amendment, the file means what it meant when its run was founded.
+    for revision, steps in (run.revision, run.steps), (1, -(-batches // 7)):
+        earlier = msgspec.structs.replace(run, revision=revision)
+        assert RunFile(path).charter(founder.folder, earlier=earlier).steps == steps
