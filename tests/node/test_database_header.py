@@ -1,9 +1,12 @@
-"""One flipped bit in the header of the database costs no block."""
+"""One flipped bit in the header of the database costs no block, nor the step with the lowest loss."""
 
 from contextlib import closing
 
 import pytest
 
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.node.compute.lowest import Lowest, read_lowest, recover_lowest, save_lowest
+from swarmgrad.node.events import EventLog
 from swarmgrad.node.storage.store import Store
 
 BLOCKS = [b"block %d" % number for number in range(40)]
@@ -26,3 +29,26 @@ def test_a_peer_keeps_its_blocks_and_can_add_to_them(database, offset, bit):
     with closing(Store(database.parent)) as store:
         store.append(len(BLOCKS) + 1, b"the next")
         assert store.records(1, 100) == [*BLOCKS, b"the next"]
+
+
+def test_a_rescue_keeps_the_record_of_the_lowest_loss(database):
+    with closing(Store(database.parent)) as store:
+        save_lowest(store, Lowest(7, 0.5))
+    database.write_bytes(b"R" + database.read_bytes()[1:])
+    with closing(Store(database.parent)) as store:
+        assert store.created and read_lowest(store) == (7, 0.5)
+
+
+def test_without_that_record_a_long_log_names_the_best_step_that_is_held(tmp_path):
+    with closing(EventLog(path := tmp_path / "events.jsonl", 400_000)) as log:
+        log.write("loss", {"step": 19_999, "loss": 1.5})
+        log.write("continued", {})
+        for step in range(20_000):
+            log.write("loss", {"step": step, "loss": 1.0 + abs(step - 777)})
+    with closing(Store(tmp_path)) as store:
+        for step in 776, 777, 19_998, 19_999:
+            store.write_pack("aggregate", step, [Blob.of(b"%d" % step)])
+        for since, best in (0, 777), (1000, 19_998):
+            save_lowest(store, Lowest())
+            recover_lowest(store, path, since)
+            assert read_lowest(store).step == best

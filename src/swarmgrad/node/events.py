@@ -42,6 +42,13 @@ def summary(path: Path) -> Path:
     return path.with_name("losses.jsonl")
 
 
+def lasting_events(path: Path) -> Iterator[Event]:
+    """The changes of run and the losses in the summary and both files, oldest first."""
+    for part in summary(path), older(path), path:
+        with suppress(OSError):
+            yield from parse_events(b"\n".join(_LASTING.findall(part.read_bytes())))
+
+
 def summarize(path: Path, dropped: bytes) -> None:
     """Add to the summary. Its losses are thinned evenly, so that it always spans the whole run."""
     target, draft = summary(path), summary(path).with_suffix(".draft")
@@ -59,11 +66,13 @@ def summarize(path: Path, dropped: bytes) -> None:
 
 
 def _thinned(events: list[Event], stride: int) -> Iterator[Event]:
-    last = None
+    """The lowest loss stays, since it names the step that pruning spares."""
+    losses = (event for event in events if isinstance(event.get("loss"), float))
+    last, lowest = None, min(losses, key=lambda event: event["loss"], default=None)
     for event in events:
         if event["event"] != "loss" or not isinstance(step := event.get("step"), int):
             yield event
-        elif step // stride != last:
+        elif step // stride != last or event is lowest:
             last = step // stride
             yield event
 

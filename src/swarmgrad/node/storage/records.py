@@ -26,6 +26,8 @@ RECENT = 1024
 
 CACHE = "state-"
 """A record whose name starts like this can be computed again, so its damage harms no other."""
+LOWEST_LOSS = "lowest loss"
+"""The name of a record that cannot be computed again. Unlike a vote, an old one is better than none."""
 
 _FIRST = f"{CACHE}first".encode()
 _BOUNDARY = struct.Struct("<QQ")
@@ -151,7 +153,7 @@ class Records:
         return self._read(scan)
 
     def salvage(self, damaged: Path) -> None:
-        """Take over the blocks and caches that can still be read in a database that was moved aside."""
+        """Take over all but the votes, as far as it can be read in a database that was moved aside."""
         with self._writing() as database:
             for table, row in _readable_rows(damaged):
                 database.execute(f"INSERT OR REPLACE INTO {table} VALUES (?, ?, ?)", row)
@@ -299,7 +301,7 @@ def cast_suspicion(path: Path) -> None:
 def _readable_rows(path: Path) -> Iterator[tuple[str, Any]]:
     """Each block is looked up by itself, since a damaged page would end a scan."""
 
-    def sound(query: str, *arguments: int) -> list[Any]:
+    def sound(query: str, *arguments: int | bytes) -> list[Any]:
         with suppress(sqlite3.DatabaseError, UnicodeDecodeError):
             return [row for row in database.execute(query, arguments) if _is_sound(*row)]
         return []
@@ -309,6 +311,8 @@ def _readable_rows(path: Path) -> Iterator[tuple[str, Any]]:
         closing(_connection(path, _untouching(path)[0])) as database,
     ):
         yield from (("named", row) for row in sound("SELECT * FROM named") if _is_cache(row[0]))
+        for row in sound("SELECT * FROM named WHERE name = ?", LOWEST_LOSS.encode()):
+            yield "named", row
         height = last = 0
         while height < _MAX_INTEGER // 4:
             # Pruning leaves long holes, and damage may hide where one ends.
