@@ -8,8 +8,8 @@ from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.storage import files
-from swarmgrad.node.storage.shelf import Shelf, is_right
-from swarmgrad.protocol.jobs import ListData, Shelve
+from swarmgrad.node.storage.shelf import Shelf, is_right, room_for
+from swarmgrad.protocol.jobs import LayOut, ListData, Shelve
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks import BatchData
 from swarmgrad.tasks.shards import write_data
@@ -135,3 +135,54 @@ def test_an_earlier_runs_shards_give_way_to_the_present_runs(source, tmp_path):
     for name in wanted:
         fetch(name, needed=False)
     assert wanted <= shelf.perform(ListData())
+
+
+def offer(shelf, source, names, **plan):
+    """As a loader does for a peer with room for all the data."""
+    spec, holder = source
+    for name in names:
+        blob = Blob(name, holder.serve(name).data)
+        shelf.perform(Shelve(blob, False, frozenset(), frozenset(spec.shard_names), task=spec, **plan))
+
+
+def batch_names(spec, numbers):
+    return [spec.dataset.batch(number.to_bytes(32)).name for number in numbers]
+
+
+def test_single_batches_cost_a_peer_with_room_for_all_the_data_no_shard(source, tmp_path):
+    spec, limit = source[0], room_for((tmp_path / "source").iterdir())
+    shelf, fetch, _ = volunteer(source, tmp_path / "mine", limit)
+    for name in batch_names(spec, [0, 20, 40]):
+        shelf.content(name)
+    shelf.starting = False
+    offer(shelf, source, 2 * spec.shard_names)
+    for name in batch_names(spec, range(100)):
+        fetch(name)
+    assert shelf.perform(ListData()) == set(spec.shard_names)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_what_a_machine_is_tested_on_outlives_new_data_and_nothing_else_does(source, tmp_path, restarts):
+    spec, tested = source[0], batch_names(source[0], [0, 1, 40])
+    limit = room_for((tmp_path / "source").iterdir()) + len(FILES) * 8192 + len(tested) * 4096
+    shelf, _, _ = volunteer(source, tmp_path / "mine", limit)
+    offer(shelf, source, spec.shard_names)
+    versions = [spec]
+    for number in 1, 2, 3:
+        (folder := tmp_path / str(number)).mkdir()
+        contents = [*(file + bytes([number]) for file in FILES), *map(BatchData, BATCHES[number:])]
+        shards, dataset = write_data(contents, folder)
+        versions.insert(0, new := TaskSpec("any", shards=shards, dataset=dataset))
+        shelf = volunteer(source, tmp_path / "mine", limit)[0] if restarts else shelf
+        shelf.share(versions, limit)
+        offer(shelf, holder := (new, Shelf(folder, shared=new)), new.shard_names * restarts)
+        assert all(map(shelf.serve, tested)) and all(map(shelf.content, tested))
+        shelf.starting = False
+        offer(shelf, holder, new.shard_names)
+        assert all(map(shelf.serve, [*tested, *spec.shards, *new.shard_names]))
+
+
+def test_batches_stay_in_memory_until_their_jobs_have_read_them(source, tmp_path):
+    shelf, names = volunteer(source, tmp_path / "mine")[0], batch_names(source[0], range(100))
+    offer(shelf, source, names, in_use=frozenset(names[:40]))
+    assert shelf.perform(LayOut(names, frozenset(names[:40]))) == names[40:]

@@ -153,6 +153,27 @@ def test_without_any_holder_the_run_waits_says_so_and_goes_on_when_one_returns(s
     assert not events(swarm, "banned") and not events(swarm, "suspended")
 
 
+def test_a_member_without_its_batch_computes_nothing_and_goes_on_applying_steps(streaming):
+    swarm = streaming([Profile() for _ in range(6)], 4000, 200)
+    assert reaches(swarm, 10)
+    host, dataset, blocked = swarm.hosts[1], swarm.run.task.dataset, []
+    gradient = host.engine.gradient
+
+    def watched(parameters, spec):
+        """A real task would wait for such a batch, and its peer's model with it."""
+        blocked.extend(seed for seed in spec.batch_seeds if not host.shelf.serve(dataset.batch(seed).name))
+        return gradient(parameters, spec)
+
+    arrived, host.engine.gradient = host.peer.fetcher.arrived, watched
+    host.peer.fetcher.arrived = lambda peer, blob: (
+        merkle.part_named(bytes(blob.data[:32])) or arrived(peer, blob)
+    )
+    for path in host.shelf._folder.iterdir():
+        path.write_bytes(path.read_bytes()[::-1])
+    assert reaches(swarm, 60) and not blocked
+    assert not [fields for number, fields in events(swarm, "computed") if number == 1 and fields["step"] > 15]
+
+
 def test_an_archive_that_nobody_was_told_of_is_found_and_replaces_the_source(streaming):
     swarm = streaming([Profile(dialable=number % 2 == 0) for number in range(20)], 8000, 100, mesh_peers=4)
     swarm.crash(archive := swarm.hosts[6])

@@ -31,6 +31,7 @@ _WAITS = {
     Wait.HEIR: "The run would pause without this peer, so it waits for others to get ready.",
     Wait.NEW_VOTERS: "Waiting until the remaining voters have made a block of their own.",
     Wait.REQUEST: "Waiting until nobody counts on this peer's request for a seat.",
+    Wait.DATA: "Staying until the others have copied the data that they have room for.",
     Wait.OWN_DISK: "Fetching the last steps, so that this folder can found a successor.",
 }
 

@@ -54,6 +54,10 @@ _SENTENCES = {
     "reached": "Others can reach this peer at {address}.",
     "leaving": "Leaving. Press Ctrl-C to stop at once.",
 }
+_SOURCE_GOES = (
+    "This peer is the source of the data, so keep its folder. Without it, training lasts only if the others "
+    "hold every shard: `swarmgrad status` shows how many each has."
+)
 _NEWS = {
     "joined": "{who} joined.",
     "left": "{who} left.",
@@ -142,6 +146,8 @@ class Narrator:
             return f"The run has ended. Serving the model until {until}."
         if name == "leaving" and ctx.membership.for_good:
             return "Waiting for a block that records the leave, which can take a step. Ctrl-C gives up."
+        if name == "departed" and run.is_source(ctx.options.identity.key) and run.task.disk_bytes:
+            return _SOURCE_GOES if event["step"] < run.steps else ""
         if name == "stopping":
             return explain_wait(event["wait"])
         if name == "stopped":

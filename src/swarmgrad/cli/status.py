@@ -86,6 +86,8 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
         yield "Step time", f"{duration(overview.step_seconds)}: {parts}"
     if overview.gradients is not None:
         yield "Gradients", f"{overview.gradients:.1f} used in the last step"
+    if overview.shards:
+        yield "Data", f"this peer holds {overview.shards_held:,} of {overview.shards:,} shards"
     radius, audits = overview.radius, overview.audits
     yield "Radius", f"{radius.now:.3g}, between {radius.floor:.3g} and {radius.cap:.3g}"
     yield (

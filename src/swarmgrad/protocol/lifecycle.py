@@ -25,7 +25,7 @@ class Course(Enum):
     LEAVING = auto()
     """I have given notice, and take part until the run can do without me."""
     RELEASED = auto()
-    """I pass my last block on."""
+    """I pass my last block on, and the data if I keep all of it."""
     CLOSING = auto()
     """I take no further block, and fetch the aggregates of those that I have."""
     SERVING = auto()
@@ -92,6 +92,8 @@ class Wait(Enum):
     NEW_VOTERS = auto()
     """They have not shown that they can go on from the block that seats them."""
     LAST_BLOCK = auto()
+    DATA = auto()
+    """Members are still copying shards from me, and I may be the only one who has them."""
     LAST_STEP = auto()
     OWN_DISK = auto()
     QUIET = auto()

@@ -200,6 +200,9 @@ class Overview(Struct, frozen=True, kw_only=True):
     radius: Radius
     audits: Audits
     resources: Resources | None
+    shards: int = 0
+    """Those of the present data."""
+    shards_held: int = 0
 
     rows: int
     columns: int

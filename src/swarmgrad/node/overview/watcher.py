@@ -204,6 +204,8 @@ class Watcher:
             radius=chain.radius(),
             audits=chain.audits(),
             resources=log.resources,
+            shards=len(shards := {name.hex() for name in view.run.task.shard_names}),
+            shards_held=len(shards.intersection(path.name for path in self._home.shards.glob("*"))),
             rows=view.grid.rows,
             columns=view.grid.columns,
             quorum=view.quorum,

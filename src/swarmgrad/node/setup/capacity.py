@@ -10,12 +10,14 @@ from pathlib import Path
 import psutil
 from msgspec.structs import replace
 
+from swarmgrad.crypto.merkle import MAX_OVERHEAD
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import leftovers
 from swarmgrad.node.events import ROTATE_BYTES
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import ledger_size, lines
 from swarmgrad.node.storage.mounts import IN_MEMORY, file_system
+from swarmgrad.node.storage.shelf import footprint
 from swarmgrad.node.storage.store import file_bytes
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import moment_bytes
@@ -24,6 +26,7 @@ from swarmgrad.protocol.rules.state.batches import hand_bytes
 from swarmgrad.protocol.rules.trials.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.run import MAX_SHARD_BYTES, Run
+from swarmgrad.tasks.founding.calibrate import CONTROL_BATCHES
 
 FOUNDING_BYTES = 20
 """For each float, as are the next seven. journal/memory.md has the measurements."""
@@ -150,7 +153,18 @@ def _earlier_data(run: Run) -> int:
     """The files of the first data, which tests a machine at each start, and of the last, for trials."""
     earlier = {old.task.shards: old for old in (run.founded, run.at(run.data_since))}.values()
     gone = ((old, set(old.task.shards).difference(run.task.shards)) for old in earlier)
-    return sum(min(_own_data(old), len(names) * MAX_SHARD_BYTES) for old, names in gone)
+    files = sum(min(_own_data(old), len(names) * MAX_SHARD_BYTES) for old, names in gone)
+    first = run.founded.task
+    if first.dataset and first.dataset != run.task.dataset:
+        return files + CONTROL_BATCHES * footprint(first.batch_bytes + MAX_OVERHEAD)
+    return files
+
+
+def _all_data(run: Run) -> int:
+    """Without a dataset, the test of a machine may read any file of the first data."""
+    first = run.founded.task
+    tested = 0 if first.dataset or first.has_data_of(run.task) else first.disk_bytes
+    return run.task.disk_bytes + run.task.folder_bytes + _earlier_data(run) + tested
 
 
 def _own_data(run: Run) -> int:
@@ -205,7 +219,7 @@ def with_disk_limit(settings: Settings, run: Run, limit: int | None = None, room
     ledger = min(max((limit - history - data) // 2, least), most)
     limit -= ledger
     share = max(data_wanted(run), min(limit // 2, limit - whole))
-    data = min(run.task.disk_bytes + run.task.folder_bytes + _earlier_data(run), limit - history, share)
+    data = min(_all_data(run), limit - history, share)
     return replace(settings, disk_bytes=limit - data, data_bytes=data, ledger_bytes=ledger)
 
 

@@ -3,10 +3,11 @@
 import os
 import threading
 from collections import OrderedDict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Future
 from contextlib import suppress
 from functools import cached_property
+from itertools import chain
 from pathlib import Path
 
 from swarmgrad.crypto import merkle
@@ -31,13 +32,13 @@ def is_right(name: bytes, data: Buffer) -> bool:
     return (part is not None and merkle.is_part(part, data)) or digest(data) == name
 
 
-def _footprint(size: int) -> int:
+def footprint(size: int) -> int:
     return -(-size // BLOCK_BYTES) * BLOCK_BYTES
 
 
 def room_for(files: Iterable[Path]) -> int:
     """The limit under which a shelf can keep all these files."""
-    return sum(_footprint(path.stat().st_size) for path in files)
+    return sum(footprint(path.stat().st_size) for path in files)
 
 
 class Shelf:
@@ -55,7 +56,7 @@ class Shelf:
         Other peers are served the data of `shared`, and nothing else that is in the folder.
         """
         self._shared: set[bytes] = set()
-        self._shard_levels = {0}
+        self._shard_levels: dict[bytes, int] = {}
         self._folder, self._request, self._limit = folder, request, limit
         self._lock = threading.RLock()
         self._recent: OrderedDict[bytes, Buffer] = OrderedDict()
@@ -63,6 +64,14 @@ class Shelf:
         self._awaited: dict[bytes, Future[Buffer]] = {}
         self._own: Collection[bytes] = ()
         self._spares: Collection[bytes] = ()
+        self._elsewhere: Collection[bytes] = ()
+        self._in_use: Collection[bytes] = ()
+        self._first = self._task = shared
+        """The run file's task, and that of the present data."""
+        self._for_tests = set(shared.shards if shared and (shared.dataset or shared.folder_bytes) else ())
+        """What each start tests the machine on, and each newcomer's. It outlives any change of the data."""
+        self.starting = request is not None
+        """Until the machine has been tested. Whatever the task reads meanwhile is for that."""
         self._basic: set[bytes] = set()
         """What the task read while it was being built, and will read again after a restart."""
         self._building = False
@@ -78,7 +87,7 @@ class Shelf:
         datasets = [spec.dataset for spec in specs if spec.dataset]
         with self._lock:
             self._shared = {each.root for each in datasets}.union(*(spec.shards for spec in specs))
-            self._shard_levels.update(each.shard_level for each in datasets)
+            self._shard_levels.update((each.root, each.shard_level) for each in datasets)
             self._limit = limit
             self.__dict__.pop("_levels", None)
 
@@ -107,22 +116,48 @@ class Shelf:
             for entry in os.scandir(self._folder):
                 with suppress(ValueError, OSError):
                     found.append((entry.stat().st_mtime, bytes.fromhex(entry.name), entry.stat().st_size))
-        return OrderedDict((name, _footprint(size)) for _, name, size in sorted(found))
+        return OrderedDict((name, footprint(size)) for _, name, size in sorted(found))
 
     @cached_property
     def _levels(self) -> set[int]:
         """Those of the tree at which I may hold parts."""
-        return {*self._shard_levels, *(part.level for part in map(merkle.part_named, self._files) if part)}
+        found = (part.level for part in map(merkle.part_named, self._files) if part)
+        return {*self._shard_levels.values(), *found}
+
+    @cached_property
+    def _present(self) -> frozenset[bytes]:
+        return frozenset(self._task.shard_names if self._task else ())
 
     @disk_errors()
     def perform(self, job: jobs.Job[object]) -> set[bytes] | list[bytes]:
+        if isinstance(job, jobs.LayOut):
+            self._in_use = job.in_use
+            return [name for name in job.names if not self._lay_out(name)]
+        assert isinstance(job, jobs.Shelve | jobs.ListData)
         with self._lock:
+            self._spares = job.spares
+            if job.task and job.task is not self._task:
+                self._task = job.task
+                self.__dict__.pop("_present", None)
             if isinstance(job, jobs.Shelve):
-                self._own, self._spares = job.own, job.spares
+                self._own, self._elsewhere, self._in_use = job.own, job.elsewhere, job.in_use
                 return self._put(job.blob.digest, job.blob.data, job.needed)
             self._files.update(self._listing())
-            self._make_room(0)
+            if job.trim:
+                self._make_room(0, chain(self._expendable(b""), self._last_resorts()))
             return set(self._files)
+
+    def _lay_out(self, name: bytes) -> bool:
+        if (data := self._find(name)) is not None:
+            self._remember(name, data)
+        return data is not None
+
+    def _remember(self, name: bytes, data: Buffer) -> None:
+        with self._lock:
+            self._recent[name] = data
+            excess = len(self._recent) - min(RECENT_BATCHES, RECENT_BYTES // len(data) + 1)
+            for used in [each for each in self._recent if each not in self._in_use][: max(excess, 0)]:
+                del self._recent[used]
 
     def serve(self, name: bytes) -> Blob | None:
         """For another peer. It never waits."""
@@ -137,6 +172,9 @@ class Shelf:
         """For the task: the very bytes that were checked. Blocks while they are fetched."""
         if self._building:
             self._basic.add(name)
+        if self.starting:
+            with self._lock:
+                self._for_tests.add(name)
         data = self._find(name)
         return bytes(self._await(name) if data is None else data)
 
@@ -145,7 +183,7 @@ class Shelf:
         data = self.content(name)
         with self._lock:
             self._fresh_loans.add(name)
-            if name in self._write(name, data):
+            if name in self._write(name, data, forced=True):
                 raise UserError("one shard of this run's data is over your disk limit: raise --disk-gb")
             now = self._stamp(name)
             self._spoilt |= self._loans.setdefault(name, now) != now
@@ -202,7 +240,7 @@ class Shelf:
         """An organizer may put lost files back while its peer runs."""
         if name not in self._files:
             with suppress(OSError):
-                self._files[name] = _footprint((self._folder / name.hex()).stat().st_size)
+                self._files[name] = footprint((self._folder / name.hex()).stat().st_size)
         return name in self._files
 
     def _note_use(self, name: bytes, *, sound: bool) -> None:
@@ -227,50 +265,116 @@ class Shelf:
         if name in self._awaited:
             self._awaited.pop(name).set_result(data)
         part = merkle.part_named(name)
-        if part and part.level == 0 and not (needed or name in self._own or name in self._spares):
-            self._recent[name] = data
-            if len(self._recent) > min(RECENT_BATCHES, RECENT_BYTES // len(data) + 1):
-                self._recent.popitem(last=False)
-            return [name]
-        return self._write(name, data)
+        if part and part.level == 0:
+            self._remember(name, data)
+            if not (needed or name in self._own or name in self._spares):
+                return [name]
+        return self._write(name, data, forced=name in self._for_tests and self._is_earlier(name))
 
     @disk_errors()
-    def _write(self, name: bytes, data: Buffer) -> list[bytes]:
-        """A power cut must not leave a name without its bytes, or I would claim data that I lack."""
-        size, path = _footprint(len(data)), self._folder / name.hex()
+    def _write(self, name: bytes, data: Buffer, *, forced: bool) -> list[bytes]:
+        """`forced` is for a file without which I cannot take part."""
+        size = footprint(len(data))
         if self._has(name) and self._load(name) is not None:
             return []
         if self._limit is not None and size > self._limit:
             return [name]
-        self._files.pop(name, None)
-        dropped = self._make_room(size)
+        if self._files.pop(name, None) is not None:
+            (self._folder / name.hex()).unlink(missing_ok=True)  # A damaged copy, whose room is needed.
+        if merkle.part_named(name) and not forced:
+            size += self._set_aside()
+        dropped = self._make_room(size, chain(self._expendable(name), self._last_resorts() if forced else ()))
+        if self._excess(size) > 0:
+            return [*dropped, name]
+        self._store(name, data)
+        return dropped
+
+    def _store(self, name: bytes, data: Buffer) -> None:
+        """A power cut must not leave a name without its bytes, or I would claim data that I lack."""
         self._folder.mkdir(parents=True, exist_ok=True)
-        path.unlink(missing_ok=True)  # A damaged copy, whose room is needed.
-        write_whole(path, data, self._folder / DRAFT)
-        self._files[name] = size
+        write_whole(self._folder / name.hex(), data, self._folder / DRAFT)
+        self._files[name] = footprint(len(data))
         if part := merkle.part_named(name):
             self._levels.add(part.level)
-        return dropped
 
-    def _make_room(self, size: int) -> list[bytes]:
+    def _set_aside(self) -> int:
+        """For the files that every peer keeps, as far as they have yet to come."""
+        if self._task is None:
+            return 0
+        return max(0, self._task.plain_bytes - sum(self._files.get(name, 0) for name in {*self._task.shards}))
+
+    def _excess(self, size: int) -> int:
+        return 0 if self._limit is None else sum(self._files.values()) + size - self._limit
+
+    def _make_room(self, size: int, groups: Iterator[list[bytes]]) -> list[bytes]:
         dropped: list[bytes] = []
-        excess = 0 if self._limit is None else sum(self._files.values()) + size - self._limit
-        for name in sorted(self._files, key=self._worth) if excess > 0 else ():
-            # Used shards go several at a time, which spares a large shelf this sorting at each write.
-            if excess <= 0 and (any(self._worth(name)) or len(dropped) > len(self._files) // 16):
-                break
-            if name in self._loans:
-                self._spoilt |= self._load(name) is None
-                del self._loans[name]
-            (self._folder / name.hex()).unlink(missing_ok=True)
-            dropped.append(name)
-            excess -= self._files.pop(name)
+        excess = self._excess(size)
+        while excess > 0 and (group := next(groups, None)):
+            for name in filter(self._files.__contains__, group):
+                excess -= self._drop(name)
+                dropped.append(name)
         return dropped
 
-    def _worth(self, name: bytes) -> tuple[bool, ...]:
-        """Another run's files go first, then used shards, and last what the task needs to start."""
-        if self._shared and not self._is_shared(name):
-            return ()
+    def _drop(self, name: bytes) -> int:
+        """Returns the room that is gained. The batches for tests stay, as files of their own."""
+        if name in self._loans:
+            self._spoilt |= self._load(name) is None
+            del self._loans[name]
+        kept, whole = 0, merkle.part_named(name)
+        for part in filter(None, map(merkle.part_named, self._for_tests.difference(self._files))):
+            within = whole and part.within(whole.level) == whole
+            if whole and within and (batch := merkle.extract(part, whole, self._bytes_of(name) or b"")):
+                self._store(part.name, batch)
+                kept += self._files[part.name]
+        (self._folder / name.hex()).unlink(missing_ok=True)
+        return self._files.pop(name) - kept
+
+    def _shard_of(self, name: bytes) -> bytes:
         part = merkle.part_named(name)
-        basic = name in self._basic or part is None or part.level == 0
-        return name in self._fresh_loans, name in self._basic, basic, name in self._own, name in self._spares
+        return part.within(self._shard_levels.get(part.root, 0)).name if part and not part.level else name
+
+    def _is_earlier(self, name: bytes) -> bool:
+        return self._shard_of(name) not in self._present
+
+    def _is_vital(self, name: bytes) -> bool:
+        """The task has it open, or needs it at each start. Before the test, I cannot tell which that is."""
+        if name in self._fresh_loans or name in self._basic:
+            return True
+        part, first = merkle.part_named(name), self._first
+        if name in self._present:
+            common = self._task is not None and self._task.dataset is not None
+            return name in self._for_tests if part else common
+        if self.starting and first:
+            return part.root == (first.dataset and first.dataset.root) if part else name in first.shards
+        return name in self._for_tests
+
+    def _expendable(self, newcomer: bytes) -> Iterator[list[bytes]]:
+        """What may make way for a new file, in groups. None can be the last copy of a shard in use."""
+        others = [name for name in self._files if name not in self._present]
+        earlier = [name for name in others if self._is_earlier(name) and not self._is_vital(name)]
+        # Another run's files go first. A trial may yet need the held-out files of the last data.
+        files = {name: None for name in earlier if self._is_shared(name) and not merkle.part_named(name)}
+        bulk = sorted((name for name in earlier if name not in files), key=self._is_shared)
+        several = len(bulk) // 16 + 1  # That spares a large shelf this search at each write.
+        yield from (bulk[at : at + several] for at in range(0, len(bulk), several))
+        yield from ([name] for name in files)
+        copies = [name for name in self._files if name in self._elsewhere and name not in self._spares]
+        yield from ([name] for name in copies if name not in self._own and not self._is_vital(name))
+        if newcomer in self._spares or newcomer not in self._own:
+            yield from ([name] for name in copies if not self._is_vital(name))
+        if newcomer in self._spares or not merkle.part_named(newcomer):
+            singles = {name: shard for name in others if (shard := self._shard_of(name)) in self._present}
+            yield from (
+                [name] for name, shard in singles.items() if shard == newcomer or shard in self._files
+            )
+            yield from ([name] for name in singles if not self._is_vital(name))
+
+    def _last_resorts(self) -> Iterator[list[bytes]]:
+        """The limit holds in any case. Of equals the newest goes first, as somebody else had it lately."""
+
+        def worth(name: bytes) -> tuple[bool, ...]:
+            return name in self._fresh_loans, name in self._basic, self._is_vital(name), name in self._spares
+
+        newest_first = dict.fromkeys([*reversed(self._listing()), *self._files])
+        yield from ([name] for name in sorted(newest_first, key=worth))
+        yield from ([name] for name in list(self._files))

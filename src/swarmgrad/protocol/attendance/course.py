@@ -106,7 +106,9 @@ class Attendance:
             self.turn(Turn.DONE)
         elif ctx.now >= self._since + LEAVE_SECONDS + (course is Course.LEAVING) * self.leaver.extra_seconds:
             self.turn(Turn.OVERDUE)
-        elif ctx.now >= self._since + NOTICEABLE_SECONDS and self.wait not in self._told:
+        elif self.wait not in self._told and (
+            self.wait is Wait.DATA or ctx.now >= self._since + NOTICEABLE_SECONDS
+        ):
             self._told.add(self.wait)
             ctx.note("stopping", wait=self.wait.name.lower())
 
@@ -124,7 +126,18 @@ class Attendance:
         """The block that released me may have come from me."""
         behind = self.bearings.neighbours_lacking(height=self._height)
         self.bearings.greet(behind)
+        if self._hands_over_data():
+            self._since = max(self._since, self.bearings.server.shard_asked_at)
+            return Wait.DATA
         return Wait.LAST_BLOCK if behind and self._ctx.now < self._since + QUIET_SECONDS else None
+
+    def _hands_over_data(self) -> bool:
+        """A source or an archive does, unless its owner's limits call for a break."""
+        ctx, server = self._ctx, self.bearings.server
+        if ctx.options.data_bytes is not None or self._reason or self.bearings.finished:
+            return False
+        sending = not self.bearings.host.sending_to.isdisjoint(server.heirs)
+        return sending or ctx.now < server.shard_asked_at + QUIET_SECONDS
 
     def _closing(self) -> Wait | None:
         """A folder that lacks a step of its ledger can found no successor."""

@@ -7,6 +7,7 @@ or goes moves only its own share.
 
 from bisect import bisect_left
 from functools import lru_cache
+from itertools import takewhile
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
@@ -30,10 +31,9 @@ class Ring:
         self._places, self._peers = [place for place, _ in placed], [peer for _, peer in placed]
         self._members = members
 
-    @property
-    def share(self) -> float:
-        """How much of the data a keeper has, on average."""
-        return KEEPERS / max(len(self._members), KEEPERS)
+    def copies(self, room: float) -> float:
+        """How many copies of the data its members can hold, if each has room for this share of it."""
+        return room * len(self._members)
 
     def keepers(self, shard: int, shards: int) -> list[PeerId]:
         at, found = bisect_left(self._places, shard / shards), dict[PeerId, None]()
@@ -41,6 +41,10 @@ class Ring:
             found[self._peers[at % len(self._peers)]] = None
             at += 1
         return list(found)
+
+    def before(self, peer: PeerId, shard: int, shards: int) -> list[PeerId]:
+        """The keepers of a shard that come before this peer."""
+        return list(takewhile(lambda keeper: keeper != peer, self.keepers(shard, shards)))
 
     def kept_by(self, peer: PeerId, shards: int) -> list[int]:
         if peer not in self._members:
@@ -62,5 +66,7 @@ _ring = lru_cache(maxsize=4)(Ring)
 
 
 def ring(view: View) -> Ring:
-    members, sources = view.state.membership.members, view.run.rules.sources
-    return _ring(frozenset(p for p in view.grid.voters if members[p].address and p not in sources))
+    """A member that has gone may keep its vote for long, but its share passes on at once."""
+    roll = view.state.membership
+    present = view.grid.voters.difference(roll.away, view.run.rules.sources)
+    return _ring(frozenset(peer for peer in present if roll.members[peer].address))

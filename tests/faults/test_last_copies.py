@@ -1,0 +1,151 @@
+"""Volunteers never delete the swarm's last copy of a shard, and make new copies as keepers go."""
+
+import random
+from collections import Counter
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.lab.simulator.fakes import MemoryStore
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.types.run import Rules
+from swarmgrad.tasks.shards import BatchData, write_data
+
+SHARDS, BATCH_BYTES, SHARD_BYTES, HELD_OUT_BYTES = 30, 2048, 36_864, 4096
+
+
+class Swarm(Simulation):
+    """Host 0 is the source. Each of the others has room for a share of the data."""
+
+    def __init__(self, folder, shares, behind_nat=()):
+        (folder / "data").write_bytes(random.Random(0).randbytes(BATCH_BYTES * (16 * SHARDS + 1)))
+        profiles = [Profile(0.5)] + [
+            Profile(
+                0.5,
+                data_bytes=HELD_OUT_BYTES + SHARD_BYTES * round(share * SHARDS),
+                dialable=number not in behind_nat,
+            )
+            for number, share in enumerate(shares, 1)
+        ]
+        rules = Rules(shuffle_batches=4, absence_blocks=16, hostile_percent=0)
+        super().__init__(
+            profiles, steps=10_000, rules=rules, task="records:make", options={}, data=[folder / "data"]
+        )
+        self.names = {self.run.task.dataset.shard(number).name.hex() for number in range(SHARDS)}
+        self.deleted, self.lost = [], []
+
+    @property
+    def up(self):
+        return [host for host in self.hosts if host.peer]
+
+    def folder_of(self, host):
+        return self.shards if host.profile.data_bytes is None else self.shards.with_name(str(host.number))
+
+    def copies(self):
+        held = Counter(path.name for host in self.up for path in self.folder_of(host).glob("*"))
+        return {name: held[name] for name in self.names}
+
+    def wait(self, seconds):
+        self.run_until(lambda: False, seconds)
+
+    def leave(self, host):
+        self.feed(host, fx.Leave())
+        assert self.run_until(lambda: host.peer is None, 300)
+
+    def trains(self, steps):
+        goal = max(map(self.step_of, self.up)) + steps
+        return self.run_until(lambda: min(map(self.step_of, self.up)) >= goal, 60 + 5 * steps)
+
+
+@pytest.fixture
+def start(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
+    unlink = Path.unlink
+
+    def begin(*given):
+        swarm = Swarm(tmp_path, *given)
+
+        def watched(path, missing_ok=False):
+            if path.name in swarm.names and path.exists():
+                swarm.deleted.append(path)
+                swarm.lost += [path] * (swarm.copies()[path.name] == 1)
+            unlink(path, missing_ok)
+
+        monkeypatch.setattr(Path, "unlink", watched)
+        return swarm
+
+    return begin
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_no_history_makes_a_peer_delete_the_last_copy(start, seed):
+    chance = random.Random(seed)
+    count, most = chance.randint(4, 7), chance.choice([0.3, 0.6, 1.0])
+    shares = [chance.uniform(most / 2, most) for _ in range(count)]
+    swarm = start(shares, chance.sample(range(3, count + 1), chance.randint(0, 2)))
+    source = swarm.hosts[0]
+    assert swarm.trains(20)
+    for turn in range(8):
+        host = source if turn % 4 == 0 else chance.choice(swarm.hosts[1:])
+        if host.peer is None:
+            if host is source and seed % 2:
+                source.profile = replace(source.profile, data_bytes=1 << 30)  # It has lost its data.
+            swarm.start(host)
+        elif len(swarm.up) > 3:
+            chance.choice([swarm.leave, swarm.leave, swarm.crash])(host)
+        else:
+            swarm.crash(host)
+            swarm.start(host)
+        swarm.wait(chance.uniform(5, 40))
+    assert not swarm.lost
+    for host in swarm.hosts[1:]:
+        sizes = (path.stat().st_size for path in swarm.folder_of(host).iterdir())
+        assert sum(sizes) <= host.profile.data_bytes
+
+
+def test_the_data_outlives_its_keepers_one_by_one_while_the_others_have_room(start):
+    swarm = start([0.5] * 9)
+    assert swarm.trains(40)
+    for host in swarm.hosts[:7]:
+        swarm.leave(host)
+        assert swarm.trains(25)
+        assert min(swarm.copies().values()) >= (2 if len(swarm.up) > 6 else 1)
+    assert swarm.trains(16 * SHARDS // 3) and swarm.deleted and not swarm.lost
+
+
+def test_a_peer_that_has_lost_its_ledger_deletes_no_data_until_it_knows_which_is_in_use(start):
+    """Files that its run file does not name may have come with an amendment."""
+    swarm = start([0.2] * 4)
+    assert swarm.trains(5)
+    swarm.crash(host := swarm.hosts[1])
+    for path in (folder := swarm.folder_of(host)).iterdir():
+        path.unlink()
+    write_data((BatchData(bytes([number]) * BATCH_BYTES) for number in range(160)), folder)
+    unknown, host.store = list(folder.iterdir()), MemoryStore(created=True)
+    swarm.start(host)
+    assert swarm.run_until(lambda: not all(map(Path.exists, unknown)), 120)
+    assert host.peer.ctx.life.resumed
+
+
+def test_a_full_disk_makes_room_for_its_hand_again_after_a_restart(start):
+    swarm = start([0.15] * 3)
+    assert swarm.trains(60)
+    swarm.crash(host := swarm.hosts[1])
+    swarm.start(host)
+    before = {path for path in swarm.folder_of(host).iterdir() if path.name in swarm.names}
+    assert swarm.trains(60)
+    assert before.intersection(swarm.deleted[-20:]) and not all(path.exists() for path in before)
+
+
+def test_a_source_that_leaves_first_hands_its_data_to_an_archive(start):
+    swarm = start([0.1] * 3)
+    source = swarm.hosts[0]
+    source.profile.upload_bytes_per_second = 100_000
+    assert swarm.trains(3)
+    archive = swarm.join(Profile(0.5, data_bytes=1 << 30))
+    assert swarm.run_until(lambda: len(list(swarm.folder_of(archive).glob("*"))) > 2, 60)
+    assert min(swarm.copies().values()) == 1
+    swarm.leave(source)
+    assert swarm.names <= {path.name for path in swarm.folder_of(archive).iterdir()}
