@@ -320,11 +320,11 @@ def test_withdrawn_invitations_do_not_count_again_once_others_are_issued():
     swarm = training(3)
     view = swarm.checker.view
     state, organizer = view.state.draft(), swarm.hosts[0].peer.ctx
-    state.membership.issued_invitations = state.membership.unused_invitations = (
-        state.membership.counted_invitations
-    ) = 4
+    state.membership.issued_invitations = state.membership.unused_invitations = 4
+    roll.take_census(state, 7)
     assert roll.hostile(view.run.rules, state) == 1
     keys = tuple(bytes([number]) * 32 for number in range(4))
     for news in Invitations(view.height, 4, keys), Invitations(view.height, 8, ()):
         admission.declare(view, state, organizer.sign(news), news)
+        roll.enrol(view.run.rules, state)
     assert state.membership.unused_invitations == 4 and roll.hostile(view.run.rules, state) == 0

@@ -255,17 +255,17 @@ def test_unused_invitations_do_not_let_leavers_take_the_quorum_with_them():
     for _ in range(6):
         swarm.join(Profile())
     assert swarm.run_until(lambda: len(swarm.checker.view.grid.voters) == 7, 120)
-    for host in swarm.hosts[5:]:
-        swarm.leave([host], 30, for_good=True)
-    last = swarm.hosts[4]
+    swarm.leave(swarm.hosts[6:], 30, for_good=True)
+    last = swarm.hosts[5]
     swarm.feed(last, fx.Leave(for_good=True))
     swarm.wait(15)
-    assert roll.size(swarm.checker.view.state) == 5 and not swarm.noted("departed", last)
+    assert roll.size(swarm.checker.view.state) == 6 and not swarm.noted("departed", last)
     assert last.stop.wait is Wait.INVITATIONS
     swarm.start(last)
     swarm.advance(3)
     swarm.feed(swarm.hosts[0], fx.Issued(9, frozenset(bytes([n]) * 32 for n in range(3))))
-    swarm.leave([last], 30, for_good=True)
+    for host in last, swarm.hosts[4]:
+        swarm.leave([host], 30, for_good=True)
     swarm.advance(3)
     assert roll.size(swarm.checker.view.state) == 4
 

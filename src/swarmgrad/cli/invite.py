@@ -2,7 +2,6 @@
 
 import re
 import sys
-import time
 from argparse import ArgumentParser, Namespace
 from collections.abc import Sequence
 from contextlib import closing
@@ -21,7 +20,6 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.setup import invitations, register
 from swarmgrad.node.setup.invitations import Invite, Secret, SignUpKey, new_secret, read_invite
 from swarmgrad.node.succession.checks import continues
-from swarmgrad.protocol.rules.parts.grid import fewest_voters, most_hostile
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.signup import blank_invite
@@ -29,8 +27,6 @@ from swarmgrad.terminal import say
 
 PER_DAY = 20
 ID_DIGITS = 12
-PER_SECOND = 1 << 15
-"""More invitations than anybody issues in a second."""
 
 
 def configure(parser: ArgumentParser) -> None:
@@ -158,7 +154,7 @@ def _issue(home: Home, view: View, count: int) -> list[Secret]:
     secrets, record = register.issue(home, view, count), register.read_register(home)
     members = view.joined
     planned = max(members + len(register.unused(view, record)), roll.planned_size(state))
-    if (needed := fewest_voters(most_hostile(planned, rules.hostile_percent))) > members + 1:
+    if (needed := roll.floor_of(rules, planned)) > members + 1:
         say(
             f"With {planned:,} members planned, newcomers get their votes once there are {needed:,}.",
             sys.stderr,
@@ -173,42 +169,35 @@ def _withdraw(home: Home, words: Sequence[str] | None) -> None:
         raise UserError("only the run's organizer can withdraw an invitation")
     with register.editing(home) as record:
         if words:
-            key, counted = _named(home, view, record, words)
-            (record.withdrawn if counted else record.revoked).add(key)
+            register.withdraw(view, record, *_named(home, view, record, words))
             what = "1"
         else:
             standing = ", every sign-up key and watchers' line" * bool(record.standing - record.revoked)
             what = (
                 f"{len(register.unused(view, record))}{standing}, and any that this folder has no record of"
             )
-            record.withdrawn |= register.unused(view, record)
-            known = max(record.issued, view.state.membership.issued_invitations)
-            record.issued = record.void_below = _beyond(known)
+            register.withdraw_all(view, record)
     say(f"Withdrew {what}. That holds from the next block in which your peer takes part.")
 
 
-def _named(home: Home, view: View, record: register.Register, words: Sequence[str]) -> tuple[bytes, bool]:
-    """The key that is to be withdrawn, and whether the ledger expects a member for it."""
+def _named(
+    home: Home, view: View, record: register.Register, words: Sequence[str]
+) -> tuple[bytes, int | None]:
+    """The key that is to be withdrawn, and its number if the ledger expects a member for it."""
     text = " ".join(words).lower()
     if re.fullmatch(f"[0-9a-f]{{{ID_DIGITS},64}}", text):
         for key in record.standing.union(view.state.membership.delegates):
             if key.hex().startswith(text):
-                return key, False
+                return key, None
         raise UserError(
             f"{home.path} knows no key with that id: give the key itself, or use --withdraw-unused"
         )
     if invitations.SIGN_UP_PREFIX in text:
         made = invitations.read_sign_up_key(text)
         _read(home, view, [str(made.blank)])
-        return made.delegation.key, False
+        return made.delegation.key, None
     if (secret := (invite := _read(home, view, words)).secret) is None:
         raise UserError("an open run's string holds no pass, so there is nothing to withdraw")
     if (key := Identity(secret.seed).key) in view.state.membership.invitations and not secret.watching:
         raise UserError("that invitation has been used, and the organizer cannot remove a member")
-    return key, not (secret.watching or secret.delegation or _is_inherited(view, invite))
-
-
-def _beyond(known: int) -> int:
-    """A number above every invitation's. Only the clock outlasts a restore to before a withdrawal."""
-    seconds = min(time.time(), 1 << 32)  # A wrong clock must not use up the ledger's numbers.
-    return max(known + PER_SECOND, int(seconds * PER_SECOND))
+    return key, None if secret.watching or secret.delegation or _is_inherited(view, invite) else secret.issued

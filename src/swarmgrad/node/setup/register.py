@@ -1,6 +1,7 @@
 """The organizer's record of its invitations. `invite` writes it, and its peer tells the ledger."""
 
 import fcntl
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -14,13 +15,16 @@ from swarmgrad.node.setup.invitations import Secret, new_secret
 from swarmgrad.node.storage.files import write_durably
 from swarmgrad.node.storage.mounts import require_local
 from swarmgrad.protocol.effects import Issued
+from swarmgrad.protocol.rules.membership import admission
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Digest
 
 FILE = "invitations.json"
+PER_SECOND = 1 << 15
+"""More invitations than anybody issues in a second."""
 
 
-class Register(Struct, forbid_unknown_fields=True):
+class Register(Struct, forbid_unknown_fields=True, omit_defaults=True):
     """It holds only the invitations' public keys, so it admits nobody."""
 
     issued: int = 0
@@ -32,10 +36,17 @@ class Register(Struct, forbid_unknown_fields=True):
     """Sign-up keys and watchers' passes."""
     revoked: set[Digest] = set()
     """Withdrawn keys that `issued` does not count."""
+    numbers: dict[Digest, int] = {}
+    """Of the withdrawn. It is kept from revision 2 on, when no peer of an earlier release reads this file."""
 
     @property
     def summary(self) -> Issued:
-        return Issued(self.issued, frozenset(self.withdrawn), self.void_below, frozenset(self.revoked))
+        withdrawn, revoked = frozenset(self.withdrawn), frozenset(self.revoked)
+        return Issued(self.issued, withdrawn, self.void_below, revoked, tuple(self.numbers.items()))
+
+    def forget_invitations(self) -> None:
+        """Once their numbers void them all."""
+        self.keys, self.withdrawn, self.numbers = set(), set(), {}
 
 
 def read_register(home: Home) -> Register:
@@ -68,7 +79,38 @@ def editing(home: Home) -> Iterator[Register]:
 
 
 def unused(view: View, record: Register) -> set[bytes]:
+    if record.issued <= _last_void(view, record):
+        return set()
     return record.keys - record.withdrawn - view.state.membership.invitations
+
+
+def _last_void(view: View, record: Register) -> int:
+    """No invitation up to this number admits anybody."""
+    expired = admission.last_expired(view.run, view.state) if view.state.follows(2) else 0
+    return max(record.void_below, view.state.membership.void_below, expired)
+
+
+def withdraw(view: View, record: Register, key: bytes, number: int | None) -> None:
+    """It has a `number` if the ledger expects a member for it."""
+    membership = view.state.membership
+    if number is None:
+        record.revoked.add(key)
+    elif number > _last_void(view, record):
+        record.withdrawn.add(key)
+        record.issued = max(record.issued, number)
+        if view.state.follows(2):
+            record.numbers[key] = number
+    unlisted = (record.withdrawn - membership.invitations | record.revoked) - membership.withdrawn
+    if key in unlisted and len(unlisted) > admission.room_for_withdrawals(view.run, view.state):
+        raise UserError("the ledger has no room for more withdrawn keys: use --withdraw-unused instead")
+
+
+def withdraw_all(view: View, record: Register) -> None:
+    """By a number above every invitation's. Only the clock outlasts a restore to before a withdrawal."""
+    known = max(record.issued, view.state.membership.issued_invitations)
+    seconds = min(time.time(), 1 << 32)  # A wrong clock must not use up the ledger's numbers.
+    record.issued = record.void_below = max(known + PER_SECOND, int(seconds * PER_SECOND))
+    record.forget_invitations()
 
 
 def check_room(view: View, record: Register, count: int) -> int:
@@ -82,24 +124,30 @@ def check_room(view: View, record: Register, count: int) -> int:
     return room
 
 
+def number(view: View, record: Register, count: int) -> int:
+    """For so many more invitations. It is the count so far, from which the ledger knows the unused."""
+    state, membership = view.state, view.state.membership
+    if record.void_below > membership.void_below:
+        raise UserError("the ledger does not have your withdrawal yet: let your peer take part, and retry")
+    if record.issued <= _last_void(view, record):
+        record.forget_invitations()
+    check_room(view, record, count)
+    known = membership.issued_invitations
+    if not state.follows(2):
+        if admission.last_expired(view.run, state) >= max(1, record.issued):
+            # Revision 1 forgets that they have expired as soon as it counts others, so they count again.
+            count += len(record.keys - membership.invitations - membership.withdrawn)
+        elif known == view.run.rules.planned_peers - len(view.run.founders):
+            # And it takes the planned peers for invitations.
+            signed_up = sum(allowance.used for allowance in membership.delegates.values())
+            known = len((membership.invitations | membership.withdrawn) - record.revoked) - signed_up
+    record.issued = max(record.issued, known, membership.void_below) + count
+    return record.issued
+
+
 def issue(home: Home, view: View, count: int) -> list[Secret]:
-    """Each bears the count so far, from which the ledger knows how many are unused."""
-    state = view.state
-    signed_up = sum(allowance.used for allowance in state.membership.delegates.values())
     with editing(home) as record:
-        if record.void_below > state.membership.void_below:
-            raise UserError(
-                "the ledger does not have your withdrawal yet: let your peer take part, and retry"
-            )
-        check_room(view, record, count)
-        record.issued = (
-            max(
-                record.issued,
-                len((state.membership.invitations | state.membership.withdrawn) - record.revoked) - signed_up,
-                state.membership.void_below,
-            )
-            + count
-        )
-        secrets = [new_secret(home.identity(), view.domain.run_id, record.issued) for _ in range(count)]
+        issued = number(view, record, count)
+        secrets = [new_secret(home.identity(), view.domain.run_id, issued) for _ in range(count)]
         record.keys.update(Identity(secret.seed).key for secret in secrets)
     return secrets

@@ -9,7 +9,7 @@ from swarmgrad.protocol.attendance.bearings import Bearings
 from swarmgrad.protocol.attendance.leaving import Leaver
 from swarmgrad.protocol.context import NOBODY
 from swarmgrad.protocol.lifecycle import Wait
-from swarmgrad.protocol.rules.membership import membership
+from swarmgrad.protocol.rules.membership import census, membership
 from swarmgrad.protocol.rules.state import roll
 
 MOST_WITNESSES = 7
@@ -72,7 +72,7 @@ class Resignation:
     def _wait_by_the_ledger(self) -> Wait | None:
         ctx, rules, state = self._ctx, self._ctx.view.run.rules, self._ctx.view.state
         if ctx.me != NOBODY and not roll.has_left(state, ctx.me):
-            return Wait.INVITATIONS if roll.is_indispensable(rules, state, ctx.me) else Wait.NOTICE
+            return Wait.INVITATIONS if census.must_stay(rules, state, ctx.me) else Wait.NOTICE
         if self._request_is_pending():
             ctx.membership.insisting = True
             return Wait.REQUEST

@@ -9,6 +9,7 @@ gradient, a batch or the optimizer's step: those go by `Run.revision`, at which 
 from collections import Counter
 from collections.abc import Callable
 
+from swarmgrad.protocol.rules.membership import census
 from swarmgrad.protocol.rules.state.state import Knowledge, Revision, State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Signed, require
@@ -21,6 +22,7 @@ KNOWN = 2
 
 def _to_revision_2(run: Run, state: State) -> None:
     """Gives the state's new fields their first values."""
+    census.begin(run, state)
 
 
 UPGRADES: dict[int, Callable[[Run, State], None]] = {2: _to_revision_2}

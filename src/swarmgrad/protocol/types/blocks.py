@@ -23,7 +23,8 @@ MAX_AUTHORS = 1 << 13
 MAX_BLOCK_BYTES = 1 << 20
 DIGEST_BYTES = 32
 
-Count = Annotated[int, Meta(ge=0, le=1 << 48)]
+MAX_COUNT = 1 << 48
+Count = Annotated[int, Meta(ge=0, le=MAX_COUNT)]
 Length = Annotated[float, Meta(ge=0, le=1e300)]
 Lengths = Annotated[bytes, Meta(max_length=8 * MAX_COLUMNS)]
 """Packed by `radius.pack_lengths`."""

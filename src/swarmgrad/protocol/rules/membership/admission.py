@@ -1,12 +1,14 @@
 """Ledger rules for getting in: applications, and the organizer's word on its invitations."""
 
+from msgspec import UNSET
+
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import Allowance, LedgerEvent, State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Application, Delegation, Invitation, Signed, require
-from swarmgrad.protocol.types.run import Passes, PeerId
+from swarmgrad.protocol.types.run import Passes, PeerId, Run
 from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.protocol.types.statements import Invitations
 
@@ -65,6 +67,8 @@ def admit(view: View, state: State, application: Application) -> list[LedgerEven
         state.membership.probation[peer] = membership.PROBATION_BATCHES
     state.membership.members.append(member)
     state.membership.seen.append(state.height)
+    if state.membership.voted is not UNSET:
+        state.membership.voted.append(0)
     return [LedgerEvent("joined", peer)]
 
 
@@ -93,6 +97,23 @@ def _is_withdrawn(view: View, state: State, granted: Invitation | Delegation, ea
     if granted.key in membership.withdrawn or granted.issued < (earlier or membership).void_below:
         return True
     return bool(earlier and (membership.void_below or any(granted.key in p.spent for p in view.run.passes)))
+
+
+def last_expired(run: Run, state: State, earlier: Passes | None = None) -> int:
+    """The organizer's invitations up to this number have expired."""
+    numbers, place = roll.expired_numbers(run, state), 1 + run.passes.index(earlier) if earlier else 0
+    return numbers[place] if place < len(numbers) else 0
+
+
+def check_unexpired(view: View, state: State, invitation: Invitation) -> None:
+    """Only what the roll has counted can expire, and so no sign-up key or watcher's pass."""
+    if not (invitation.delegation or invitation.watching):
+        last = last_expired(view.run, state, _earlier_run(view, invitation))
+        require(not 0 < invitation.issued <= last, "this invitation has expired")
+
+
+def room_for_withdrawals(run: Run, state: State) -> int:
+    return run.rules.max_invitations + SPARE_WITHDRAWALS - len(state.membership.withdrawn)
 
 
 def _uses_left(view: View, state: State, delegation: Delegation) -> int:
@@ -135,6 +156,8 @@ def _check_invitation(view: View, state: State, invitation: Invitation, message:
         and verifier.verify(invitation.key, message, invitation.use),
         "this invitation is not valid",
     )
+    if state.follows(2):
+        check_unexpired(view, state, invitation)
 
 
 def _count_issued(view: View, state: State, issued: int) -> None:
@@ -152,7 +175,11 @@ def _count_inherited(view: View, state: State, earlier: Passes, issued: int) -> 
 
 def _expect(view: View, state: State, more: int) -> None:
     membership, room = state.membership, view.run.invitations - len(state.membership.invitations)
-    membership.unused_invitations = min(room, membership.unused_invitations + more)
+    membership.unused_invitations += more
+    if not state.follows(
+        2
+    ):  # Later, the cap applies as the count is read, so that withdrawals cut no others.
+        membership.unused_invitations = min(room, membership.unused_invitations)
     membership.invited_at = state.clock
 
 
@@ -169,13 +196,12 @@ def declare(view: View, state: State, signed: Signed, invitations: Invitations) 
     revoked = set(invitations.revoked) - state.membership.withdrawn
     news = withdrawn or revoked or voids or invitations.issued > state.membership.issued_invitations
     require(news, "nothing new about invitations")
-    room = view.run.rules.max_invitations + SPARE_WITHDRAWALS - len(state.membership.withdrawn)
-    require(len(withdrawn | revoked) <= room, "too many withdrawals")
+    require(len(withdrawn | revoked) <= room_for_withdrawals(view.run, state), "too many withdrawals")
     view.check_signed(signed)
 
     if voids:
-        state.membership.void_below, state.membership.unused_invitations = invitations.void_below, 0
-        state.membership.counted_invitations = 0
+        state.membership.void_below, state.membership.counted_invitations = invitations.void_below, 0
+        roll.stop_expecting(state)
         state.membership.issued_invitations = max(
             state.membership.issued_invitations, state.membership.void_below
         )

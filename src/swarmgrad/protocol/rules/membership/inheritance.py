@@ -10,11 +10,12 @@ import msgspec
 from msgspec import Struct
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules.state import batches
+from swarmgrad.protocol.rules.membership import census
+from swarmgrad.protocol.rules.state import batches, roll
 from swarmgrad.protocol.rules.state.state import Mark, Silence, State, Suspension
 from swarmgrad.protocol.rules.training import credit
 from swarmgrad.protocol.types.canonical import canonical
-from swarmgrad.protocol.types.run import Run, TaskSpec
+from swarmgrad.protocol.types.run import HONOURED_RUNS, Run, TaskSpec
 
 _OWN = {
     "the chain": "height tip beacon quorum clock recent_ticks beats first_step seen voted banned_at",
@@ -72,6 +73,10 @@ def bequest(run: Run, state: State, task: TaskSpec, seed: int, step: int) -> dic
     """The `Origin.state` of a successor with this task and seed, which starts after `step`."""
     left, same = state.draft(), run.keeps_data(task, seed)
     training, members = left.training, len(state.membership.members)
+    if not left.follows(2):
+        census.begin(run, left)
+    expired = roll.expired_numbers(run, left)
+    left.membership.expired_invitations = expired and (0, *expired[:HONOURED_RUNS])
     training.dealt, training.returned = (training.dealt, batches.unused(state)) if same else (0, b"")
     # Credit counts batches, which a successor may give another size.
     factor = run.task.batch_tokens / task.batch_tokens if run.task.batch_tokens and task.batch_tokens else 1
@@ -94,6 +99,7 @@ def inherit(run: Run, state: State) -> None:
             except msgspec.ValidationError as error:
                 raise Invalid(f"the run file's inherited `{field.name}` is malformed: {error}") from error
             setattr(part, field.name, _ended(value, 0, run.start, len(run.founders)))
+    census.adopt(run.rules, state)
     training, convicted = state.training, state.trials.convicted
     training.credit = credit.inherited(training.credit, len(run.founders))
     training.checked = credit.inherited(training.checked, len(run.founders))

@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterable, Sequence
 from fractions import Fraction
 from typing import NamedTuple
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from swarmgrad.protocol.rules.membership.resting import lacks_owners, narrowed, preferred_owners
@@ -105,6 +106,7 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
     # A leaver that is behind may have signed later presences in a past life, which must not bring it back.
     state.membership.announced[peer] = state.height if presence.for_good else presence.height
     state.membership.seen[peer] = state.height
+    _note_votes(state, view.grid.voters & {peer}, presence.height - 1)
     state.membership.members[peer] = Member(member.key, member.bls_key, member.bls_proof, presence.address)
     (state.membership.offering.add if presence.offering else state.membership.offering.discard)(peer)
     for labels, label in (state.membership.names, presence.name), (state.membership.teams, presence.team):
@@ -204,6 +206,13 @@ def note_signers(state: State, signers: bytes) -> None:
         state.membership.seen[peer] = state.height
 
 
+def _note_votes(state: State, voters: Iterable[PeerId], height: int) -> None:
+    """These have signed something at that height or later, however long it took to get into a block."""
+    if (voted := state.membership.voted) is not UNSET:
+        for peer in voters:
+            voted[peer] = max(voted[peer], height)
+
+
 def first_layout(run: Run, state: State) -> Layout:
     return _draw(run, state, _roster(run.rules, state), 0)
 
@@ -215,7 +224,11 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
     roll, and the roll sets the fewest seats.
     """
     rules = view.run.rules
-    news = roll.expire(rules, state) if block.seconds else []
+    if block.parent_certificate:
+        _note_votes(state, bitmap.unpack(block.parent_certificate.signers), view.state.height)
+    if block.present:
+        _note_votes(state, bitmap.among(block.present.signers, view.grid.voters), view.state.height)
+    news = roll.expire(view.run, state) if block.seconds else []
     roll.enrol(rules, state)
     absent = _absentees(view, state, block)
     if state.membership.next_layout:
@@ -328,7 +341,12 @@ def _absentees(view: View, state: State, block: Block) -> list[PeerId]:
     strict = max(limit, clock.absent_before(state, hurried=not (block.state_hash or block.seconds)))
     if min(seen := state.membership.seen) >= strict:
         return []
-    return [peer for peer in _active(state) if seen[peer] < (strict if peer in view.grid.voters else limit)]
+    enrolled_at = {} if state.membership.enrolled_at is UNSET else state.membership.enrolled_at
+    return [
+        peer
+        for peer in _active(state)
+        if max(seen[peer], enrolled_at.get(peer, 0)) < (strict if peer in view.grid.voters else limit)
+    ]
 
 
 def _prepare_layout(view: View, state: State, block: Block) -> None:
@@ -337,6 +355,8 @@ def _prepare_layout(view: View, state: State, block: Block) -> None:
         state.membership.counted_next = (
             set(state.membership.uncounted) if _seating(view.run.rules, state).whole else set()
         )
+        if state.follows(2):
+            state.membership.counted_next &= roll.members(state)
     if state.membership.roster and state.membership.roster.deal_at <= state.height:
         state.membership.next_layout = layout = _draw(view.run, state, state.membership.roster, 0)
         state.membership.roster, state.membership.answered_at = None, state.height
@@ -504,6 +524,7 @@ def _fill_floor(state: State, hostile: int, barred: set[PeerId]) -> list[PeerId]
     voteless = barred.union(state.membership.probation, state.membership.waiting)
     voters = [peer for peer in _active(state) if peer not in voteless]
     absent = (state.membership.away - voteless) | (seated - set(voters))
+    absent = {peer for peer in absent if not hostile or roll.is_covered(state, peer)}
     # Those who are off the roll come last. They are needed only while unused invitations swell it.
     reserves = roll.latest_first(absent - state.membership.banned, state.membership.away_since, seated)
     if len(voters) < quorum(floor := fewest_voters(hostile)):

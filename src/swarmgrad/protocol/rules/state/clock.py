@@ -18,10 +18,15 @@ REMINDER_BLOCKS = 3
 """A voter does so as soon as so many blocks have followed a tick."""
 
 
+def stands(state: State) -> bool:
+    """During the organizer's pause, in which any member can still call for blocks."""
+    return state.follows(2) and bool(state.amendments.paused_at)
+
+
 def advance(state: State, block: Block) -> None:
     seconds = block.seconds
     require(seconds == 0 or MIN_TICK_SECONDS <= seconds <= MAX_TICK_SECONDS, "a tick of a wrong length")
-    state.clock += seconds
+    state.clock += 0 if stands(state) else seconds
     if seconds:
         state.recent_ticks = [*state.recent_ticks[-ABSENCE_TICKS:], state.height]
 

@@ -2,15 +2,22 @@
 
 The roll holds every admitted member that has not left for good, expired or been banned, awake or not.
 The hostile are a share of the roll, so no bound shrinks when members sleep or are kept out of blocks.
+The fields that revision 2 has added are unset before it, and each rule that reads one then has its old form.
 """
 
 from collections.abc import Collection, Iterable, Mapping
+from itertools import zip_longest
 from math import inf
 from typing import TypeVar
 
+from msgspec import UNSET
+
 from swarmgrad.protocol.rules.parts.grid import fewest_voters, most_hostile, quorum
-from swarmgrad.protocol.rules.state.state import Allowance, LedgerEvent, State
-from swarmgrad.protocol.types.run import PeerId, Rules
+from swarmgrad.protocol.rules.state import clock
+from swarmgrad.protocol.rules.state.state import Allowance, Census, LedgerEvent, State
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import MAX_COUNT
+from swarmgrad.protocol.types.run import PeerId, Rules, Run
 
 P = TypeVar("P", bound=int)
 
@@ -36,15 +43,44 @@ def size(state: State) -> int:
 
 def hostile(rules: Rules, state: State) -> int:
     """The most hostile members. They may all have come first, so the invited who are still to come count."""
-    return most_hostile(
-        min(size(state) + state.membership.counted_invitations, planned_size(state)), rules.hostile_percent
-    )
+    return most_hostile(_counted(rules, state), rules.hostile_percent)
+
+
+def _counted(rules: Rules, state: State, leavers: int = 0) -> int:
+    """The size that the hostile are a share of, once so many more members have gone.
+
+    The roll has only shrunk since the census, so both its size and today's planned one are bounds. Today's
+    covers nobody who has gone, and is of use only if the floor can be filled without them.
+    """
+    census, members, planned = state.membership.census, size(state) - leavers, planned_size(state) - leavers
+    if census is UNSET:
+        return min(members + state.membership.counted_invitations, planned)
+    filled = max(1, members) >= floor_of(rules, planned)
+    return min(census.size, planned) if filled else census.size
+
+
+def floor_of(rules: Rules, counted: int) -> int:
+    """The fewest seats among which the hostile of so many are under a third."""
+    return fewest_voters(most_hostile(counted, rules.hostile_percent))
+
+
+def is_covered(state: State, peer: PeerId) -> bool:
+    """By the bound on the hostile, although it may be off the roll by now."""
+    return (census := state.membership.census) is UNSET or bitmap.contains(census.members, peer)
+
+
+def sign_ups_left(state: State) -> int:
+    return sum(allowance.left_today for allowance in state.membership.delegates.values())
 
 
 def expected(state: State) -> int:
     """How many may still come: one for each unused invitation, and what is left of the sign-up keys' days."""
-    today = sum(allowance.left_today for allowance in state.membership.delegates.values())
-    return state.membership.unused_invitations + today
+    membership = state.membership
+    invited = membership.unused_invitations + sign_ups_left(state)
+    if (places := membership.places) is UNSET:
+        return invited
+    room = places.most - len(membership.invitations)
+    return max(min(invited, room), places.planned - len(membership.members))
 
 
 def planned_size(state: State) -> int:
@@ -52,28 +88,37 @@ def planned_size(state: State) -> int:
     return size(state) + len(state.membership.waiting - state.membership.banned) + expected(state)
 
 
-def planned_hostile(rules: Rules, state: State) -> int:
-    return most_hostile(planned_size(state), rules.hostile_percent)
-
-
 def planned_voters(rules: Rules, state: State) -> int:
     """The fewest members among whom all the hostile of the planned roll are under a third."""
-    return fewest_voters(planned_hostile(rules, state))
+    return floor_of(rules, planned_size(state))
 
 
 def enrol(rules: Rules, state: State) -> None:
     """Put the waiting members on the roll, all together, once it is then large enough for the planned one."""
-    if state.membership.waiting and planned_size(state) - expected(state) >= planned_voters(rules, state):
-        for peer in state.membership.waiting:
-            state.membership.seen[peer] = state.height
-        state.membership.uncounted |= state.membership.waiting
-        state.membership.waiting, state.membership.counted_invitations = set(), expected(state)
-        state.membership.gathered_at = 0
+    membership = state.membership
+    if membership.waiting and planned_size(state) - expected(state) >= planned_voters(rules, state):
+        newcomers, membership.waiting, membership.gathered_at = membership.waiting, set(), 0
+        membership.uncounted |= newcomers
+        if membership.enrolled_at is UNSET:
+            membership.counted_invitations = expected(state)
+            for peer in newcomers:
+                membership.seen[peer] = state.height
+        else:
+            membership.enrolled_at |= dict.fromkeys(() if state.first_step else newcomers, state.height)
+            take_census(state, planned_size(state))
+    elif membership.census is not UNSET and (counted := _counted(rules, state)) < membership.census.size:
+        take_census(state, counted)
+
+
+def take_census(state: State, counted: int, gone: Iterable[PeerId] = ()) -> None:
+    state.membership.census = Census(counted, bitmap.pack(members(state).union(gone)))
 
 
 def promote(state: State, peer: PeerId) -> None:
     del state.membership.probation[peer]
     state.membership.uncounted.add(peer)
+    if (census := state.membership.census) is not UNSET:
+        take_census(state, census.size + 1, bitmap.unpack(census.members))
 
 
 def is_fickle(state: State, peer: PeerId) -> bool:
@@ -81,6 +126,12 @@ def is_fickle(state: State, peer: PeerId) -> bool:
         peer in state.membership.returned_at
         and state.training.step < state.membership.returned_at[peer] + FICKLE_STEPS
     )
+
+
+def last_votes(state: State) -> list[int]:
+    """As in `voted`. Revision 1 has only signs of life, and a vote shows in the block after its own."""
+    voted = state.membership.voted
+    return [max(0, seen - 1) for seen in state.membership.seen] if voted is UNSET else voted
 
 
 def has_left(state: State, peer: PeerId) -> bool:
@@ -98,11 +149,11 @@ def is_indispensable(rules: Rules, state: State, peer: PeerId) -> bool:
 
     Nothing could then end the pause, since it takes a block to withdraw an invitation or to use one.
     """
-    others = size(state) - 1
-    counted = min(others + state.membership.counted_invitations, planned_size(state) - 1)
-    seats = fewest_voters(most_hostile(counted, rules.hostile_percent))
-    short = others < seats and others - most_hostile(others, rules.hostile_percent) < quorum(seats)
-    return short and counted > others and peer not in _outsiders(state)
+    others, counted = size(state) - 1, _counted(rules, state, leavers=1)
+    seats = floor_of(rules, counted)
+    silent = most_hostile(counted if state.follows(2) else others, rules.hostile_percent)
+    swollen = silent > 0 if state.follows(2) else counted > others
+    return swollen and others < seats and others - silent < quorum(seats) and peer not in _outsiders(state)
 
 
 def ban(state: State, peer: PeerId) -> None:
@@ -159,6 +210,8 @@ def has_gathered(state: State) -> bool:
 def awaits_clock(state: State) -> bool:
     """A run that has not begun keeps its clock going only until a lull, or the end of a day of sign-ups."""
     membership = state.membership
+    if clock.stands(state):
+        return False
     gathering = membership.waiting and state.clock < membership.gathered_at
     return not state.first_step and any((gathering, *(day.day_ends for day in membership.delegates.values())))
 
@@ -170,18 +223,51 @@ def end_days(state: State, keys: Iterable[bytes]) -> None:
     membership.counted_invitations = min(membership.counted_invitations, expected(state))
 
 
-def expire(rules: Rules, state: State) -> list[LedgerEvent]:
+def _oldest(rules: Rules, state: State) -> float:
+    """The clock before which an absence or an invitation is too old."""
+    return state.clock - (rules.expiry_days or inf) * DAY_SECONDS
+
+
+def _last_numbers(run: Run, state: State) -> tuple[int, ...]:
+    """Of the invitations that the ledger has counted: its own, and those of each earlier run."""
+    counted = state.membership.inherited_invitations
+    earlier = (old.issued + counted[old.run_id] - old.unused for old in run.passes)
+    return tuple(min(max(0, last), MAX_COUNT) for last in (state.membership.issued_invitations, *earlier))
+
+
+def expired_numbers(run: Run, state: State) -> tuple[int, ...]:
+    """As in `expired_invitations`. Revision 1 keeps no record, and can tell only until more are issued."""
+    membership = state.membership
+    if membership.expired_invitations is not UNSET:
+        return membership.expired_invitations
+    over = not membership.unused_invitations and membership.invited_at < _oldest(run.rules, state)
+    return _last_numbers(run, state) if over else ()
+
+
+def stop_expecting(state: State) -> None:
+    """Neither those with an unused invitation, nor those whom the run file plans for."""
+    membership = state.membership
+    membership.unused_invitations = 0
+    if membership.places is not UNSET:
+        membership.places = membership.places._replace(planned=0)
+
+
+def expire(run: Run, state: State) -> list[LedgerEvent]:
     """End whatever the ledger's clock has outrun: sign-up days, long absences and unused invitations."""
+    rules, membership = run.rules, state.membership
     if over := [key for key, day in state.membership.delegates.items() if 0 < day.day_ends <= state.clock]:
         end_days(state, over)
     if not rules.expiry_days:
         return []
-    oldest = state.clock - rules.expiry_days * DAY_SECONDS
-    if state.membership.gathered_at or not state.first_step:
+    oldest = _oldest(rules, state)
+    if (membership.waiting if state.follows(2) else membership.gathered_at) or not state.first_step:
         # Whoever came first must not get the run by waiting out the others' invitations.
         state.membership.invited_at = state.clock
-    elif state.membership.unused_invitations and state.membership.invited_at < oldest:
-        state.membership.unused_invitations = 0
+    elif (membership.unused_invitations or state.follows(2)) and membership.invited_at < oldest:
+        if state.follows(2):
+            numbers = zip_longest(expired_numbers(run, state), _last_numbers(run, state), fillvalue=0)
+            membership.expired_invitations = tuple(map(max, numbers))
+        stop_expecting(state)
         end_days(state, ())
     expired = [peer for peer, since in state.membership.away_since.items() if since < oldest]
     for peer in expired:

@@ -46,8 +46,11 @@ _KEYS, _STATE = msgspec.msgpack.Decoder(_Keys), msgspec.msgpack.Decoder(State)
 def _roll_of(rules: Rules, state: State) -> Roll:
     members, layout, banned = state.membership.members, state.membership.layout, state.membership.banned
     voters = set(layout.seats) - banned
-    signers = bitmap.pack(roll.members(state) | voters)
-    faulty = tolerated(max(roll.hostile(rules, state), layout.hostile))
+    known, hostile = roll.members(state), max(roll.hostile(rules, state), layout.hostile)
+    if hostile > layout.hostile and state.membership.uncounted:
+        # Until the new floor is awake, only those whom the layout has counted can sign, and they may be few.
+        known, hostile = known - state.membership.uncounted, layout.hostile
+    signers, faulty = bitmap.pack(known | voters), tolerated(hostile)
     return Roll(state.height, len(members), digest_of(members), signers, faulty, bitmap.pack(voters))
 
 
