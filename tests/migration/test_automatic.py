@@ -1,10 +1,15 @@
 """`join` brings a folder forward by itself, where that can neither lose a step nor rest on one liar."""
 
+import random
 import shlex
+import zlib
+from contextlib import closing
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import digest
@@ -12,9 +17,12 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.migration import automatic
-from swarmgrad.node.migration.procedure import migrate, needs_migration
+from swarmgrad.node.migration.format4.streams import same_everywhere
+from swarmgrad.node.migration.procedure import migrate, needs_migration, open_old
 from swarmgrad.node.setup.bootstrap import Superseded
+from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules.parts.grid import quorum
+from swarmgrad.protocol.rules.state import batches
 
 
 class Waits(Exception):
@@ -143,3 +151,41 @@ def test_a_liar_that_names_yet_another_successor_stops_nobody(six, answers, monk
     answers[six[0].identity().key] = b"any"
     automatic.migrate_if_safe(six[1])
     assert not needs_migration(six[1])
+
+
+def precommit(home):
+    """As if it had been killed after its last vote for the next block."""
+    with open_old(home, home) as old:
+        height = old.blocks + 1
+    with closing(Store(home.path)) as store:
+        store.put("promises", msgpack.encode([height, 0, 0, 0, None, None, [], 0]))
+
+
+@pytest.mark.parametrize("release", [3, 4, 5])
+def test_a_voter_whose_vote_may_have_committed_a_step_neither_founds_nor_follows_before_it(homes, answers):
+    precommit(voter := homes[2])
+    with pytest.raises(Waits):
+        automatic.migrate_if_safe(voter)
+    level, later = forge(homes[0], 1)
+    keys = [home.identity().key for home in homes[:2]]
+    answers |= dict.fromkeys(keys, level.encode())
+    with pytest.raises(Waits):
+        automatic.migrate_if_safe(voter)
+    answers |= dict.fromkeys(keys, later.encode())
+    automatic.migrate_if_safe(voter)
+    assert voter.run() == later
+
+
+def test_members_with_different_compressors_found_the_same_run(released, monkeypatch):
+    one, other = (Home(released / "text" / "peers" / str(number)) for number in range(2))
+    migrate(one)
+    monkeypatch.setattr(zlib, "compress", partial(zlib.compress, level=1))
+    migrate(other)
+    assert one.run_blob().digest == other.run_blob().digest
+    assert batches.inherited(one.run(), one.run().origin.state["returned"])
+
+
+@pytest.mark.parametrize("size", [1, 65_535, 65_536, 200_000])
+def test_any_zlib_reads_a_migrations_stream(size):
+    data = random.Random(size).randbytes(size)
+    assert zlib.decompress(same_everywhere(data)) == data

@@ -1,8 +1,8 @@
 """Migrating at `join`, where that can neither lose a saved step nor rest on a liar's word.
 
 A folder follows a successor that enough members vouch for, and leaves any other to its owner. Failing that,
-it founds its own only if it has a seat in its last block. Such a successor needs a quorum of the last voters,
-all stopped at that step, so the old run can have saved no later one.
+it founds its own only if it has a seat in its last block, and has not precommitted the next. Such a successor
+needs a quorum of the last voters, and so did any later block. So the old run can have committed none.
 """
 
 import shlex
@@ -16,6 +16,7 @@ from typing import NamedTuple
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import stored_view
+from swarmgrad.node.migration.damage import voted_beyond
 from swarmgrad.node.migration.old_runs import ModelIsBehind
 from swarmgrad.node.migration.procedure import migrate, needs_migration, open_old
 from swarmgrad.node.net import addresses
@@ -53,7 +54,7 @@ class Search(NamedTuple):
     changes: Callable[[Run], Iterable[str]]
     """Of settings, beyond what a migration makes. Only an owner can agree to any."""
     own: bytes = b"\xff" * 32
-    """The id of the successor that the folder has, which has no block yet."""
+    """The id of the successor that the folder has, which has no block yet. If empty, any is no better."""
 
     def _vouch(self, members: Iterable[Contact]) -> bool:
         """A roll too small to allow for a liar may still have one, so there it takes a step's quorum."""
@@ -152,8 +153,10 @@ def migrate_if_safe(home: Home) -> None:
         if needs_migration(home):
             with open_old(home, home) as old:
                 whom, changes = _callable_members(home, old.members), partial(_changes, home)
-                search: Search | None = Search(home.run_blob().digest, old.steps, *whom, old.voters, changes)
-                may_found = home.identity().key in old.voters
+                found = Search(home.run_blob().digest, old.steps, *whom, old.voters, changes)
+                unsure = len(old.members) > 1 and voted_beyond(home.path, old.blocks)
+                search: Search | None = found._replace(own=b"") if unsure else found
+                may_found = home.identity().key in old.voters and not unsure
         else:
             view, may_found = stored_view(home) if held_ancestors(home) else None, False
             search = search_from(home, view) if view else None
@@ -182,5 +185,6 @@ def migrate_if_safe(home: Home) -> None:
         if not told:
             told = True
             say("This folder is of an earlier release, and other members may have later steps.")
-            say("It waits to follow them once they have upgraded. `swarmgrad migrate` goes on without them.")
+            say(f"It has step {search.step:,}, and waits to follow them once they have upgraded.")
+            say("If all wait, whoever has the latest step runs `swarmgrad migrate`.")
         time.sleep(RETRY_SECONDS)

@@ -1,4 +1,4 @@
-"""Reading an old ledger as far as its first damaged block, which no peer of this release can send again."""
+"""What an old ledger lacks, through damage or an early end. No peer of this release can send it again."""
 
 from contextlib import closing
 from pathlib import Path
@@ -23,6 +23,9 @@ class _Snapshot(Struct, frozen=True):
 class _Promises(Record, frozen=True):
     height: int
     """Of the block that was to come next."""
+    round: int = 0
+    prevoted: int = -1
+    precommitted: int = -1
 
 
 def height_reached(folder: Path) -> int:
@@ -31,6 +34,13 @@ def height_reached(folder: Path) -> int:
         heights = [decode(data, _Snapshot).height for data in map(store.get, ("state-2", "state-3")) if data]
         promises = store.get("promises")
     return int(max([*heights, decode(promises, _Promises).height - 1 if promises else 0]))
+
+
+def voted_beyond(folder: Path, blocks: int) -> bool:
+    """Whether its peer has cast the last vote for a later block, which others may then have committed."""
+    with closing(Store(folder, readonly=True)) as store:
+        promises = decode(data, _Promises) if (data := store.get("promises")) else _Promises(0)
+    return bool(promises.height > blocks + 1 or (promises.height > blocks and promises.precommitted >= 0))
 
 
 def stop_at_damage(store: Store, block_type: type[Record]) -> Damage | None:

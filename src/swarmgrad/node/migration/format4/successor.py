@@ -20,6 +20,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.salvage import course_of, model_to_found_on, step_to_keep
 from swarmgrad.node.migration.format4 import hands
 from swarmgrad.node.migration.format4.folder import Folder
+from swarmgrad.node.migration.format4.streams import same_everywhere
 from swarmgrad.node.migration.old_runs import OldRun, check_reached, measure_first_loss, rules_after
 from swarmgrad.node.migration.single_steps import single_steps
 from swarmgrad.node.storage.shelf import Shelf
@@ -144,7 +145,7 @@ class Format4(OldRun):
         groups = state.banned, state.off_roll - state.banned
         banned, former = (tuple(map(PeerId, sorted(peers))) for peers in groups)
         absent = tuple(map(PeerId, roll.latest_first(on_roll - present, last.away_since, last.voters)))
-        unused = batches.pack([last.returned, hands.kept(last), *last.hands.values()])
+        unused = batches.pack([last.returned, hands.kept(last), *last.hands.values()], same_everywhere)
         ancestors = tuple(earlier.lineage.items()) if (earlier := self._old.run.origin) else ()
         trained, checked = self._old.tally.packed(len(state.members), self._old.run.task.local_steps)
         kept = {"probation": dict(sorted(state.probation.items())), "credit": trained, "checked": checked}

@@ -190,10 +190,10 @@ def unused(state: State) -> bytes:
     return pack([state.training.returned, *state.training.hands.values()])
 
 
-def pack(hands: Iterable[bytes]) -> bytes:
+def pack(hands: Iterable[bytes], compress: Callable[[bytes], bytes] = zlib.compress) -> bytes:
     """The gaps between sorted numbers are small, and so compress well."""
     numbers = np.sort(np.frombuffer(b"".join(hands), _NUMBER))
-    return zlib.compress(np.diff(numbers, prepend=0).astype(_NUMBER).tobytes()) if len(numbers) else b""
+    return compress(np.diff(numbers, prepend=0).astype(_NUMBER).tobytes()) if len(numbers) else b""
 
 
 def inherited(run: Run, packed: bytes) -> bytes:
