@@ -2,13 +2,15 @@
 
 import json
 import shlex
+import shutil
 import sys
 from contextlib import closing
 
 import pytest
 from safetensors import safe_open
 
-from swarmgrad.cli.exporter import RECORD
+from swarmgrad.cli.exporter import RECORD, Exporter
+from swarmgrad.node.home import Home
 from swarmgrad.node.storage.store import Store
 
 
@@ -84,3 +86,67 @@ def test_bad_options_are_refused_before_anything_is_written(cli, tmp_path, monke
     monkeypatch.chdir(tmp_path)
     assert complaint in cli("join", "--home", tmp_path / "home", *words, fails=True)
     assert not any(tmp_path.iterdir())
+
+
+def runs_in(folder):
+    def run(path):
+        with safe_open(path, "numpy") as file:
+            return file.metadata()["run"]
+
+    return {facts(path)[0]: run(path) for path in folder.glob("step-*")}
+
+
+@pytest.mark.parametrize("named", [True, False], ids=["this release's record", "one that names no run"])
+def test_a_folder_with_another_runs_exports_is_refused(collective, tmp_path, named):
+    collective.found(steps=20)
+    options = "--export-every", 10, (folder := tmp_path / "models")
+    assert collective.join("organizer", *options).wait() == 0
+    if not named:
+        (folder / RECORD).write_text('{"exported":20,"unhandled":[]}')
+    rehearsal = runs_in(folder)
+    shutil.rmtree(tmp_path / "organizer")
+    collective.found(steps=20)
+    peer = collective.join("organizer", *options)
+    assert peer.wait() == 2 and "exports of another run" in peer.output
+    assert runs_in(folder) == rehearsal and not peer.events("applied")
+
+
+def test_a_successor_exports_the_steps_that_it_takes_again_and_keeps_those_given_up(collective, tmp_path):
+    collective.found(steps=30)
+    options = "--export-every", 10, (folder := tmp_path / "models")
+    assert collective.join("organizer", *options, "--steps", 15).wait() == 0
+    home = Home(shutil.copytree(tmp_path / "organizer", tmp_path / "heir"))
+    assert collective.join("organizer", *options).wait() == 0
+    old = home.run_blob().digest.hex()
+    collective.succeed("init", tmp_path / "run.toml", "--from", home.path)
+    assert collective.join("heir", *options, "--moved").wait() == 0
+    new = home.run_blob().digest.hex()
+    assert runs_in(folder) == {10: old, 20: new, 30: new}
+    assert runs_in(folder / f"given-up-{old[:12]}") == {20: old, 30: old}
+
+
+def test_an_interrupted_first_export_is_made_up_and_runs_no_module_of_the_working_folder(
+    collective, tmp_path
+):
+    collective.found(steps=25)
+    peer = collective.join("organizer")
+    assert peer.wait() == 0
+    (work := tmp_path / "work").mkdir()
+    (work / "tokenize.py").write_text("open('ran', 'w')")
+    for step in 10, 25:
+        exporter = Exporter(Home(peer.home), 10, tmp_path / "models", [], str(work), print)
+        if step == 10:
+            exporter.stop()
+        exporter({"event": "applied", "step": step})
+        exporter.finish()
+    assert runs_in(tmp_path / "models").keys() == {10, 20} and not (work / "ran").exists()
+
+
+def test_a_step_of_the_run_before_a_successor_is_exported(collective, cli, tmp_path):
+    collective.found(steps=12)
+    peer = collective.join("organizer", "--steps", 8)
+    assert peer.wait() == 0
+    old = Home(peer.home).run_blob().digest.hex()
+    collective.succeed("init", tmp_path / "run.toml", "--from", peer.home)
+    cli("export", peer.home, target := tmp_path / "step-5.safetensors", "--step", 5)
+    assert facts(target) == (5, hashes(peer)[5]) and runs_in(tmp_path) == {5: old}

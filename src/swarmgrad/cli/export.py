@@ -15,7 +15,7 @@ from swarmgrad.errors import UserError, describe
 from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.migration.last_good import last_good_model
+from swarmgrad.node.migration.last_good import last_good_model, model_of_step
 from swarmgrad.node.storage.drafts import atomically
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.model import Model
@@ -53,7 +53,7 @@ def run(arguments: Namespace) -> None:
         if arguments.step is None:
             run_id, model, remarks = _latest(reader, task, target)
         else:
-            run_id, model, remarks = reader.run_id, reader.model_at(arguments.step), []
+            (run_id, model), remarks = model_of_step(reader, arguments.step), []
     state_hash = model.state_hash().hex()
     averages = bool(model.spec.average_decay) and not arguments.last
     parameters = model.averaged() if averages else model.parameters
@@ -111,12 +111,16 @@ def _check_not_worse(target: Path, reader: Reader, step: int, saved_step: int) -
     if step == 0 < saved_step:
         raise UserError(f"{reader.home.path} holds none of the run's {saved_step} steps: {advice}")
     if (step < saved_step or step == reader.run.start) and target.is_file():
-        facts: dict[str, str] = {}
-        with suppress(SafetensorError), safe_open(target, "numpy") as file:
-            facts = file.metadata() or {}
+        facts = facts_of(target)
         held = facts.get("step", "")
         if facts.get("run") == reader.run_id.hex() and held.isdecimal() and int(held) > step:
             raise UserError(f"{target} holds step {held}, and this peer only step {step}: {advice}")
+
+
+def facts_of(export: Path) -> dict[str, str]:
+    with suppress(SafetensorError), safe_open(export, "numpy") as file:
+        return dict(file.metadata() or {})
+    return {}
 
 
 def _task(reader: Reader) -> Task | None:

@@ -14,10 +14,13 @@ from queue import Queue
 import msgspec
 import psutil
 
+from swarmgrad.cli.export import facts_of
 from swarmgrad.errors import UserError, describe
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.storage.files import write_durably
+from swarmgrad.node.succession.checks import lineage_of
 
 RECORD = ".swarmgrad-exports.json"
 NICENESS = 10
@@ -26,7 +29,12 @@ NICENESS = 10
 class _Progress(msgspec.Struct):
     """It is kept apart from the exports, since a command may move or delete them."""
 
-    exported: int = 0
+    run: str = ""
+    """The id, which the record of 0.3.0 lacks."""
+    exported: int | None = None
+    """No step up to this one is due any more."""
+    writing: int = 0
+    """The last step whose export has been begun."""
     unhandled: list[int] = []
     """The exports on which the command has not yet ended."""
 
@@ -47,9 +55,12 @@ class Exporter:
     ) -> None:
         self._home, self._every, self._folder, self._command = home, every, folder, command
         self._cwd, self._environment, self._tell = cwd, dict(os.environ), tell
+        self._modules = {"PYTHONPATH": os.pathsep.join(sys.path)}
+        """An export finds the task where its peer does, and looks nowhere else."""
         self._suffix = "" if home.run().task.name == "hf" else ".safetensors"
         self._progress, self._lock = self._read_progress(), threading.Lock()
-        self._queued = self._progress.exported
+        self._take_over()
+        self._queued = self._progress.exported or 0
         self._due, self._written = self._worker(self._export), self._worker(self._handle)
         self._skip_below = 0
         self._stopped = False
@@ -68,11 +79,36 @@ class Exporter:
         except msgspec.DecodeError:
             raise UserError(f"{record} is damaged: delete it") from None
 
+    def _take_over(self) -> None:
+        """The folder may have served this run or an ancestor, whose given-up steps then move aside."""
+        progress, run_id = self._progress, self._home.run_blob().digest.hex()
+        exports = {
+            int(path.stem[5:]): path for path in self._folder.glob("step-*") if path.stem[5:].isdecimal()
+        }
+        files = [path for _, path in sorted(exports.items()) if path.is_file()]
+        earlier = progress.run or (facts_of(files[-1]).get("run") if files else None)
+        kept = {name.hex(): step for name, step in lineage_of(self._home).items()}
+        reached = max(last_logged_step(self._home), self._home.run().start)
+        if earlier not in (run_id, *kept) and (earlier or (progress.exported or 0) > reached):
+            raise UserError(f"{self._folder} has the exports of another run: choose another folder")
+        if earlier in kept:
+            last, aside = kept[earlier], self._folder / f"given-up-{earlier[:12]}"
+            for path in (path for step, path in exports.items() if step > last):
+                aside.mkdir(exist_ok=True)
+                path.rename(aside / path.name)
+            progress.exported = progress.exported and min(progress.exported, last)
+            progress.unhandled = [step for step in progress.unhandled if step <= last]
+        progress.run = run_id
+
     def __call__(self, event: Event) -> None:
         """Observes the peer. A folder with no export yet begins at the present step."""
         if event["event"] in ("applied", "finished"):
             step = event["step"]
-            after = self._queued or step - 1
+            if self._progress.exported is None:
+                with self._lock, suppress(OSError):
+                    self._queued = self._progress.exported = step - 1
+                    self._save()
+            after = self._queued
             due = list(range(after - after % self._every + self._every, step + 1, self._every))
             if event["event"] == "finished" and max([after, *due]) < step:
                 due.append(step)
@@ -112,17 +148,14 @@ class Exporter:
         if step < self._skip_below:
             return
         path = self._path(step)
-        export = [
-            sys.executable,
-            "-m",
-            "swarmgrad",
-            "export",
-            f"--step={step}",
-            str(self._home.path),
-            str(path),
-        ]
+        export = [sys.executable, "-P", "-m", "swarmgrad", "export", f"--step={step}", str(self._home.path)]
+        if not path.exists():
+            with self._lock:
+                self._progress.writing = step
+                self._save()
         # A folder is there if this process was killed before it could record it.
-        code, complaint = (0, "") if path.is_dir() else self._run(export, step, quietly=True)
+        written = path.is_dir() and self._progress.writing == step
+        code, complaint = (0, "") if written else self._run([*export, str(path)], step, exporting=True)
         if code is None:
             return
         if code:
@@ -151,18 +184,18 @@ class Exporter:
     def _save(self) -> None:
         write_durably(self._folder / RECORD, msgspec.json.encode(self._progress))
 
-    def _run(self, words: list[str], step: int, *, quietly: bool = False) -> tuple[int | None, str]:
-        """The exit code, or None once stopped, and a quiet command's last line of complaint."""
+    def _run(self, words: list[str], step: int, *, exporting: bool = False) -> tuple[int | None, str]:
+        """The exit code, or None once stopped, and an export's last line of complaint."""
         with self._lock:
             if self._stopped:
                 return None, ""
             child = subprocess.Popen(
                 words,
                 cwd=self._cwd,
-                env=self._environment | {"SWARMGRAD_STEP": str(step)},
+                env=self._environment | {"SWARMGRAD_STEP": str(step)} | (self._modules if exporting else {}),
                 stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL if quietly else None,
-                stderr=subprocess.PIPE if quietly else None,
+                stdout=subprocess.DEVNULL if exporting else None,
+                stderr=subprocess.PIPE if exporting else None,
                 errors="replace",
                 start_new_session=True,
             )

@@ -185,6 +185,13 @@ class Reader:
         nearest = "" if after is None else f", and the next that it holds is {after}"
         raise UserError(f"{self.home.path} lacks step {step}{nearest}: only an archive keeps every step")
 
+    def model(self, step: int) -> Model | None:
+        """The last one up to that step which the packs reach, checked against its hash if it has one yet."""
+        model = self.history.model_at(step, exactly=False)
+        if model and (model.step == self.run.start or self.history.publisher(model.step)):
+            self.check_published(model)
+        return model
+
     def check_published(self, model: Model) -> None:
         published: bytes | None = self.run.calibration.initial_digest
         if model.step > self.run.start:

@@ -1,4 +1,4 @@
-"""The best model of a run that may have begun after its predecessor's loss had blown up."""
+"""The models to export that may lie in a run's predecessors, of any format."""
 
 from contextlib import closing, suppress
 from dataclasses import replace
@@ -9,7 +9,7 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.salvage import course_of
 from swarmgrad.node.migration.format3.successor import Format3
 from swarmgrad.node.migration.format4.folder import Folder
-from swarmgrad.node.succession.checks import held_ancestors
+from swarmgrad.node.succession.checks import held_ancestors, lineage_of
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.types.run import FORMAT, format_of
 from swarmgrad.tasks.base import Task
@@ -24,6 +24,28 @@ def last_good_model(reader: Reader, latest: Model, task: Task | None) -> tuple[b
             with suppress(UserError):
                 return folder.run_blob().digest, _best_of(folder, reader, task)
         raise
+
+
+def model_of_step(reader: Reader, step: int) -> tuple[bytes, Model]:
+    """With the id of its run. A step that a successor has given up is not this run's."""
+    kept = lineage_of(reader.home)
+    for folder in held_ancestors(reader.home) if step < reader.run.start else ():
+        run_id = folder.run_blob().digest
+        if step <= kept.get(run_id, -1) and (model := _step_of(folder, reader, step)) and model.step == step:
+            return run_id, model
+    return reader.run_id, reader.model_at(step)
+
+
+def _step_of(folder: Home, reader: Reader, step: int) -> Model | None:
+    run, number = reader.run, format_of(bytes(folder.run_blob().data))
+    if number == Format3.format:
+        with closing(Format3(folder, reader.home.shards)) as oldest:
+            state = oldest.state_at(step)
+        return (
+            Model(run.optimizer, run.calibration.trainable, state.parameters, state.step) if state else None
+        )
+    with closing((Reader if number == FORMAT else Folder)(folder, reader.home.shards)) as old:
+        return old.model(step)
 
 
 def _best_of(folder: Home, reader: Reader, task: Task | None) -> Model:

@@ -44,11 +44,11 @@ def predecessor(home: Home, run: Run) -> Home:
 
 def held_ancestors(home: Home) -> list[Home]:
     """The runs under `earlier/` that the folder's own descends from, newest first."""
-    folders = (earlier(home, run_id) for run_id in _lineage(home))
+    folders = (earlier(home, run_id) for run_id in lineage_of(home))
     return [folder for folder in folders if folder.run_file.exists()]
 
 
-def _lineage(home: Home) -> dict[bytes, int]:
+def lineage_of(home: Home) -> dict[bytes, int]:
     """A run of an earlier format names only its own predecessor, so the kept run files tell the rest."""
     lineage, folder = dict[bytes, int](), home
     while folder.run_file.exists() and (origin := origin_of(bytes(folder.run_blob().data))):
@@ -69,7 +69,7 @@ def check_untrained(home: Home) -> None:
 
 def continues(home: Home, run_id: bytes) -> bool:
     """Whether the folder's run descends from that one."""
-    return run_id in _lineage(home)
+    return run_id in lineage_of(home)
 
 
 def _keys(members: Sequence[Member]) -> list[tuple[bytes, bytes]]:

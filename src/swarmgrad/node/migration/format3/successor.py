@@ -62,7 +62,7 @@ class Format3(OldRun):
         self._old.close()
 
     def successor(self, at_step: int | None = None) -> tuple[Run, list[Blob]]:
-        state = self._state(self.steps)
+        state = self.state_at(self.steps)
         check_reached(self._home, state.step if state else None, self.steps)
         assert state
         first_loss = self._first_loss()
@@ -82,7 +82,7 @@ class Format3(OldRun):
     def knowledge(self, successor: Run) -> Knowledge:
         ledger = self._old.ledger
         left_at = successor.origin.lineage[ledger.run_id] if successor.origin else 0
-        state = self._state(left_at, successor.calibration.floats)
+        state = self.state_at(left_at, successor.calibration.floats)
         if state and self.has_rounds and not successor.task.has_rounds:
             state = _without_moments(state)
         held = _first_checkpoint(state) if state and state.step == successor.start else ()
@@ -110,7 +110,7 @@ class Format3(OldRun):
     def _task(self) -> Task:
         return load_task(_charter(self._old, self._shards).task, Machine(Shelf(self._shards).path))
 
-    def _state(self, up_to: int, floats: int | None = None) -> State | None:
+    def state_at(self, up_to: int, floats: int | None = None) -> State | None:
         """`floats` is the length of the successor's vector, if that is known without loading the task."""
         state = self._old.latest(lambda: self._task.initial(), up_to)
         return state and self._converted(state, floats)
@@ -124,7 +124,7 @@ class Format3(OldRun):
         return state._replace(parameters=_with_every_buffer(state.parameters, self._task))
 
     def _first_loss(self) -> float:
-        first = self._state(0)
+        first = self.state_at(0)
         return measure_first_loss(self._task, first.parameters if first else None)
 
     def course(self, first_loss: float) -> Course[State]:

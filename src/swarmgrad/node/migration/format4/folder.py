@@ -92,10 +92,3 @@ class Folder(Reader):
     def task(self) -> Task:
         """These formats had no amendments."""
         return Shelf(self._shards).load_task(self.run.task)
-
-    def model(self, step: int) -> Model | None:
-        """The last one up to that step which the packs reach, checked against its hash if it has one yet."""
-        model = self.history.model_at(step, exactly=False)
-        if model and (model.step == self.run.start or self.history.publisher(model.step)):
-            self.check_published(model)
-        return model
