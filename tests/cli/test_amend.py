@@ -142,6 +142,23 @@ def test_bad_files_and_killed_commands_change_nothing(collective, cli):
     member.until(lambda: member.events("amended"))
 
 
+def test_the_organizers_peer_takes_a_break_beside_the_command(collective, cli, monkeypatch):
+    collective.found()
+    organizer = collective.join("organizer")
+    organizer.advances(3)
+
+    def answer_after_a_break(_):
+        collective.succeed("pause", "--home", organizer.home)
+        organizer.until(lambda: "Taking a break" in organizer.output)
+        collective.succeed("resume", "--home", organizer.home)
+        organizer.advances(3)
+        return True
+
+    monkeypatch.setattr("swarmgrad.cli.amend.confirm", answer_after_a_break)
+    cli("amend", "--end", "--home", organizer.home)
+    assert organizer.wait() == 0
+
+
 def test_a_peer_that_asks_consents_only_by_its_owner_and_sits_out_without_that(collective):
     collective.found(min_peers=4)
     peers = organizer, _, b, c = gather(collective, (), ("--ask",), ("--ask",))

@@ -248,6 +248,18 @@ def test_long_steps_take_an_amendment_in_their_beats():
     assert [edition.after for edition in record(swarm).editions] == [3]
 
 
+def test_what_was_proposed_in_a_pause_lapses_when_the_members_end_that():
+    swarm = WatchedSwarm(4)
+    paused(swarm)
+    for host in swarm.hosts:
+        host.profile.consents = False
+    swarm.propose(new_rate(swarm), then="pause")
+    for host in swarm.hosts:
+        swarm.wish(host, lifts=record(swarm).paused_at)
+    swarm.advance(2)
+    assert (record(swarm).count, record(swarm).enacted, record(swarm).pending) == (2, 1, None)
+
+
 @pytest.fixture
 def streaming(tmp_path, monkeypatch):
     """A swarm that streams its data, and a change to other data."""

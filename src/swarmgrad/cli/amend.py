@@ -2,7 +2,7 @@
 
 import time
 from argparse import ArgumentParser, Namespace
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -23,7 +23,8 @@ from swarmgrad.node.succession.swap import share_shards
 from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.amendments import MAX_CHANGE_BYTES, NO_CHANGE, Motion, decode_change
-from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.blocks import Signed, encode
+from swarmgrad.protocol.types.statements import Amendment, read
 from swarmgrad.terminal import confirm, say
 
 POLL_SECONDS, PATIENCE_SECONDS = 0.1, 120.0
@@ -68,7 +69,9 @@ def run(arguments: Namespace) -> None:
     with closing(Reader(home)) as reader:
         if answering:
             return _answer(home, reader.view(), arguments)
-        with lock_directory(home.path, f"another command is changing {home.path}: wait for it"):
+        home.shards.mkdir(exist_ok=True)
+        # Not the whole folder, which a peer locks for a moment whenever it takes a break.
+        with lock_directory(home.shards, f"another command is changing {home.path}: wait for it"):
             return _propose(reader, arguments)
 
 
@@ -116,6 +119,8 @@ def _propose(reader: Reader, arguments: Namespace) -> None:
         )
     if arguments.withdraw and not record.pending:
         raise UserError("no amendment is pending")
+    if record.paused_at and at == view.state.training.step:
+        at = None  # It means the same, and leaves the voters time to agree.
     pausing = arguments.pause or (record.paused_at and not arguments.resume)
     motion = Motion(
         record.count + 1, NO_CHANGE, at, "end" if arguments.end else "pause" if pausing else "train"
@@ -123,16 +128,16 @@ def _propose(reader: Reader, arguments: Namespace) -> None:
     _check(view, motion)
     if not arguments.file:
         _confirm(view, motion, withdrawing=arguments.withdraw)
-        return _hand_over(reader, motion)
+        return _hand_over(reader, view, motion)
     with drafts(home) as draft:
         taken = view.state.training.step if at is None else at
         change = read_change(arguments.file, reader, draft, taken, say)
         motion = replace(motion, change=encode(decode_change(encode(change))))  # Whole rates become floats.
-        _check(view := reader.view(), motion)
-        _confirm(view, motion, withdrawing=False)
+        _check_unchanged(view, latest := reader.view(), motion)
+        _confirm(latest, motion, withdrawing=False)
         if change.data:
             share_shards(draft, home)
-    return _hand_over(reader, motion)
+    return _hand_over(reader, view, motion)
 
 
 def _require_peer(home: Home) -> None:
@@ -155,7 +160,8 @@ def _confirm(view: View, motion: Motion, *, withdrawing: bool) -> None:
     if withdrawing:
         return
     if amending.is_void(view, motion):
-        raise UserError("that is how the run stands already, so there is nothing to amend")
+        advice = ": --withdraw takes back what is pending" * bool(view.state.amendments.pending)
+        raise UserError(f"that is how the run stands already, so there is nothing to amend{advice}")
     say("The amendment:")
     for change in changes_by(view, motion):
         say(f"  {change}")
@@ -165,22 +171,60 @@ def _confirm(view: View, motion: Motion, *, withdrawing: bool) -> None:
         raise UserError("nothing was changed")
 
 
-def _hand_over(reader: Reader, motion: Motion) -> None:
+def _overtaken(drafted: View, view: View) -> UserError:
+    """Says what the ledger has taken since the command began."""
+    before, record = drafted.state.amendments, view.state.amendments
+    news = [f"{notice}." for notice in notices(view) if notice.number > before.enacted]
+    news.append("The run is paused." if record.paused_at else "The run is not paused.")
+    return UserError(
+        f"the run has changed meanwhile, so this command has not taken effect. {' '.join(news)} "
+        "Give it again if you still want it"
+    )
+
+
+def _check_unchanged(drafted: View, view: View, motion: Motion) -> None:
+    if amending.basis(view) != amending.basis(drafted) or view.state.amendments.count >= motion.number:
+        raise _overtaken(drafted, view)
+    _check(view, motion)
+
+
+def _was_taken(reader: Reader, drafted: View, view: View, motion: Motion) -> bool:
+    """An interrupted command, or one from before a restore, may have used the same number."""
+    with suppress(Invalid):
+        for height in range(view.state.height, drafted.state.height, -1):
+            entries = reader.history.block(height).entries
+            if Amendment(height, motion) in (read(entry) for entry in entries if isinstance(entry, Signed)):
+                return True
+    return False
+
+
+def _stands(drafted: View, view: View, motion: Motion) -> bool:
+    """Whether nothing but this motion has happened to the run."""
+    record = view.state.amendments
+    if record.enacted != motion.number:
+        return record.count == motion.number and amending.basis(view) == amending.basis(drafted)
+    others = tuple(edition for edition in record.editions if edition.number != motion.number)
+    return others == drafted.state.amendments.editions and bool(record.paused_at) == (motion.then == "pause")
+
+
+def _hand_over(reader: Reader, drafted: View, motion: Motion) -> None:
     deadline = time.monotonic() + PATIENCE_SECONDS
-    with offering(reader.home, motion):
+    with offering(reader.home, motion, amending.basis(drafted)):
         while (view := reader.view()).state.amendments.count < motion.number:
-            _check(view, motion)
+            _check_unchanged(drafted, view, motion)
             if time.monotonic() > deadline or not find_process(reader.home):
                 raise UserError(
                     "no block has taken the amendment, and only the next one still can: "
                     "see `swarmgrad status` once the run goes on, and then try again"
                 )
             time.sleep(POLL_SECONDS)
-    if view.state.amendments.pending:
-        say(f"The ledger has it. {notices(view)[-1].heading}, as `swarmgrad status` shows.")
-    elif view.state.amendments.enacted == motion.number:
+    if not (_stands(drafted, view, motion) and _was_taken(reader, drafted, view, motion)):
+        raise _overtaken(drafted, view)
+    if view.state.amendments.enacted == motion.number:
         say(f"Amendment {motion.number} has taken effect.")
-    elif amending.is_void(view, motion):
+    elif view.state.amendments.pending:
+        say(f"The ledger has it. {notices(view)[-1].heading}, as `swarmgrad status` shows.")
+    elif amending.is_void(drafted, motion):
         say("No amendment is pending any more.")
     else:
-        raise UserError(f"no quorum agreed by step {motion.at}, so nothing was changed: give a later step")
+        raise UserError("no quorum agreed in time, so nothing was changed: give a later step")

@@ -9,8 +9,8 @@ from msgspec import Struct
 
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage.files import disk_errors, write_durably
+from swarmgrad.protocol.rules.amending import Basis
 from swarmgrad.protocol.types.amendments import Motion
-from swarmgrad.protocol.types.blocks import encode
 
 ANSWERS, MOTION = "answers.json", "motion"
 
@@ -40,10 +40,10 @@ def save_answers(home: Home, answers: Answers) -> None:
 
 
 @contextmanager
-def offering(home: Home, motion: Motion) -> Iterator[None]:
+def offering(home: Home, motion: Motion, basis: Basis) -> Iterator[None]:
     """The peer proposes it only while this process holds the file, so a killed command leaves no order."""
     with disk_errors(), (home.path / MOTION).open("wb") as file:
-        file.write(encode(motion))
+        file.write(msgspec.msgpack.encode((motion, basis)))
         file.flush()
         fcntl.flock(file, fcntl.LOCK_EX)
         try:
@@ -52,10 +52,11 @@ def offering(home: Home, motion: Motion) -> Iterator[None]:
             (home.path / MOTION).unlink(missing_ok=True)
 
 
-def offered(home: Home) -> Motion | None:
+def offered(home: Home, basis: Basis) -> Motion | None:
     with suppress(OSError, msgspec.DecodeError), (home.path / MOTION).open("rb") as file:
         try:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BlockingIOError:
-            return msgspec.msgpack.decode(file.read(), type=Motion)
+            motion, drafted = msgspec.msgpack.decode(file.read(), type=tuple[Motion, Basis])
+            return motion if drafted == basis else None
     return None

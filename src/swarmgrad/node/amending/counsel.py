@@ -6,6 +6,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import data_limit
 from swarmgrad.protocol.effects import Wishes
+from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.state.view import View
 
 POLL_SECONDS = 0.1
@@ -24,8 +25,9 @@ class Counsel:
     def news(self, view: View) -> Wishes | None:
         home, settings, record = self._home, self._settings, view.state.amendments
         organizes = self._key == view.run.inviter
-        answers, motion = read_answers(home, view.domain.run_id), offered(home) if organizes else None
-        if self._known == (known := (answers, motion, record.count, record.enacted)):
+        answers = read_answers(home, view.domain.run_id)
+        motion = offered(home, amending.basis(view)) if organizes else None
+        if self._known == (known := (answers, motion, amending.stage_of(record))):
             return None
         self._known = known
         agrees = organizes or not consent.objection(home, settings, answers, view)

@@ -52,7 +52,9 @@ class Stance:
         """Call whenever my view has moved, before any job that may need the new settings."""
         ctx, before, state = self._ctx, self._record, self._ctx.view.state
         self._record = record = state.amendments
-        if first or _stage_of(record) != _stage_of(before):
+        if first or amending.stage_of(record) != amending.stage_of(before):
+            # A signature binds a motion to one block. My host offers it again if its basis still holds.
+            self._wishes = replace(self._wishes, motion=None)
             self._tell(before, first=first)
         if first or (bool(record.lifting), record.upheld_at) != (bool(before.lifting), before.upheld_at):
             self._waiting.close()
@@ -107,7 +109,3 @@ class Stance:
         said = revision.known[ctx.me].revision if ctx.me in revision.known else revision.number
         if voting and said != ctx.options.revision:
             yield Release(view.height, ctx.options.revision, ctx.options.version)
-
-
-def _stage_of(record: Amendments) -> tuple[int, ...]:
-    return record.count, record.enacted, record.pending is None, record.paused_at

@@ -7,7 +7,7 @@ refusal cannot halt the run.
 from msgspec.structs import replace
 
 from swarmgrad.protocol.rules.parts.debts import NOTHING_OWED
-from swarmgrad.protocol.rules.state.state import Pending, State
+from swarmgrad.protocol.rules.state.state import Amendments, Pending, State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.amendments import NO_CHANGE, Edition, Motion, decode_change, with_edition
 from swarmgrad.protocol.types.blocks import Signed, encode, require
@@ -18,11 +18,21 @@ NOTICE_STEPS = 2
 """The fewest steps between a quorum's consent, or a proposal that names its step, and the change."""
 MAX_EDITIONS, MAX_EDITIONS_BYTES = 1000, 1 << 21
 """The state holds them all for good. One more may always end the run."""
+Basis = tuple[bytes, int, int]
 
 
 def is_organizer(view: View, peer: PeerId) -> bool:
     members = view.state.membership.members
     return 0 <= peer < len(members) and members[peer].key == view.run.inviter
+
+
+def basis(view: View) -> Basis:
+    """What a motion is drafted against. It names only differences, so on any other it means another thing."""
+    return view.domain.run_id, view.state.amendments.enacted, view.state.amendments.paused_at
+
+
+def stage_of(record: Amendments) -> tuple[int, ...]:
+    return record.count, record.enacted, record.pending is None, record.paused_at
 
 
 def proposed(view: View, motion: Motion) -> Run:
@@ -111,6 +121,8 @@ def review(view: View, state: State, *, stepped: bool, interlude: bool) -> None:
             _enact(state, pending.motion)
     if resting and record.paused_at and view.is_quorum(record.lifting):
         _resume(state)
+        if state.follows(2):  # What was drafted for a paused run could pause it again.
+            record.pending, record.agreed = None, set()
 
 
 def _enact(state: State, motion: Motion) -> None:
