@@ -7,21 +7,18 @@ from swarmgrad.node.amending.answers import Answers, read_answers
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
+from swarmgrad.node.succession.changes import replaces_model
 from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.amendments import Amended
 from swarmgrad.protocol.types.run import Run
-
-CORPUS_SHARDS = 2
-"""A language model's held-out text and its index. Any shards before them hold the model."""
 
 
 def excess(settings: Settings, old: Run, new: Run) -> str:
     """What the `new` settings ask of this volunteer beyond the `old`, if anything."""
     if new.task.batch_bytes != old.task.batch_bytes:
         return "its batches have another size, which changes the upload"
-    model = old.task.data_shards[:-CORPUS_SHARDS]
-    if old.task.name == "hf" and new.task.data_shards[:-CORPUS_SHARDS] != model:
+    if replaces_model(old.task, new.task):
         return "it replaces files that may hold the model"
     least = capacity.least_disk(new, settings)
     if not settings.archive and least > max(settings.disk_limit, capacity.least_disk(old, settings)):

@@ -75,12 +75,18 @@ def read_change(file: Path, reader: Reader, draft: Home, taken: int, report: Cal
 def _as_founded(charter: Charter, run: Run, named: set[str]) -> Run:
     """The charter, with what founding has filled in for this run. Its file has `named` these task options."""
     given, local = charter.task, run.task.local_optimizer
-    local = replace(charter.optimizer, unlike_rows=local.unlike_rows) if local and given.has_rounds else None
-    task = replace(given, arithmetic=given.arithmetic or run.task.arithmetic, local_optimizer=local)
     # An earlier release may have founded it, and today's fills in more options.
     known = named.union(run.task.options)
-    task = replace(task, options={key: value for key, value in task.options.items() if key in known})
-    optimizer = with_brakes(charter.swarms_optimizer)
+    task = replace(
+        run.task,
+        name=given.name,
+        options={key: value for key, value in given.options.items() if key in known},
+        local_steps=given.local_steps,
+        validation_steps=given.validation_steps,
+        arithmetic=given.arithmetic or run.task.arithmetic,
+        local_optimizer=_with_findings(charter.optimizer, local) if local and given.has_rounds else None,
+    )
+    optimizer = _with_findings(with_brakes(charter.swarms_optimizer), run.optimizer)
     if given.has_rounds:
         optimizer = replace(optimizer, short_momentum=run.optimizer.short_momentum)
     bits = (own or old for own, old in zip(astuple(charter.precision), astuple(run.precision), strict=True))
@@ -91,6 +97,10 @@ def _as_founded(charter: Charter, run: Run, named: set[str]) -> Run:
         rules = replace(rules, min_peers=run.rules.min_peers, planned_peers=run.rules.planned_peers)
     settings = {"name": charter.name, "seed": charter.seed, "steps": charter.steps, "rules": rules}
     return replace(run, **settings, task=task, optimizer=optimizer, precision=Precision(*bits))
+
+
+def _with_findings(spec: OptimizerSpec, founded: OptimizerSpec) -> OptimizerSpec:
+    return replace(spec, spans=founded.spans, flags=founded.flags, unlike_rows=founded.unlike_rows)
 
 
 def _rates(old: OptimizerSpec | None, new: OptimizerSpec | None) -> Rates | None:

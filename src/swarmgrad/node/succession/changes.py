@@ -1,18 +1,23 @@
 """What a successor changes, in words, for a volunteer who must decide whether to follow it."""
 
+import re
 from collections.abc import Iterator
+from itertools import takewhile
+from math import isfinite
+from operator import eq
 from typing import Any
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from swarmgrad.errors import Invalid, UserError
+from swarmgrad.numeric.rates import with_spans
 from swarmgrad.plugins import helpers_in
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership.inheritance import bequest, inherited
 from swarmgrad.protocol.rules.state.state import State, Suspension
 from swarmgrad.protocol.rules.training import credit
-from swarmgrad.protocol.types.run import Run, name_peers
+from swarmgrad.protocol.types.run import Calibration, Run, TaskSpec, name_peers
 
 _LOOSENESS = {
     "radius_floor": "the least clipping radius",
@@ -20,48 +25,124 @@ _LOOSENESS = {
 }
 REMEASURED = 4
 """A founder measures those again, and may find them so many times larger without anybody being told."""
+SHRUNK = 100
+"""Likewise for a smaller radius, since gradients shrink as a model learns."""
+CORPUS_SHARDS = 2
+"""A language model's held-out text and its index. Any shards before them hold the model."""
+SHORT_VALUE = 80
+"""Of a list that takes more characters, the equal first entries are left out."""
+
+_WORDED = """
+    inviter task.options task.shards task.dataset task.code_digest task.configuration task.tensors
+    calibration.radius calibration.radius_floor calibration.radius_cap calibration.initial_loss
+    origin.data_since
+"""
+"""`changed_settings` has sentences for these."""
+_DERIVED = """
+    format checkpoint founders optimizer.spans calibration.initial_digest
+    origin.run_id origin.step origin.banned origin.former origin.ancestors origin.admitted origin.passes
+    origin.state
+"""
+"""A member holds these against the other settings, or against its own ledger."""
+_EXEMPT = {
+    "advice": "libraries step_seconds nonce expected_peers task.obstacle",
+    "room on the disk": "task.folder_bytes task.data_bytes task.plain_bytes",
+    "for reading later files, whose changes are shown": "task.script_optimizer task.counts_gradients",
+    "tests of a machine": """
+        task.variables task.names_read task.needed_files
+        calibration.references calibration.examples calibration.small_references
+    """,
+    "they stay on the roll, and are seated when they come": "origin.absent",
+}
+UNLISTED = frozenset(" ".join([_WORDED, _DERIVED, *_EXEMPT.values()]).split())
+"""Any other field of a run, such as a new one, is listed with both its values."""
+_TABLES = "task", "calibration", "optimizer", "precision", "rules", "origin"
 
 
 def settings_of(run: Run) -> dict[str, Any]:
-    tables = {
-        "task": run.task.options,
-        "optimizer": run.task.local_optimizer or run.optimizer,
-        "outer": run.optimizer if run.task.has_rounds else {},
-        "precision": run.precision,
-        "rules": run.rules,
-    }
-    flat = {"name": run.name, "steps": run.steps, "seed": run.seed, "task.name": run.task.name}
-    flat["validation_steps"] = run.task.validation_steps
-    for title, table in tables.items():
-        flat |= {f"{title}.{key}": value for key, value in msgspec.to_builtins(table).items()}
-    flat = {key: value for key, value in flat.items() if not key.endswith((".spans", ".flags"))}
-    return flat | {"task.local_steps": run.task.local_steps, "task.arithmetic": run.task.arithmetic}
+    """The listed fields, by their names in an organizer's file where they have any."""
+    flat = msgspec.to_builtins(
+        {name: getattr(run, name) for name in Run.__struct_fields__ if name != "origin"}
+    )
+    flat["origin"] = run.origin and asdict(run.origin)
+    for title in _TABLES:
+        flat |= {f"{title}.{key}": value for key, value in (flat.pop(title) or {}).items()}
+    options, local = flat["task.options"], flat.pop("task.local_optimizer")
+    flat = {key: value for key, value in flat.items() if key not in UNLISTED}
+    if local:
+        flat = {re.sub(r"^optimizer\.", "outer.", key): value for key, value in flat.items()}
+        flat |= {f"optimizer.{key}": value for key, value in local.items()}
+    for key, value in options.items():  # None may cover another setting.
+        plain = key.isidentifier() and key not in TaskSpec.__struct_fields__
+        flat[f"task.{key}" if plain else f"task.{key!r}"] = value
+    return flat
+
+
+def replaces_model(old: TaskSpec, new: TaskSpec) -> bool:
+    """Whether other shards may hold weights that no checkpoint has."""
+    if old.shards[len(old.data_shards) :] != new.shards[len(new.data_shards) :]:
+        return True
+    return old.name == "hf" and old.data_shards[:-CORPUS_SHARDS] != new.data_shards[:-CORPUS_SHARDS]
+
+
+def flaws(run: Run) -> Iterator[str]:
+    """What no founding derives from this run's other settings."""
+    optimizer, measured = run.optimizer, run.calibration
+    if not all(measured.trainable <= start <= stop <= measured.floats for start, stop in optimizer.flags):
+        yield "it rounds trained weights to 0 or 1, as if they were flags"
+    if run.task.tensors and optimizer.spans != with_spans(optimizer, run.task.tensors).spans:
+        yield "its optimizer's spans are not those of its groups and tensors"
 
 
 def starting_point(run: Run, *, checked: bool) -> str:
     return f"it starts from step {run.start:,}" + ("" if checked else ", which this peer cannot check")
 
 
+def _difference(key: str, was: Any, becomes: Any) -> str:
+    if isinstance(was, tuple | list) and isinstance(becomes, tuple | list) and len(repr(was)) > SHORT_VALUE:
+        start = sum(takewhile(bool, map(eq, was, becomes)))
+        was, becomes = was[start:], becomes[start:]
+        key += f", from entry {start + 1}" * bool(start)
+    return f"{key}: {was!r} becomes {becomes!r}"
+
+
+def _changed_measures(old: Calibration, new: Calibration) -> Iterator[str]:
+    for name, words in _LOOSENESS.items():
+        was, becomes = getattr(old, name), getattr(new, name)
+        if not becomes <= REMEASURED * was:
+            yield f"{words} grows from {was:.3g} to {becomes:.3g}"
+    if not new.radius <= REMEASURED * max(old.radius, old.radius_cap):
+        yield f"the first clipping radius grows from {old.radius:.3g} to {new.radius:.3g}"
+    was, becomes = old.initial_loss, new.initial_loss
+    if isfinite(was) and not becomes <= REMEASURED * abs(was):
+        yield f"the first loss, by which a divergence is told, grows from {was:.3g} to {becomes:.3g}"
+
+
 def changed_settings(old: Run, new: Run) -> Iterator[str]:
     before, after = settings_of(old), settings_of(new)
     for key in {**before, **after}:
         if before.get(key) != after.get(key):
-            yield f"{key}: {before.get(key)!r:.80} becomes {after.get(key)!r:.80}"
+            yield _difference(key, before.get(key), after.get(key))
+    if old.task.tensors and old.task.tensors != new.task.tensors:
+        yield "the model's table of tensors is new"
+    if replaces_model(old.task, new.task):
+        yield "files that may hold the model are new"
     other_files = old.task.shards != new.task.shards
     if old.task.dataset != new.task.dataset or (other_files and not new.task.dataset):
         yield "the data is new"
     elif other_files:
-        yield "the batches are the same, but another file is new, such as the model's or the held-out text"
+        yield "the batches are the same, but another file is new, such as the held-out text"
     if old.task.code_digest != new.task.code_digest:
         # A digest from an earlier release names no helpers, so it differs although no file does.
         wider = helpers_in(new.task.code_digest) and not helpers_in(old.task.code_digest)
         yield "the task's code is new" + (", or its helper modules were not checked before" if wider else "")
     if not set(old.task.configuration) <= set(new.task.configuration):
         yield "a configuration file of the task is new"
-    for name, words in _LOOSENESS.items():
-        was, becomes = getattr(old.calibration, name), getattr(new.calibration, name)
-        if not becomes <= REMEASURED * was:
-            yield f"{words} grows from {was:.3g} to {becomes:.3g}"
+    yield from _changed_measures(old.calibration, new.calibration)
+    if new.origin and new.origin != old.origin:
+        yield from flaws(new)
+        if (since := new.origin.data_since) not in (new.start, *(run.data_since for run in old.versions)):
+            yield f"it counts its data's epochs from step {since:,}"
     if old.inviter != new.inviter:
         yield "it has another organizer"
 
@@ -84,9 +165,16 @@ def _entries(record: dict[Any, Any]) -> set[tuple[Any, ...]]:
 
 
 def changed_records(old: Run, new: Run, own: State) -> Iterator[str]:
-    """How the successor differs from one that this peer would have founded."""
+    """How the successor differs from one that this peer would have founded. It refuses one with flaws."""
     if not new.origin:
         return
+    if flaw := next(flaws(new), None):
+        raise UserError(f"that run was not founded by the rules, since {flaw}: do not follow it")
+    if new.revision < own.revision.number:
+        yield f"it goes back from revision {own.revision.number} of the rules to {new.revision}"
+    was, becomes = old.calibration.radius, min(new.calibration.radius, new.calibration.radius_cap)
+    if SHRUNK * becomes < was:
+        yield f"the first clipping radius falls from {was:.3g} to {becomes:.3g}"
     left = bequest(old, own, new.task, new.seed, new.start)
     mine, given = _first_state(replace(new, origin=replace(new.origin, state=left))), _first_state(new)
     by_member = [name for name, value in inherited(given).items() if isinstance(value, dict)]

@@ -1,0 +1,13 @@
+# A successor's founder could change settings that members were not shown
+
+**Found by** an independent review of the code (X1), on 00a47b9d.
+
+**How it showed.** A hostile founder made `optimizer.flags` cover all weights, so steps snapped them to 0 or 1. Members saw the list of an honest successor, and the loss rose fourteenfold.
+
+**Cause.** The list was made by hand, and left out `flags`, `spans`, most of the task, the calibration and the revision. There were more ways to hide: a `local_optimizer` in a run without rounds covered the whole optimizer, an option called `name` covered the task's name, and "the data is new" covered another pretrained model.
+
+**Fix.** Every field of `Run` is listed unless it is named as worded, derived or exempt. A member refuses flags among the trained weights, and spans that do not follow from the groups. It is told of a return to earlier rules, and of a radius that has shrunk a hundredfold.
+
+**Cost.** The list of an honest successor can be a line or two longer. A migration from format 3 still compares only the name, seed, length, organizer and task's name, beside those two checks.
+
+**Test.** `tests/node/test_changes.py` edits each field in turn, and fails on a field without a class.
