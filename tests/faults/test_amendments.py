@@ -135,7 +135,7 @@ def test_the_ledger_refuses_what_no_amendment_may_do():
     assert "encoding" in refused(Change(optimizer=replace(rates, schedule=points)))
     assert "no open amendment" in refusal(swarm, 1, Consent(height, bytes(32)))
     assert "no present pause" in refusal(swarm, 1, Resumption(height))
-    assert "stale" in refusal(swarm, 1, Release(height - 1, 2, ""))
+    assert "stale" in refusal(swarm, 1, Release(height - 1, revisions.KNOWN + 1, ""))
 
 
 def test_consent_to_one_amendment_counts_for_no_other():
