@@ -87,6 +87,19 @@ async def test_visitors_that_never_read_share_one_budget_of_memory():
     assert 0 < sum(queued.values()) <= 512 * MB
 
 
+@on_uvloop
+async def test_members_that_never_read_share_one_budget_and_leave_room_for_one_that_does():
+    host, reader, answer = Peer(1), Peer(2), Blob.of(bytes(4 * MB))
+    hogs, host.sizes = [Peer(name) for name in range(3, 23)], (MB, 4 * MB)
+    for caller in reader, *hogs:
+        host.members.add(caller.key)
+        await linked(caller, host)
+    for caller in hogs * 16 + [reader] * 2:
+        host.send(caller, b"", answer, Lane.BACKGROUND)
+    assert sum(sum(kept.outbox.queued_bytes) for kept in host.transport._links.values()) <= 320 * MB
+    await until(lambda: len(reader.headers) == 2 and all(hog.headers for hog in hogs))
+
+
 def begin(sender, receiver, lane, size):
     """Announce a blob, and send next to none of it."""
     line = sender.transport._links[receiver.key]

@@ -12,6 +12,8 @@ from swarmgrad.node.net.turnstile import Turnstile
 MAX_VISITORS = 256
 MAX_VISITOR_BYTES = 256 * 2**20
 """Queued for all visitors together, on top of room for sixteen of the blob at hand. Their keys are free."""
+MAX_ANSWER_BYTES = 256 * 2**20
+"""Queued in the background of all links together, on top of room for four of the largest blobs."""
 MAX_UNASKED_BYTES = 64 * 2**20
 """Half received on all the links that we do not want, on top of room for four of the largest blobs."""
 CALLER_SHARE, VISITOR_SHARE, DISTANT_MEMBER_SHARE = 0.2, 0.2, 0.4
@@ -62,6 +64,17 @@ class Crowd:
             visitors = [link for key, link in self._links.items() if self.is_visitor(key)]
             for link in visitors[: max(0, len(visitors) + 1 - most)]:
                 link.dismiss(Farewell.CROWDED)
+
+    def shed_answers(self, largest_blob_bytes: int) -> None:
+        """The longest queues lose their last answers, and whoever still wants one asks again."""
+        outboxes = [link.outbox for link in self._links.values() if link.outbox.lasting_bytes]
+        excess = sum(outbox.lasting_bytes for outbox in outboxes) - MAX_ANSWER_BYTES - 4 * largest_blob_bytes
+        while excess > 0 and outboxes:
+            longest = max(outboxes, key=lambda outbox: outbox.lasting_bytes)
+            if size := longest.shed():
+                excess -= size
+            else:
+                outboxes.remove(longest)
 
     def shed_visitor(self, blob_bytes: int, drop: Callable[[bytes], None]) -> None:
         """Drop the visitor with the longest queue, if all their queues together are over the limit."""
