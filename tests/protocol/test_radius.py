@@ -186,6 +186,17 @@ def test_a_rare_class_is_learnt(peers, monkeypatch):
     assert swarm.task.loss(swarm.hosts[0].engine.model.parameters) < (0.0495 if peers > 1 else 0.054)
 
 
+@pytest.mark.parametrize(("revision", "learns"), [(1, False), (2, True)])
+def test_a_radius_follows_gradients_that_grow_ten_thousand_times(revision, learns, monkeypatch):
+    """Plain SGD needs 80 of these steps."""
+    sgd = OptimizerSpec("sgd", 0.2, 0, weight_decay=0)
+    monkeypatch.setattr(simulation, "default_optimizer", lambda *_: sgd)
+    profiles = [Profile(revision=revision) for _ in range(4)]
+    swarm = Simulation(profiles, steps=90, task="uneven_tasks:make", options={"kind": "saddle"})
+    assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) == 90, 600)
+    assert (swarm.task.loss(swarm.hosts[0].engine.model.parameters) < 1e-3) == learns
+
+
 class Inflate(Attack):
     def statement(self, said):
         if not isinstance(said, Claim):

@@ -41,6 +41,20 @@ class RareClass(Task):
         return float(np.mean(np.logaddexp(0, x @ parameters) - y * (x @ parameters)))
 
 
+class Saddle(Task):
+    """Its weights begin near zero, where the gradient vanishes, and belong at one."""
+
+    def initial(self):
+        return np.full(64, 1e-5, np.float32)
+
+    def gradient(self, parameters, seed, share):
+        noise = np.random.default_rng(list(seed)).uniform(0.9, 1.1, len(parameters))
+        return np.float32(parameters * (parameters**2 - 1) * noise)
+
+    def loss(self, parameters):
+        return float(np.mean((parameters**2 - 1) ** 2))
+
+
 @task_factory
 def make(setup: Setup) -> Task:
-    return {"loud": LoudBlock, "rare": RareClass}[setup.options["kind"]]()
+    return {"loud": LoudBlock, "rare": RareClass, "saddle": Saddle}[setup.options["kind"]]()

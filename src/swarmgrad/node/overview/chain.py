@@ -16,6 +16,7 @@ from swarmgrad.node.overview.report import Audits, OpenCase, PeerRow, Radius, St
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.braking import widening
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.parts.radius import bounds
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import credit
 from swarmgrad.protocol.rules.trials.juries import votes_needed
@@ -126,7 +127,7 @@ class Chain:
         return sum(self._recent[-1].shares.values()) if self._recent else None
 
     def radius(self) -> Radius:
-        calibration = self.view.run.calibration
+        calibration = bounds(self.view.run.calibration, raised=self.view.state.follows(2))
         recent = [(summary.step, summary.radius) for summary in self._recent]
         measured = self.view.state.training.radii.whole, calibration.radius_floor, calibration.radius_cap
         now, floor, cap = (widening(self.view.run.optimizer) * each for each in measured)

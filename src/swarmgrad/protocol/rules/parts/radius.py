@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import derive
@@ -43,6 +44,8 @@ FIRST_PERIOD, LONGEST_PERIOD = 4, 128
 SAMPLE = 48
 """The lengths of this many members' inputs go into a block."""
 LENGTH_BYTES = 2
+HEADROOM = 1e10
+"""Over the calibration's cap. Gradients that begin near a saddle or an optimum can grow by any factor."""
 
 Table = NDArray[np.float64]
 """One row for each slice. Single operations on floats and `fsum` give the same bits on every machine."""
@@ -107,6 +110,11 @@ class Radii(NamedTuple):
 
 def first(calibration: Calibration, beacon: bytes) -> Radii:
     return Radii((Gauge(calibration.radius, DRIFT * calibration.radius),), beacon)
+
+
+def bounds(calibration: Calibration, *, raised: bool) -> Calibration:
+    """From revision 2 the cap is `raised`, and only keeps the radii finite."""
+    return replace(calibration, radius_cap=HEADROOM * calibration.radius_cap) if raised else calibration
 
 
 def for_layout(radii: Radii, columns: int, dealt: int) -> Radii:
