@@ -175,6 +175,20 @@ def test_a_peer_that_asks_consents_only_by_its_owner_and_sits_out_without_that(c
     agree(peers)
 
 
+def test_a_member_computes_nothing_under_an_amendment_that_it_has_refused(collective):
+    collective.found(min_peers=4)
+    peers = organizer, _, _, c = gather(collective, (), ("--ask",), ("--ask",))
+    amend(collective, edited(collective, tail="[optimizer]\nlearning_rate = 0.0007"))
+    c.until(lambda: all(status(collective, name)["amendments"] for name in "bc"))
+    amend(collective, "--refuse", name="c")
+    amend(collective, "--accept", name="b")
+    c.until(lambda: "Taking a break: amendment 1 is in effect, and you have refused it" in c.output)
+    organizer.advances(3)
+    (last,) = (event["step"] for event in organizer.events("amended"))
+    assert max(event["gradients"] for event in organizer.events("applied") if event["step"] > last) == 3
+    agree(peers)
+
+
 def test_members_lift_the_pause_of_an_organizer_that_has_gone(collective):
     collective.found(min_peers=4)
     organizer, *members = gather(collective, *(("--address", collective.address()) for _ in range(3)))

@@ -260,6 +260,33 @@ def test_what_was_proposed_in_a_pause_lapses_when_the_members_end_that():
     assert (record(swarm).count, record(swarm).enacted, record(swarm).pending) == (2, 1, None)
 
 
+def test_a_peer_withholds_its_gradients_from_a_shunned_amendment_until_its_owner_agrees():
+    swarm = WatchedSwarm(4)
+    swarm.wish(refuser := swarm.hosts[3], shuns=frozenset({1}))
+    swarm.propose(new_rate(swarm), at=10)
+    swarm.advance(10 - swarm.step)
+    assert swarm.contributed(refuser)
+    swarm.advance(3)
+    assert not swarm.contributed(refuser)
+    swarm.wish(refuser, shuns=frozenset())
+    assert swarm.run_until(lambda: swarm.contributed(refuser), 300) and not swarm.noted("accused")
+
+
+def test_a_peer_that_catches_up_logs_each_amendment_at_its_own_step():
+    swarm = WatchedSwarm(4)
+    swarm.advance(2, swarm.hosts)
+    swarm.crash(absent := swarm.hosts[3])
+    swarm.propose(new_rate(swarm))
+    swarm.advance(6)
+    paused(swarm)
+    swarm.propose()
+    swarm.advance(6)
+    swarm.start(absent)
+    swarm.advance(2, swarm.hosts)
+    logs = [swarm.noted("amended", host) for host in (absent, swarm.hosts[0])]
+    assert logs[0] == logs[1] and len(logs[0]) == 3
+
+
 @pytest.fixture
 def streaming(tmp_path, monkeypatch):
     """A swarm that streams its data, and a change to other data."""

@@ -1,10 +1,15 @@
 """What a peer consents to by itself."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
+from swarmgrad.cli import amend
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.node.amending.consent import excess, reshared
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.amending.consent import excess, reason_to_sit_out, reshared
+from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import least_disk, with_disk_limit
 from swarmgrad.protocol.types.amendments import Change, Data, Edition, with_edition
@@ -33,6 +38,15 @@ def test_a_longer_run_needs_consent_only_if_its_history_outgrows_the_limit():
     longer, tight = changed(run, steps=10_000), least_disk(run, Settings())
     assert "--disk-gb" in excess(with_disk_limit(Settings(), run, tight), run, longer)
     assert not excess(with_disk_limit(Settings(), run), run, longer)
+
+
+def test_a_refusal_holds_for_a_shorter_run_too_and_outlasts_the_next_refusal(tmp_path):
+    swarm, home = WatchedSwarm(4), Home(tmp_path)
+    for steps, at in (500, 10), (400, 300):
+        swarm.propose(Change(steps=steps), at=at)
+        amend._answer(home, swarm.checker.view, SimpleNamespace(resume=False, accept=False, refuse=True))
+        swarm.advance(12)
+        assert "amendment 1 is in effect" in reason_to_sit_out(home, Settings(), b"", swarm.checker.view)
 
 
 def test_more_data_gets_a_larger_share_of_the_same_limit():

@@ -87,9 +87,9 @@ def _answer(home: Home, view: View, arguments: Namespace) -> None:
     elif not (record.pending or (shown and arguments.accept)):
         raise UserError("no amendment awaits your answer, as far as this peer knows")
     elif arguments.refuse:
-        save_answers(
-            home, replace(answers, accepted=min(answers.accepted, record.count - 1), refused=record.count)
-        )
+        before = (*answers.refused_before, answers.refused) if answers.refused else ()
+        accepted = min(answers.accepted, record.count - 1)
+        save_answers(home, replace(answers, accepted=accepted, refused=record.count, refused_before=before))
         say(f"{shown[-1]}.")
         say("Refused. If a quorum agrees all the same, this peer then takes a break.")
     else:
@@ -103,7 +103,7 @@ def _answer(home: Home, view: View, arguments: Namespace) -> None:
             say(f"{notice}.")
         if not confirm("Accept?"):
             raise UserError("nothing was changed")
-        save_answers(home, replace(answers, accepted=record.count, refused=0))
+        save_answers(home, replace(answers, accepted=record.count, refused=0, refused_before=()))
         say("Accepted.")
     if not find_process(home):
         say("The others hear of it once you start this peer with `swarmgrad join`.")

@@ -22,6 +22,7 @@ class Answers(Struct, frozen=True):
     accepted: int = 0
     """This one, and the run as all earlier ones have left it."""
     refused: int = 0
+    refused_before: tuple[int, ...] = ()
     lifts: int = 0
     """The block that began a pause which should end."""
 

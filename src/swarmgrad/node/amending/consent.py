@@ -40,19 +40,24 @@ def objection(home: Home, settings: Settings, answers: Answers, view: View) -> s
     return excess(settings, old, new) or "you joined with --ask" * settings.ask
 
 
-def reason_to_sit_out(home: Home, settings: Settings, key: bytes, view: View) -> str:
-    """There is one while an amendment is in effect that needs the owner's consent, and lacks it."""
-    if not view.state.amendments.editions or key == view.run.inviter:
-        return ""
-    answers = read_answers(home, view.domain.run_id)
-    for new in view.run.versions:
+def unaccepted(settings: Settings, answers: Answers, run: Run) -> dict[int, str]:
+    """The run's amendments that need the owner's consent and lack it, the latest first, with the reasons."""
+    found = {}
+    for new in run.versions:
         if not isinstance(new, Amended) or (number := new.edition.number) <= answers.accepted:
             break
         old = new.before
-        if (new.task, new.optimizer) == (old.task, old.optimizer) and new.steps <= old.steps:
-            continue
-        refusal = "you have refused it" * (answers.refused == number)
-        if reason := refusal or excess(settings, old, new) or "you joined with --ask" * settings.ask:
+        if number in (answers.refused, *answers.refused_before) and new.edition.after < new.steps:
+            found[number] = "you have refused it"
+        elif (new.task, new.optimizer) != (old.task, old.optimizer) or new.steps > old.steps:
+            found[number] = excess(settings, old, new) or "you joined with --ask" * settings.ask
+    return {number: reason for number, reason in found.items() if reason}
+
+
+def reason_to_sit_out(home: Home, settings: Settings, key: bytes, view: View) -> str:
+    """There is one while an amendment is in effect that needs the owner's consent, and lacks it."""
+    if view.state.amendments.editions and key != view.run.inviter:
+        for number, reason in unaccepted(settings, read_answers(home, view.domain.run_id), view.run).items():
             return f"amendment {number} is in effect, and {reason}: `swarmgrad amend --accept` agrees to it"
     return ""
 

@@ -16,11 +16,12 @@ class Counsel:
     def __init__(self, home: Home, settings: Settings, key: bytes) -> None:
         self._home, self._settings, self._key = home, settings, key
         self._known: object = None
+        self._shuns = frozenset[int]()
 
     def is_needed(self, view: View) -> bool:
         """Whether the owner may have anything to say."""
         record = view.state.amendments
-        return bool(record.pending or record.paused_at) or self._key == view.run.inviter
+        return bool(record.pending or record.paused_at or self._shuns) or self._key == view.run.inviter
 
     def news(self, view: View) -> Wishes | None:
         home, settings, record = self._home, self._settings, view.state.amendments
@@ -33,4 +34,6 @@ class Counsel:
         agrees = organizes or not consent.objection(home, settings, answers, view)
         name = record.pending.name if record.pending and agrees else b""
         room = data_limit(view.run, self._key, consent.reshared(settings, view.run))
-        return Wishes(motion, name, answers.lifts, not settings.ask, room)
+        coming = amending.proposed(view, record.pending.motion) if record.pending else view.run
+        self._shuns = frozenset(() if organizes else consent.unaccepted(settings, answers, coming))
+        return Wishes(motion, name, answers.lifts, not settings.ask, room, self._shuns)

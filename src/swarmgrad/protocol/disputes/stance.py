@@ -8,6 +8,7 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.state.state import Amendments
+from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Amendment, Consent, Release, Resumption, Statement
 
@@ -29,6 +30,17 @@ class Stance:
         """The organizer's answer to those who want to resume is due, or overdue if I am not it."""
         self._ahead: set[PeerId] = set()
         """Links that say that the run has rules which I do not know."""
+        self._withheld: list[fx.Perform] = []
+        self._pass_on, ctx.submit = ctx.submit, self._submit
+
+    def _submit(self, request: fx.Perform) -> None:
+        """Pass a job on, unless it is a gradient under an amendment that my owner has not agreed to."""
+        spec, shuns = getattr(request.job, "spec", None), self._wishes.shuns
+        shunned = (each for each in self._ctx.view.state.amendments.editions if each.number in shuns)
+        if shuns and isinstance(spec, GradientSpec) and any(each.after < spec.step for each in shunned):
+            self._withheld = [*(each for each in self._withheld if each.wanted()), request]
+        else:
+            self._pass_on(request)
 
     def hear(self, peer: PeerId, revision: int) -> None:
         self._ahead.discard(peer)
@@ -43,7 +55,9 @@ class Stance:
         return ""
 
     def wish(self, wishes: fx.Wishes) -> None:
-        self._wishes = wishes
+        self._wishes, withheld, self._withheld = wishes, self._withheld, []
+        for request in withheld:
+            self._submit(request)
         if wishes.data_bytes is not None:
             self._ctx.options = replace(self._ctx.options, data_bytes=wishes.data_bytes)
         self._on_change()
@@ -73,10 +87,6 @@ class Stance:
         proposed = amending.proposed(ctx.view, pending.motion) if pending else ctx.view.run
         ctx.effects.append(fx.Amend(ctx.view.run, proposed))
         step = ctx.view.state.training.step
-        if record.enacted != before.enacted:
-            ctx.note("amended", number=record.enacted, step=step)
-        elif before.pending and not pending:
-            ctx.note("lapsed", number=record.count, step=step)
         if pending and (first or record.count != before.count):
             ctx.note("proposed", number=record.count, step=step)
             self._sampling.close()

@@ -11,7 +11,7 @@ from swarmgrad.protocol.jobs import ReadCommits, SaveBase, SaveCommits
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.seals import seal_of
-from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.rules.state.state import Amendments, State
 from swarmgrad.protocol.rules.state.trust import FEW_VOTERS, lists
 from swarmgrad.protocol.sync.gaps import Gaps
 from swarmgrad.protocol.types.blocks import Block, Commit, decode_block
@@ -91,9 +91,11 @@ class Chain:
             then()
             self._saved(state, base.commits[-1])
 
+        before = ctx.view.state.amendments
         ctx.view, self.last, state = base.view, base.commits[-1], base.view.state
         self._find_myself(known)
         ctx.note("snapshot", height=state.height, step=state.training.step)
+        self._report_amendments(before)
         ctx.forever.run(base, saved)
 
     def extend(self, commits: Sequence[Commit]) -> bool:
@@ -119,11 +121,12 @@ class Chain:
             old, new = ctx.view.grid.voters, view.grid.voters
             if min(len(old), len(new)) < FEW_VOTERS and old != new:
                 handovers.append(commit)
-            ctx.view = view
+            before, ctx.view = ctx.view.state.amendments, view
             accepted.append(commit)
             self.last = commit
             self._find_myself(known)
             self._report(block, commit.certificate.round, self._on_block(block))
+            self._report_amendments(before)
         state = ctx.view.state
         if accepted:
             ctx.forever.run(
@@ -155,6 +158,17 @@ class Chain:
         for news in ctx.view.news:
             jury = len(news.case.panels[-1]) if news.case and news.case.panels else 0
             ctx.note(news.event, peer=news.peer, reason=news.reason, **place, jury=jury)
+
+    def _report_amendments(self, before: Amendments) -> None:
+        """After a snapshot, only changes of settings still show their own steps."""
+        ctx, record, step = self._ctx, self._ctx.view.state.amendments, self._ctx.view.state.training.step
+        if record.enacted != before.enacted:
+            steps = {each.number: each.after for each in record.editions if each.number > before.enacted}
+            steps.setdefault(record.enacted, step)
+            for number, after in steps.items():
+                ctx.note("amended", number=number, step=after)
+        elif before.pending and not record.pending:
+            ctx.note("lapsed", number=record.count, step=step)
 
     def _find_myself(self, start: int) -> None:
         ctx, members = self._ctx, self._ctx.view.state.membership.members
