@@ -50,7 +50,7 @@ def charters(folder, *texts):
     for text in texts:
         (folder / "run.toml").write_text(text)
         yield (last := RunFile(folder / "run.toml").charter(folder / "shards", earlier=earlier))
-        earlier = SimpleNamespace(**vars(last), data_since=0, keeps_data=lambda *_: True)
+        earlier = SimpleNamespace(**vars(last), epochs_since=0, keeps_data=lambda *_: True)
         earlier.task, earlier.optimizer = replace(last.task, local_optimizer=last.optimizer), last.outer
 
 

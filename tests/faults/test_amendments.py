@@ -292,10 +292,11 @@ def streaming(tmp_path, monkeypatch):
     """A swarm that streams its data, and a change to other data."""
     monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
 
-    def start(hostile=(), attack="", first_step=1):
+    def start(hostile=(), attack="", first_step=1, revision=revisions.KNOWN):
         for seed, batches in enumerate((500, 700)):
             (tmp_path / str(seed)).write_bytes(random.Random(seed).randbytes(2048 * batches))
         profiles = [Profile(), *(Profile(data_bytes=400_000) for _ in range(7))]
+        profiles = [with_fields(profile, revision=revision) for profile in profiles]
         for number in hostile:
             profiles[number].parts = parts_for(attack, first_step=first_step, settings={}, allies=hostile)
         swarm = Simulation(
@@ -343,6 +344,21 @@ def test_work_from_just_before_new_data_is_judged_by_the_old(streaming, attack, 
     assert swarm.run_until(lambda: swarm.checker.view.state.training.step == 40, 300)
     state = swarm.checker.view.state
     assert state.trials.marks.keys() | state.membership.banned == {7}
+
+
+@pytest.mark.parametrize("revision", [1, 2])
+def test_other_held_out_data_keeps_the_place_in_the_epoch_from_revision_2(streaming, revision):
+    swarm, data = streaming(revision=revision)
+    change = Change(data=replace(data, dataset=(dataset := swarm.run.task.dataset)))
+    swarm.wish(swarm.hosts[0], motion=Motion(1, encode(change), at=15))
+    assert swarm.run_until(lambda: all(swarm.step_of(host) == 40 for host in swarm.hosts), 300)
+    used = [
+        dataset.batch(gradients.due(view, peer, bytes(32)).batch_seed).number
+        for view, work in simulated_records(swarm).works()
+        for peer in confirmations.of_step(view, work)
+    ]
+    assert record(swarm).enacted and len(used) > 250 and not swarm.noted("accused")
+    assert (len(set(used)) == len(used)) == (revision == 2)
 
 
 def test_nobody_consents_to_data_that_cannot_be_had(streaming):

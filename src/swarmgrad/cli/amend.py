@@ -130,7 +130,7 @@ def _propose(reader: Reader, arguments: Namespace) -> None:
         _confirm(view, motion, withdrawing=arguments.withdraw)
         return _hand_over(reader, view, motion)
     with drafts(home) as draft:
-        taken = view.state.training.step if at is None else at
+        taken = view.state.training.step if record.paused_at else at
         change = read_change(arguments.file, reader, draft, taken, say)
         motion = replace(motion, change=encode(decode_change(encode(change))))  # Whole rates become floats.
         _check_unchanged(view, latest := reader.view(), motion)

@@ -21,6 +21,7 @@ from swarmgrad.node.succession.changes import settings_of
 from swarmgrad.node.succession.swap import share_shards
 from swarmgrad.numeric.braking import with_brakes
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.protocol.rules.amending import restarts_epoch
 from swarmgrad.protocol.types.amendments import Change, Data, Rates
 from swarmgrad.protocol.types.run import Run, TaskSpec
 from swarmgrad.tasks.founding.calibrate import REFERENCE_FLOATS, proven_batches
@@ -49,8 +50,10 @@ def drafts(home: Home) -> Iterator[Home]:
         shutil.rmtree(draft.path, ignore_errors=True)
 
 
-def read_change(file: Path, reader: Reader, draft: Home, taken: int, report: Callable[[str], None]) -> Change:
-    """`taken` is the step after which epochs of new data count."""
+def read_change(
+    file: Path, reader: Reader, draft: Home, taken: int | None, report: Callable[[str], None]
+) -> Change:
+    """`taken` is the step after which epochs of new data count, if that is known."""
     run, network = reader.run, reader.home.settings().network or "internet"
     charter = RunFile(file).charter(draft.shards, report, run, network, taken)
     wanted = _as_founded(charter, run, RunFile(file).task_keys())
@@ -64,12 +67,18 @@ def read_change(file: Path, reader: Reader, draft: Home, taken: int, report: Cal
     if charter.task.code_digest != run.task.code_digest:
         raise UserError(f"an amendment cannot change the task's code: put it back, {_SUCCESSOR}")
     same_data = (charter.task.dataset, charter.task.shards) == (run.task.dataset, run.task.data_shards)
-    return Change(
+    change = Change(
         None if wanted.steps == run.steps else wanted.steps,
         _rates(run.optimizer, wanted.optimizer),
         _rates(run.task.local_optimizer, wanted.task.local_optimizer),
         None if same_data else _data(charter.task, reader, draft.shards),
     )
+    if charter.task.has_batches_of(run.task) and restarts_epoch(run, reader.view().state, change):
+        raise UserError(
+            "by this run's rules, other held-out data would begin the epoch again: put it back until enough "
+            f"voters have upgraded, {_SUCCESSOR}"
+        )
+    return change
 
 
 def _as_founded(charter: Charter, run: Run, named: set[str]) -> Run:

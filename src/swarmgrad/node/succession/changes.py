@@ -127,10 +127,9 @@ def changed_settings(old: Run, new: Run) -> Iterator[str]:
         yield "the model's table of tensors is new"
     if replaces_model(old.task, new.task):
         yield "files that may hold the model are new"
-    other_files = old.task.shards != new.task.shards
-    if old.task.dataset != new.task.dataset or (other_files and not new.task.dataset):
+    if not new.task.has_batches_of(old.task):
         yield "the data is new"
-    elif other_files:
+    elif old.task.data_shards != new.task.data_shards:
         yield "the batches are the same, but another file is new, such as the held-out text"
     if old.task.code_digest != new.task.code_digest:
         # A digest from an earlier release names no helpers, so it differs although no file does.

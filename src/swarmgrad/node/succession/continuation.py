@@ -148,7 +148,7 @@ def _origin(
             )
         ),
         former=tuple(sorted(former - state.membership.banned)),
-        data_since=run.data_since if run.keeps_data(charter.task, charter.seed) else step,
+        data_since=run.epochs_since if run.keeps_data(charter.task, charter.seed) else step,
         ancestors=tuple(run.origin.lineage.items()) if run.origin else (),
         admitted=run.admitted + len(state.membership.invitations),
         state=bequest(run, state, charter.task, charter.seed, step),

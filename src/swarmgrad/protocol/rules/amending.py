@@ -9,7 +9,14 @@ from msgspec.structs import replace
 from swarmgrad.protocol.rules.parts.debts import NOTHING_OWED
 from swarmgrad.protocol.rules.state.state import Amendments, Pending, State
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.amendments import NO_CHANGE, Edition, Motion, decode_change, with_edition
+from swarmgrad.protocol.types.amendments import (
+    NO_CHANGE,
+    Change,
+    Edition,
+    Motion,
+    decode_change,
+    with_edition,
+)
 from swarmgrad.protocol.types.blocks import Signed, encode, require
 from swarmgrad.protocol.types.run import PeerId, Run
 from swarmgrad.protocol.types.statements import DRAW_BYTES, Amendment, Consent, Resumption
@@ -118,21 +125,27 @@ def review(view: View, state: State, *, stepped: bool, interlude: bool) -> None:
     if pending and (view.run.steps if pending.at is None else pending.at) <= step and (stepped or resting):
         record.pending, record.agreed = None, set()
         if pending.passed and pending.at == step:
-            _enact(state, pending.motion)
+            _enact(view.run, state, pending.motion)
     if resting and record.paused_at and view.is_quorum(record.lifting):
         _resume(state)
         if state.follows(2):  # What was drafted for a paused run could pause it again.
             record.pending, record.agreed = None, set()
 
 
-def _enact(state: State, motion: Motion) -> None:
+def restarts_epoch(run: Run, state: State, change: Change) -> bool:
+    if change.data is None:
+        return False
+    return not (state.follows(2) and change.data.given_to(run.task).has_batches_of(run.task))
+
+
+def _enact(run: Run, state: State, motion: Motion) -> None:
     record, training, change = state.amendments, state.training, decode_change(motion.change)
     record.enacted = motion.number
     if motion.then == "end":
         change = replace(change, steps=training.step)
     if (data := encode(change)) != NO_CHANGE:
         record.editions += (Edition(motion.number, training.step, data),)
-    if change.data:
+    if restarts_epoch(run, state, change):
         training.hands, training.dealt, training.returned, training.lanes = {}, 0, b"", NOTHING_OWED
     if record.paused_at:
         lifting = record.lifting

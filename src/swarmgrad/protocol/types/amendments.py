@@ -1,6 +1,6 @@
 """What may change while a run goes on, and the run as changed. No type here can name anything else."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -130,9 +130,16 @@ class Amended(Run, frozen=True, kw_only=True):
 
     @property
     def data_since(self) -> int:
+        return self._since(TaskSpec.has_data_of)
+
+    @property
+    def epochs_since(self) -> int:
+        return self._since(TaskSpec.has_batches_of)
+
+    def _since(self, same: Callable[[TaskSpec, TaskSpec], bool]) -> int:
         run: Run = self
         while isinstance(run, Amended):
-            if not run.task.has_data_of(run.before.task):
+            if not same(run.task, run.before.task):
                 return run.edition.after
             run = run.before
         return run.data_since

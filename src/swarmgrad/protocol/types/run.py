@@ -165,7 +165,12 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
         return self.shards[: len(self.shards) - self.fixed_shards]
 
     def has_data_of(self, other: "TaskSpec") -> bool:
+        """Whether all its files are the same, held-out ones included."""
         return (self.dataset, self.shards) == (other.dataset, other.shards)
+
+    def has_batches_of(self, other: "TaskSpec") -> bool:
+        """Whether it trains on the same data, which then keeps its place in the epoch."""
+        return self.dataset == other.dataset and bool(self.dataset or self.data_shards == other.data_shards)
 
 
 class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
@@ -332,11 +337,17 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def data_since(self) -> int:
+        """The step after which any file of the data last changed."""
         return self.origin.data_since if self.origin else 0
+
+    @property
+    def epochs_since(self) -> int:
+        """The step after which the present batches began."""
+        return self.data_since
 
     def keeps_data(self, task: TaskSpec, seed: int) -> bool:
         """Whether a successor with this task and seed goes on from this run's place in the data."""
-        return (task.dataset, seed) == (self.task.dataset, self.seed)
+        return seed == self.seed and task.has_batches_of(self.task)
 
     def is_source(self, key: bytes) -> bool:
         """Whether the peer with this key keeps all the data."""
