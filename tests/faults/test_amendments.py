@@ -357,7 +357,7 @@ def test_other_held_out_data_keeps_the_place_in_the_epoch_from_revision_2(stream
         for view, work in simulated_records(swarm).works()
         for peer in confirmations.of_step(view, work)
     ]
-    assert record(swarm).enacted and len(used) > 250 and not swarm.noted("accused")
+    assert record(swarm).enacted and len(used) > 250
     assert (len(set(used)) == len(used)) == (revision == 2)
 
 

@@ -5,10 +5,10 @@ from dataclasses import replace
 
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.jobs import Confirm, Contribute, Recompute, Repeat
 from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.state.state import Amendments
-from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Amendment, Consent, Release, Resumption, Statement
 
@@ -35,12 +35,21 @@ class Stance:
 
     def _submit(self, request: fx.Perform) -> None:
         """Pass a job on, unless it is a gradient under an amendment that my owner has not agreed to."""
-        spec, shuns = getattr(request.job, "spec", None), self._wishes.shuns
-        shunned = (each for each in self._ctx.view.state.amendments.editions if each.number in shuns)
-        if shuns and isinstance(spec, GradientSpec) and any(each.after < spec.step for each in shunned):
+        if self._wishes.shuns and self._is_shunned(request.job):
             self._withheld = [*(each for each in self._withheld if each.wanted()), request]
         else:
             self._pass_on(request)
+
+    def _is_shunned(self, job: object) -> bool:
+        match job:
+            case Contribute():
+                step = job.view.state.training.step + 1
+            case Repeat() | Recompute() | Confirm():
+                step = job.spec.step
+            case _:
+                return False
+        editions = self._ctx.view.state.amendments.editions
+        return any(each.after < step and each.number in self._wishes.shuns for each in editions)
 
     def hear(self, peer: PeerId, revision: int) -> None:
         self._ahead.discard(peer)
