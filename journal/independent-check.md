@@ -703,4 +703,4 @@ Three loads ran on 3fb9b799. None had a fork, an honest ban, a lost step or a wr
 | all, 10, 22 | 706 | 95 | `two-thirds` failed for blocks 598 to 603 |
 | rounds, 10, 23 | 780 | 99 | None failed |
 
-That failure is the checker's. Each stored certificate has 9 signers of 13 voters, and the honest signers' logs show their votes. One was a leaver that kept its seat for ten blocks, where the checker allows about four. The checker is not yet mended.
+That failure is the checker's. Each stored certificate has 9 signers of 13 voters, and the honest signers' logs show their votes. One was a leaver that kept its seat for ten blocks, where the checker allows about four. It has since been [mended](bugs/checks-that-misjudged.md).

@@ -68,7 +68,7 @@ def test_members_with_no_link_to_a_line_get_its_inputs(attack):
     swarm = swarm_of(40, attack, hidden=range(8, 40))
     swarm.advance(4, swarm.hosts[7:])
     assert not any(block.redraw for block in swarm.checker.blocks)
-    assert attack or not left_out(swarm)
+    assert left_out(swarm) <= swarm.checker.hostile
 
 
 def test_inputs_spread_along_rows_and_columns_beyond_a_mesh():

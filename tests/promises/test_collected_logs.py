@@ -71,6 +71,9 @@ def voting(*heights):
 # Block 9 has five votes: a quorum of the seven founders, and not of eight members.
 LATE = voting(*range(1, 9), 10)
 ADMITTING = {0: [[*LATE, joined(7, 1)]], 1: [LATE]}
+# Block 9 has seven votes with the leaver's, a quorum of ten. Six would be none of the other nine.
+GROWN = {0: [[*LATE, joined(7, 1), joined(8, 1), joined(9, 1), line("left", 2, peer=3, height=2, step=2)]]}
+GROWN |= {1: [LATE], 2: [LATE]} | {peer: [life(0, STEPS)] for peer in (7, 8, 9)}
 CASES = {
     "nothing": ({}, set()),
     "an attacker's lie": ({6: [FORKED]}, set()),
@@ -91,6 +94,8 @@ CASES = {
         {0: [[*LATE, joined(7, 1), joined(8, 2)]], 1: [LATE], 7: [voting()], 8: [life(0, STEPS)]},
         {"two-thirds"},
     ),
+    "three abstentions of ten, with a leaver that still votes": (GROWN, set()),
+    "three abstentions of nine, after a leaver's last vote": (GROWN | {3: [voting(1, 2, 3)]}, {"two-thirds"}),
     "a suspended owner": ({0: [[*life(0, STEPS), SUSPENDED_OWNER]]}, {"no-suspension"}),
     "a suspended owner that had lost its disk": (
         {0: [[*life(0, STEPS), SUSPENDED_OWNER]], 2: [life(0, 3), life(6, STEPS, height=0)]},

@@ -64,7 +64,14 @@ class Roll:
         notice = NOTICE_BLOCKS + min(ROSTER_BLOCKS, most // PEERS_PER_ROSTER_BLOCK)
         heights = range(height - 1, height - notice - 2, -1)
         lists = [*map(self.after, heights), *map(self.with_reserves, heights)]
+        lists += [members | self._still_seated(height, notice) for members in lists]
         return [members - waiting for waiting in self._unseated(height, notice) for members in lists]
+
+    def _still_seated(self, height: int, notice: int) -> set[int]:
+        """A leaver may wait as long for a layout as a newcomer. It counts only if its log has that vote."""
+        since = height - 2 * (notice + ROLL_CALL_BLOCKS)
+        leavers = {peer for at, peer, enters in self.changes if since < at < height and not enters}
+        return {peer for peer in leavers if height in self.votes.get(peer, ())}
 
     def _unseated(self, height: int, notice: int) -> Iterator[set[int]]:
         """Newcomers may wait for a pending layout, and then for their own. They are seated in order."""

@@ -87,8 +87,9 @@ class Record:
         for note in self.of("amend"):
             numbers = {number for number, time in proposed.items() if note["began"] < time < note["time"] + 1}
             amended.expect(not note["code"] and numbers & enacted.keys(), f"it never took effect: {note}")
-        if any(note["kind"] == "upgrading" for note in self.of("moment")):
-            upgraded.expect(any(self.everybody.of("upgraded")), "the new rules never began")
+        for note in self.of("moment"):
+            if note["kind"] == "upgraded":  # The liars get the release only after this wait.
+                upgraded.expect(note["met"], "the new rules did not begin without the liars")
         for note in self.of("signed-up"):
             limited.expect(note["admitted"] == note["due"], str(note))
         for host in (host for host, role in self.roles.items() if role == "watch"):
