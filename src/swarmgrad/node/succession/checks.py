@@ -11,7 +11,7 @@ from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.succession.passes import are_as_strict
 from swarmgrad.node.succession.swap import earlier
-from swarmgrad.protocol.types.run import FORMAT, Member, Passes, Run, format_of, origin_of
+from swarmgrad.protocol.types.run import FORMAT, Member, Origin, Passes, Run, format_of, origin_of
 
 
 class Knowledge(NamedTuple):
@@ -82,8 +82,16 @@ def given_up(start: int, saved: int) -> list[str]:
     return [f"it gives up steps {start + 1:,} to {saved:,}, which this peer has saved"] * (start < saved)
 
 
+def _is_possible(origin: Origin) -> bool:
+    """No run starts before the one that it continues, or descends twice from the same."""
+    steps = list(origin.lineage.values())
+    return len(steps) == 1 + len(origin.ancestors) and steps == sorted(steps, reverse=True)
+
+
 def check_successor(run: Run, known: Knowledge, at_step: int | None = None) -> None:
     """`at_step` is the owner's word that the steps after it may be given up."""
+    if run.origin and not _is_possible(run.origin):
+        raise UserError("that run cannot descend from the runs and steps that it names: do not follow it")
     start = run.origin.lineage.get(known.run_id, run.start) if run.origin else 0
     if start < known.step and at_step != start:
         raise UserError(
