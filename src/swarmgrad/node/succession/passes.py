@@ -36,12 +36,20 @@ def are_as_strict(claimed: Collection[Passes], known: Collection[Passes]) -> boo
 
 
 def inherit_register(old: Home, new: Home, run: Run) -> None:
-    """An organizer's withdrawals hold in the successor, although no block may have had them."""
-    if not (run.passes and (old.path / register.FILE).exists()):
+    """An organizer's withdrawals hold in the `run` that it moves on or back to, even if no block has them."""
+    if not (old.path / register.FILE).exists() or old.identity().key != run.inviter:
         return
-    before, told = register.read_register(old), run.passes[0]
-    known = told.void_below if told.run_id == old.run_blob().digest else 0
+    left, left_id = register.read_register(old), old.run_blob().digest
+    told = next((passes for passes in run.passes if passes.run_id == left_id), None)
+    # No run honours the invitations of a later one.
+    keys = (left.withdrawn | left.revoked).difference(told.spent if told else left.keys)
+    is_new = not (new.path / register.FILE).exists()
     with register.editing(new) as record:
-        record.revoked = (before.withdrawn | before.revoked).difference(told.spent)
-        record.standing = before.standing - before.revoked
-        record.issued = record.void_below = int(before.void_below > known)
+        record.withdrawn |= keys & record.keys
+        record.revoked |= keys - record.withdrawn
+        record.standing |= left.standing - left.revoked
+        if left.void_below > max(record.void_below, told.void_below if told else 0):
+            # Such numbers come from the clock, so a return to a run voids nothing that it has issued since.
+            beyond = 1 if is_new and told else max(left.void_below, record.issued + 1)
+            record.issued = record.void_below = beyond
+            record.keys, record.withdrawn = set(), set()

@@ -23,7 +23,7 @@ from swarmgrad.node.storage.records import Records
 from swarmgrad.node.storage.shelf import DRAFT as SHARD_DRAFT
 from swarmgrad.node.storage.store import DATABASE, EARLIER, READY
 from swarmgrad.node.succession.passes import inherit_register
-from swarmgrad.protocol.types.run import FORMAT, decode_run, format_of, origin_of
+from swarmgrad.protocol.types.run import FORMAT, format_of, origin_of
 
 DRAFT, CLEARED = ".drafting", "cleared"
 
@@ -85,7 +85,6 @@ def swap(home: Home, run: bytes, first_checkpoint: Sequence[Blob], *, fresh: boo
     draft = home.path / DRAFT
     shutil.rmtree(draft, ignore_errors=True)
     settle(home, run, first_checkpoint, fresh=fresh, draft=Home(draft))
-    inherit_register(home, Home(draft), decode_run(run))
     return install(home, Home(draft))
 
 
@@ -94,6 +93,7 @@ def install(home: Home, source: Home) -> None:
     if (place := earlier(home, home.run_blob().digest)).run_file.exists():
         # An older release could hold a run twice.
         place.path.rename(f"{place.path}.{secrets.token_hex(4)}")
+    inherit_register(home, source, source.run())
     share_shards(source, home)
     if (database := home.path / DATABASE).exists():
         # Closing a database folds its log into it, which frees most of its room.

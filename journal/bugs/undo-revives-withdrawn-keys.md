@@ -1,0 +1,13 @@
+# `init --undo` brought withdrawn invitations and revoked keys back
+
+**Found by** independent tests of admission (S6) and of successors (t2-5).
+
+**How it showed.** A line or sign-up key that was withdrawn in a successor admitted a member once the organizer had gone back.
+
+**Cause.** Each run keeps its own register of invitations. Withdrawals were copied only into a new run's, and not into one that the folder had held before.
+
+**Fix.** Every move between runs merges the withdrawals of the register that it leaves, `--withdraw-unused` included. That also covers a successor which is entered again.
+
+**Cost.** None.
+
+**Tests.** `test_two_undos_bring_no_line_or_key_back` and `test_a_successor_that_is_entered_again_knows_what_was_withdrawn_meanwhile` in tests/cli/test_successor_withdrawals.py.
