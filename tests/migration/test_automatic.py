@@ -48,7 +48,7 @@ def answers(monkeypatch):
         invites = {key: SimpleNamespace(run_id=digest(run), anchor=None) for key, run in runs.items()}
         return {each.key: SimpleNamespace(invite=invites[each.key]) for each in contacts if each.key in runs}
 
-    async def fetch(_, members):
+    async def fetch(_, members, __):
         return runs[members[0].key]
 
     def sleep(_):

@@ -18,7 +18,7 @@ from swarmgrad.node.migration.procedure import follow_migration, needs_migration
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
-from swarmgrad.node.setup.bootstrap import Superseded, fetch_run
+from swarmgrad.node.setup.bootstrap import Asker, Superseded, ask_for_directions, fetch_run
 from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.setup.invitations import (
     Invite,
@@ -48,6 +48,7 @@ def enrol(arguments: Namespace) -> None:
         resuming = not invite or invite.run_id == home.run_blob().digest or continues(home, invite.run_id)
         if resuming:
             migrate_if_safe(home)
+            invite = _successor_to_watch(home, invite) or invite
     with exclusive(home) if home.run_file.exists() else vacant(home):
         try:
             _prepare(home, arguments, invite)
@@ -59,6 +60,17 @@ def enrol(arguments: Namespace) -> None:
     if arguments.repair:
         repair(home, view.run if (view := stored_view(home)) else home.run())
         say("Checked every pack and data shard, and dropped whatever was damaged.")
+
+
+def _successor_to_watch(home: Home, invite: Invite | None) -> Invite | None:
+    """Nobody sends watchers a new line, so they ask the organizer whether it has gone on."""
+    if not (settings := home.settings()).watching:
+        return None
+    run, known = home.run(), (*settings.contacts, *(invite.callees if invite else ()))
+    organizer = [each for each in known if each.key == run.inviter]
+    with addresses.runner(network := addresses.run_network(settings, run)) as runner:
+        told = runner.run(ask_for_directions(home.run_blob().digest, organizer)).get(run.inviter)
+    return replace(told.invite, secret=invite and invite.secret, network=network) if told else None
 
 
 def _has_too_small_a_share(home: Home, run: Run, settings: Settings) -> bool:
@@ -91,14 +103,14 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
             settings,
             network=invite.network,
             contacts=invite.callees,
-            invitation=invite.entry_pass or (settings.invitation if resuming else None),
+            invitation=invite.entry_pass or (settings.invitation if resuming or settings.watching else None),
             anchor=invite.anchor,
             trust=invite.trust,
             invited_at=invite.made_at,
         )
     if settings.invitation and settings.invitation.watching and not settings.watching:
         raise UserError("this invitation is only for watching: use `swarmgrad watch`, or ask for another")
-    data = _run_file(home, invite, settings.listen)
+    data = _run_file(home, invite, settings)
     run = decode_run(data)
     following = not new and data != home.run_blob().data
     lost = new and home.key_file.exists()  # Only the ledger can tell whether this key needs a pass.
@@ -195,12 +207,12 @@ def _with_options(settings: Settings, arguments: Namespace) -> Settings:
     return replace(settings, stop_at=None, watching=arguments.watching, **changes)
 
 
-def _run_file(home: Home, invite: Invite | None, listen: str) -> bytes:
+def _run_file(home: Home, invite: Invite | None, settings: Settings) -> bytes:
     if home.run_file.exists():
         blob = home.run_blob()
         if invite is None or invite.run_id == blob.digest:
             return bytes(blob.data)
-        if invite.secret:  # A successor's members need no pass.
+        if invite.secret and not settings.watching:  # A successor's members need no pass.
             raise UserError(f"{home.path} belongs to another run: choose another --home")
     if invite is None:
         raise UserError(f"{home.path} holds no run: give an invitation, or the --home of a peer to resume")
@@ -211,10 +223,10 @@ def _run_file(home: Home, invite: Invite | None, listen: str) -> bytes:
         if not confirm(f"Call {contacts}?"):
             raise UserError("nothing was dialled, and nothing was changed")
     say(f"Asking {contacts} for the run file.")
-    only_key = home.key_file.exists() and not home.run_file.exists()
-    post = (home.identity(), listen) if only_key and listen else None
+    identity = home.identity() if home.key_file.exists() else None
+    asker = Asker(identity, settings.invitation, "" if home.run_file.exists() else settings.listen)
     with addresses.runner(invite.network) as runner:
-        return runner.run(fetch_run(invite.run_id, invite.callees, post))
+        return runner.run(fetch_run(invite.run_id, invite.callees, asker))
 
 
 def _check_network(invite: Invite, run: Run) -> None:

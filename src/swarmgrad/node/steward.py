@@ -87,13 +87,13 @@ class Steward:
 
     async def _watch(self) -> None:
         try:
-            while (course := self._ctx.life.course) is Course.STAYING or self._ctx.options.stay:
+            while (course := self._ctx.life.course) is not Course.STOPPED:
+                self._pass_on_invitations()
                 if course is Course.STAYING:
-                    self._pass_on_invitations()
                     self._report_data()
                 if self._address and (address := self._address()) != self._ctx.options.address:
                     self.shell.feed(fx.Readdressed(address))
-                if course in (Course.STAYING, Course.SERVING):
+                if course is Course.STAYING or (course is Course.SERVING and self._ctx.options.stay):
                     self._consider_a_break()
                 await asyncio.sleep(POLL_SECONDS)
         except Exception as error:

@@ -21,7 +21,7 @@ from swarmgrad.node.migration.old_runs import ModelIsBehind
 from swarmgrad.node.migration.procedure import migrate, needs_migration, open_old
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Contact
-from swarmgrad.node.setup.bootstrap import Directions, Superseded, ask_for_directions, fetch_run
+from swarmgrad.node.setup.bootstrap import Asker, Directions, Superseded, ask_for_directions, fetch_run
 from swarmgrad.node.storage.files import write_durably
 from swarmgrad.node.succession.changes import changed_settings
 from swarmgrad.node.succession.checks import held_ancestors
@@ -53,6 +53,7 @@ class Search(NamedTuple):
     voters: set[bytes]
     changes: Callable[[Run], Iterable[str]]
     """Of settings, beyond what a migration makes. Only an owner can agree to any."""
+    asker: Asker
     own: bytes = b"\xff" * 32
     """The id of the successor that the folder has, which has no block yet. If empty, any is no better."""
 
@@ -88,7 +89,7 @@ class Search(NamedTuple):
         for run_id, members in holders.items():
             if len(members) > self.hostile and run_id != self.own:
                 with suppress(UserError, Invalid, Superseded):
-                    run = decode_run(data := await fetch_run(run_id, members))
+                    run = decode_run(data := await fetch_run(run_id, members, self.asker))
                     start = run.origin.lineage.get(self.run_id, -1) if run.origin else -1
                     begun = sum(bool(answers[each.key].invite.anchor) for each in members) > self.hostile
                     if (rank := (-start, not begun, run_id)) < (-self.step, True, self.own):
@@ -144,7 +145,9 @@ def search_from(home: Home, view: View) -> Search | None:
     members = [each for peer, each in enumerate(run.founders) if peer not in run.origin.banned]
     whom, changes = _callable_members(home, members), partial(changed_settings, run)
     voters = {run.founders[peer].key for peer in view.grid.voters}
-    return Search(run.origin.run_id, run.start, *whom, voters, changes, view.domain.run_id)
+    return Search(
+        run.origin.run_id, run.start, *whom, voters, changes, Asker(home.identity()), view.domain.run_id
+    )
 
 
 def migrate_if_safe(home: Home) -> None:
@@ -153,7 +156,8 @@ def migrate_if_safe(home: Home) -> None:
         if needs_migration(home):
             with open_old(home, home) as old:
                 whom, changes = _callable_members(home, old.members), partial(_changes, home)
-                found = Search(home.run_blob().digest, old.steps, *whom, old.voters, changes)
+                asker = Asker(home.identity())
+                found = Search(home.run_blob().digest, old.steps, *whom, old.voters, changes, asker)
                 unsure = len(old.members) > 1 and voted_beyond(home.path, old.blocks)
                 search: Search | None = found._replace(own=b"") if unsure else found
                 may_found = home.identity().key in old.voters and not unsure

@@ -4,7 +4,7 @@ import asyncio
 import secrets
 from collections.abc import Sequence
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -15,11 +15,12 @@ from swarmgrad.node.net.addresses import split_address
 from swarmgrad.node.net.backoff import SEARCHING_S
 from swarmgrad.node.net.failures import Cause, LinkError
 from swarmgrad.node.net.transport import Transport
-from swarmgrad.node.settings import Contact
+from swarmgrad.node.settings import Contact, Pass
 from swarmgrad.node.setup.invitations import Invite
 from swarmgrad.protocol.types.blocks import Record, encode, parse
-from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, Want
+from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, Apply, Lack, Refusal, Want, decode_message
 from swarmgrad.protocol.types.run import FORMAT, format_of, inviter_of
+from swarmgrad.protocol.types.signing import Domain
 
 MAX_RUN_BYTES = 16 << 20
 PATIENCE_SECONDS = 20.0
@@ -47,11 +48,33 @@ def successor_id(run_id: bytes) -> bytes:
     return derive("successor", run_id)
 
 
+class Asker(NamedTuple):
+    """A successor's run file lists addresses, and so goes only to a member or to the holder of a pass."""
+
+    identity: Identity | None = None
+    entry_pass: Pass | None = None
+    post: str = ""
+    """A member that has lost all but its key listens there too, since it may be the only contact."""
+
+
+STRANGER = Asker()
+
+
 class _Caller:
-    def __init__(self, run_id: bytes, contacts: Sequence[Contact], identity: Identity | None = None) -> None:
-        self._run_id, self._contacts = run_id, contacts
+    def __init__(
+        self,
+        run_id: bytes,
+        contacts: Sequence[Contact],
+        identity: Identity | None = None,
+        asker: Asker = STRANGER,
+    ) -> None:
+        self._run_id, self._contacts, self._asker = run_id, contacts, asker
         # A key of its own keeps this call from displacing the link of a peer that is running.
-        self.transport = Transport(identity or Identity(secrets.token_bytes(32)), run_id, self)
+        self._identity = identity or Identity(secrets.token_bytes(32))
+        self.transport = Transport(self._identity, run_id, self)
+        self._shown: set[bytes] = set()
+        self.refusals: dict[bytes, str] = {}
+        self._denied: set[bytes] = set()
         self.answer: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
         self.failures: dict[bytes, LinkError] = {}
         self.sender = b""
@@ -61,7 +84,17 @@ class _Caller:
         self.transport.send(key, encode(Want(self._run_id)))
 
     def link_down(self, key: bytes) -> None:
-        pass
+        self._shown.discard(key)
+
+    def _ask_by_right(self, key: bytes, run_id: bytes) -> None:
+        """No ledger takes these applications, and they serve only on this call's own links."""
+        self._shown.add(key)
+        domain, mine, (member, given, _) = Domain(run_id), self._identity, self._asker
+        shown = [domain.apply(member, mine.key.hex(), None)] if member else []
+        shown.append(given.application(run_id, mine) if given else domain.apply(mine, "", None))
+        for application in shown:
+            self.transport.send(key, encode(Apply(application)))
+        self.transport.send(key, encode(Want(self._run_id)))
 
     def dial_failed(self, key: bytes, reason: LinkError) -> None:
         self.failures[key] = reason
@@ -76,6 +109,16 @@ class _Caller:
         if blob and blob.digest == self._run_id and not self.answer.done():
             self.sender = key
             self.answer.set_result(bytes(blob.data))
+        with suppress(Invalid):
+            match decode_message(header):
+                case Refusal(reason):
+                    self.refusals[key] = reason
+                case Lack() if key not in self._shown:
+                    self._ask_by_right(key, self._run_id)
+                case Lack() if key in self.refusals:
+                    self._denied.add(key)
+                    if self._denied == {each.key for each in self._contacts} and not self.answer.done():
+                        self.answer.set_result(None)
 
     def limits(self, key: bytes) -> tuple[int, int]:
         return MAX_MESSAGE_BYTES, MAX_RUN_BYTES
@@ -87,8 +130,8 @@ class _Caller:
 class _Inquirer(_Caller):
     """Asks each contact for directions. It has its `answer` once all have given some, or failed."""
 
-    def __init__(self, run_id: bytes) -> None:
-        super().__init__(successor_id(run_id), ())
+    def __init__(self, run_id: bytes, asker: Asker) -> None:
+        super().__init__(successor_id(run_id), (), asker=asker)
         self._earlier, self._open = run_id, set[bytes]()
         self.directions: dict[bytes, Directions] = {}
         self.organizers: asyncio.Future[Invite] = asyncio.get_running_loop().create_future()
@@ -107,9 +150,14 @@ class _Inquirer(_Caller):
         self._close(key)
 
     def received(self, key: bytes, header: bytes, blob: Blob | None) -> None:
+        with suppress(Invalid):
+            if isinstance(message := decode_message(header), Refusal):
+                self.refusals[key] = message.reason
         if blob:
             with suppress(Invalid, UserError):
                 self.directions[key] = told = parse(msgspec.msgpack.Decoder(Directions), bytes(blob.data))
+                if not told.earlier and key not in self._shown:
+                    self._ask_by_right(key, told.invite.run_id)
                 genuine = digest(told.earlier) == self._earlier and inviter_of(told.earlier) == key
                 if genuine and not self.organizers.done():
                     self.organizers.set_result(told.invite)
@@ -118,7 +166,7 @@ class _Inquirer(_Caller):
 
 async def ask_for_directions(run_id: bytes, contacts: Sequence[Contact]) -> dict[bytes, Directions]:
     """By key, from those contacts that are in a successor of the run."""
-    inquirer = _Inquirer(run_id)
+    inquirer = _Inquirer(run_id, STRANGER)
     try:
         inquirer.begin(contacts)
         await asyncio.wait([inquirer.answer], timeout=PATIENCE_SECONDS / 2)
@@ -130,20 +178,17 @@ async def ask_for_directions(run_id: bytes, contacts: Sequence[Contact]) -> dict
 async def fetch_run(
     run_id: bytes,
     contacts: Sequence[Contact],
-    post: tuple[Identity, str] | None = None,
+    asker: Asker = STRANGER,
     seconds: float = PATIENCE_SECONDS,
 ) -> bytes:
-    """A member that has lost all but its key waits at its `post` too, since it may be the only contact.
-
-    It raises `Superseded` only on the organizer's word, since any other contact might invent a successor.
-    """
-    callers, inquirer = [caller := _Caller(run_id, contacts)], _Inquirer(run_id)
+    """It raises `Superseded` only on the organizer's word, since another contact might invent a successor."""
+    callers, inquirer = [caller := _Caller(run_id, contacts, asker=asker)], _Inquirer(run_id, asker)
     inquiry = asyncio.get_running_loop().call_later(INQUIRY_SECONDS, inquirer.begin, contacts)
     try:
-        if post:
-            callers.append(_Caller(run_id, (), post[0]))
-            await callers[-1].transport.listen(*split_address(post[1]))
-            contacts = [contact for contact in contacts if contact.key != post[0].key]
+        if asker.identity and asker.post:
+            callers.append(_Caller(run_id, (), asker.identity, asker))
+            await callers[-1].transport.listen(*split_address(asker.post))
+            contacts = [contact for contact in contacts if contact.key != asker.identity.key]
             seconds += SEARCHING_S
         caller.transport.want({contact.key: contact.address for contact in contacts})
         answers = [each.answer for each in callers]
@@ -169,6 +214,8 @@ async def fetch_run(
         return data
     if caller.outdated:
         raise UserError(str(caller.outdated[0]))
+    if reason := next(iter((inquirer.refusals | caller.refusals).values()), ""):
+        raise UserError(f"no contact sends the run file, and one says {reason!r}: ask the run's organizer")
     reasons = [f"{c.address!r}: {caller.failures[c.key]}" for c in contacts if c.key in caller.failures]
     raise UserError(
         f"no contact in the invitation can be reached ({'; '.join(reasons) or 'nothing answers'}): "

@@ -3,6 +3,7 @@
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.effects import LinkUp
+from swarmgrad.protocol.net.withdrawals import Withdrawals
 from swarmgrad.protocol.rules.membership import admission
 from swarmgrad.protocol.types.blocks import Application
 from swarmgrad.protocol.types.messages import MAX_REASON, Apply, Refusal
@@ -21,8 +22,10 @@ class GuestAdmission:
         """Strangers see it, so it has no address, and a height at which none of them can have me seated."""
         self._keys: dict[PeerId, bytes] = {}
         self._shown: dict[PeerId, Application] = {}
-        self._spent = 0
-        """How many invitations were used or withdrawn when I last checked my guests."""
+        self.withdrawals = Withdrawals(ctx)
+        self._checked = self.withdrawals.version
+        self._errands: set[PeerId] = set()
+        """Callers whom a member has sent for the run file."""
         self._dialled: set[PeerId] = set()
         self._refusals: dict[PeerId, tuple[str, float]] = {}
         """Why each peer that I have dialled last refused me, and since when."""
@@ -39,6 +42,8 @@ class GuestAdmission:
         for known in self._keys, self._shown, self._refusals:
             known.pop(peer, None)
         self._dialled.discard(peer)
+        self._errands.discard(peer)
+        self.withdrawals.link_down(peer)
         self._ctx.admitted.discard(peer)
         self._ctx.watchers.discard(peer)
 
@@ -46,9 +51,29 @@ class GuestAdmission:
         if self._application:
             self._ctx.send(peers, Apply(self._application, self._ctx.options.watching))
 
+    def may_read_run_file(self, peer: PeerId) -> bool:
+        """A successor's lists its members' addresses. Releases of revision 1 show no pass for it."""
+        view = self._ctx.view
+        public = not (view.run.origin and view.state.follows(2)) or view.run.rules.admission == "open"
+        return public or self._ctx.serves(peer) or peer in self._errands
+
+    def _is_errand(self, guest: PeerId, application: Application) -> bool:
+        """In place of an address, a member has signed this caller's key."""
+        view, sender, roll = self._ctx.view, application.member, self._ctx.view.state.membership
+        return (
+            guest in self._keys
+            and sender.address == self._keys[guest].hex()
+            and any(each.key == sender.key and p not in roll.banned for p, each in enumerate(roll.members))
+            and view.verifier.verify(
+                sender.key, view.domain.application(sender, 0, b""), application.signature
+            )
+        )
+
     def on_application(self, guest: PeerId, shown: Apply) -> bool:
         """Returns whether that has let the guest in."""
         application = shown.application
+        if self._is_errand(guest, application):
+            self._errands.add(guest)
         if self._keys.get(guest) != application.member.key or guest in self._ctx.admitted:
             return False
         self._shown[guest] = application
@@ -63,20 +88,16 @@ class GuestAdmission:
             # One that has just joined is about to get its number, and an open run has no secrets.
             known = any(member.key == application.member.key for member in ctx.view.state.membership.members)
             if not known and ctx.view.run.rules.admission != "open":
-                admission.check_applicant(ctx.view, ctx.view.state, application)
+                admission.check_applicant(ctx.view, self.withdrawals.applied(), application)
             ctx.admitted.add(guest)
         except Invalid as error:
             ctx.admitted.discard(guest)
             ctx.send([guest], Refusal(str(error)[:MAX_REASON]))
 
     def on_commit(self) -> None:
-        state = self._ctx.view.state
-        if self._spent != (
-            spent := len(state.membership.invitations)
-            + len(state.membership.withdrawn)
-            + state.membership.void_below
-        ):
-            self._spent = spent
+        """Turn away the guests whose invitations have been used or withdrawn meanwhile."""
+        if self._checked != (version := self.withdrawals.version):
+            self._checked = version
             for guest in sorted(self._ctx.admitted):
                 self._check(guest)
 
@@ -91,6 +112,7 @@ class GuestAdmission:
     def review(self) -> None:
         """Call on each heartbeat. I cannot check a refusal, so I believe only one that nobody contradicts."""
         ctx = self._ctx
+        self.on_commit()
         if ctx.me != NOBODY or not self._refusals:
             return
         self._show(sorted(self._refusals))

@@ -1,0 +1,68 @@
+"""What a follower believes of a successor, and is shown of it."""
+
+import re
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.errors import UserError
+from swarmgrad.node.home import Home
+from swarmgrad.node.succession.continuation import follow
+
+MADE_UP = bytes(32)
+
+
+def continued(collective, text="steps = 30", *words):
+    (file := collective.folder / "more.toml").write_text(f'name = "test"\n{text}\n')
+    told = collective.succeed("init", file, "--from", collective.folder / "organizer", *words)
+    return re.search(r"swarmgrad join (swarmgrad1-\S+)", told)[1]
+
+
+@pytest.fixture(scope="module")
+def finished(shared_collective):
+    """A folder at the last of 12 steps, and a true successor."""
+    shared_collective.found(steps=12)
+    peer = shared_collective.join("organizer")
+    assert peer.wait() == 0
+    folder = shutil.copytree(peer.home, shared_collective.folder / "member")
+    continued(shared_collective)
+    return folder, Home(peer.home).run()
+
+
+@pytest.mark.parametrize(
+    ("lineage", "reason"),
+    [
+        ([(MADE_UP, 1), (None, 12)], "cannot descend"),
+        ([(MADE_UP, 12), (None, 13)], "cannot descend"),
+        ([(None, 1), (None, 12)], "cannot descend"),
+        ([(None, 13), (None, 12)], "cannot descend"),
+        ([(MADE_UP, 13), (b"\1" * 32, 1), (None, 12)], "cannot descend"),
+        ([(MADE_UP, 12), (None, 12)], "another model at step 12"),
+    ],
+)
+def test_no_made_up_ancestry_swaps_the_model_of_a_saved_step(finished, tmp_path, lineage, reason):
+    folder, true = finished
+    member = Home(shutil.copytree(folder, tmp_path / "member"))
+    (run_id, step), *ancestors = ((name or true.origin.run_id, step) for name, step in lineage)
+    origin = replace(true.origin, run_id=run_id, step=step, ancestors=tuple(ancestors))
+    with pytest.raises(UserError, match=reason):
+        follow(member, replace(true, origin=origin, checkpoint=MADE_UP).encode(), print)
+    assert member.run_blob().digest == true.origin.run_id
+
+
+@pytest.mark.parametrize("which", ["its own", "the members'", "a new one"])
+def test_a_watcher_follows_with_any_line_of_the_same_organizer(collective, which):
+    def watchers_line():
+        return collective.succeed("invite", "--watch", "--home", collective.folder / "organizer").strip()
+
+    collective.found(steps=8)
+    own, organizer = watchers_line(), collective.join("organizer", "--stay")
+    assert collective.start("watch", "w", own).wait() == 0
+    organizer.leave()
+    lines = {"its own": own, "the members'": continued(collective), "a new one": watchers_line()}
+    organizer = collective.join("organizer", "--stay")
+    organizer.until(lambda: organizer.events("finished"))
+    watcher = collective.start("watch", "w", lines[which])
+    assert watcher.wait() == 0 and Home(watcher.home).run().start == 8, watcher.output
+    assert watcher.events("finished")
