@@ -5,18 +5,23 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.amending.drafting import drafts, read_change
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.setup.runfile import RunFile
+from swarmgrad.node.succession.changes import settings_of
 from swarmgrad.node.succession.swap import share_shards
 from swarmgrad.protocol.rules import revisions
 from swarmgrad.protocol.types.amendments import Edition, with_edition
 from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.run import Origin
+from tests.cli.test_amend import SCRIPT
 
 RECORDS = '[task]\nname = "records:make"\ndata = "records"\nlocal_steps = 1\n'
+FITTED = '[task]\nname = "fitted_line:make"\ndata = "rows.txt"\n'
 TWO = "[expect]\npeers = 2\n"
 
 
@@ -34,6 +39,11 @@ class Desk:
     def write_records(self, held_out, batches):
         parts = random.Random(held_out).randbytes(2048), random.Random(batches).randbytes(2048 * batches)
         (self.folder / "records").write_bytes(b"".join(parts))
+
+    def write_script(self, rows):
+        pytest.importorskip("torch")
+        (self.folder / "fitted_line.py").write_text(SCRIPT)
+        (self.folder / "rows.txt").write_text("\n".join(f"{n % 7} {n % 5} {n % 3}" for n in range(rows)))
 
     def found(self, text, name="organizer"):
         self.cli("init", self.write(text), "--home", self.folder / name, "--address", "127.0.0.1:1")
@@ -80,3 +90,66 @@ def test_epochs_of_new_data_need_the_step_of_the_change(desk, monkeypatch):
     words = "amend", desk.file, "--home", desk.home.path
     assert "--at-step" in desk.cli(*words, fails=True)
     assert "steps: 100 becomes 190" in desk.cli(*words, "--at-step", 40)
+
+
+def test_a_script_keeps_the_length_of_its_present_data(desk):
+    desk.write_script(80)
+    first = desk.found(FITTED)
+    desk.write_script(240)
+    charter = desk.charter("", run := desk.amended(FITTED))
+    assert charter.steps == run.steps == 3 * first.steps and charter.optimizer == run.optimizer
+
+
+def test_a_migrated_run_of_rounds_does_not_guess_its_files_units(desk):
+    task = '[task]\nname = "synthetic"\n'
+    run = desk.found(f"steps = 10\n{task}local_steps = 8")
+    migrated = replace(run, origin=Origin(bytes(32), 1, (), ()), nonce=b"")
+    with pytest.raises(UserError, match="only local_steps = 8"):
+        desk.charter("steps = 80", migrated)
+    for text, steps in (
+        (f"steps = 80\n{task}", 10),
+        ("steps = 10", 10),
+        ("steps = 80\n[task]\nlocal_steps = 8", 80),
+    ):
+        assert desk.charter(text, migrated).steps == steps
+
+
+SLOW = "[expect]\npeers = 16\nupload_mbit = 0.02\ngradient_seconds = 0.01\n"
+TEXT = '[task]\nname = "text"\nwidth = 32\nlayers = 1\ncontext = 16\n'
+LLAMA = """
+[task]
+name = "hf"
+tokenizer = "tokenizer"
+data = "rows.txt"
+context = 16
+local_steps = 2
+[task.config]
+model_type = "llama"
+hidden_size = 32
+intermediate_size = 32
+num_hidden_layers = 1
+num_attention_heads = 2
+"""
+KINDS = {
+    "a choice of crews": 'steps = 640\n[task]\nname = "synthetic"\nfloats = 2000\n[rules]\nmin_peers = 7\n',
+    "epochs": f"epochs = 640\n{RECORDS}{TWO}",
+    "epochs where few train": f"epochs = 640\n{RECORDS}{SLOW}",
+    "chosen rounds": f"steps = 64000\n{TEXT}{SLOW}",
+    "a script": f"steps = 640\n{FITTED}",
+    "a script's rounds": f"steps = 640\n{FITTED}local_steps = 2\n",
+    "rounds with a gain": f"steps = 640\n{LLAMA}[optimizer]\nmuon_gain = 0.5\n",
+}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_an_amendment_a_successor_and_a_fresh_run_agree(desk, kind):
+    desk.write_script(2000)
+    if LLAMA in (text := KINDS[kind]):
+        pytest.importorskip("tests.tasks.test_hf_architectures").save(desk.folder / "tokenizer", "llama")
+    first = desk.found(text)
+    assert settings_of(desk.amended(text)) == settings_of(first)
+    fresh = settings_of(desk.found(longer := text.replace("640", "700"), "fresh"))
+    fresh["optimizer.warmup_steps"] = settings_of(first)["optimizer.warmup_steps"]
+    assert fresh["steps"] > first.steps and settings_of(desk.amended(longer)) == fresh
+    desk.cli("init", desk.file, "--from", desk.home.path)
+    assert settings_of(desk.home.run()) == fresh
