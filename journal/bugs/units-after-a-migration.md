@@ -6,7 +6,7 @@
 
 **Cause.** Earlier formats do not record whether the file counted gradients or exchanges, and exchanges were assumed.
 
-**Fix.** `amend` and `init --from` refuse such a file, unless its `steps` are the run's. It must have its `[task]`, or one with only `local_steps`. The same goes for rounds with a dataset that became single steps. Those without a dataset leave no trace in the run, and their files count as `status` does.
+**Fix.** `amend` and `init --from` refuse such a file, unless its `steps` are the run's. It must have its `[task]`, or one with only `local_steps`. So must a file that would shorten rounds with a dataset that became single steps. Those without a dataset leave no trace in the run, and their files count as `status` does.
 
 **Cost.** Some files that did count exchanges now need those two lines.
 
