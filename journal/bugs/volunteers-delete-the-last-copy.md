@@ -17,4 +17,4 @@ A mere link to the source proves nothing, since it may have come back without it
 
 **What a limit still takes.** An owner who lowers `--disk-gb` is obeyed, and a task without a dataset gets the file that it opens. The newest shard that the peer does not keep for others then goes first.
 
-**Test.** `test_single_batches_cost_a_peer_with_room_for_all_the_data_no_shard` in `tests/node/test_shelf.py`, and `test_no_history_makes_a_peer_delete_the_last_copy` in `tests/faults/test_last_copies.py`.
+**Test.** `test_single_batches_cost_a_peer_with_room_for_all_the_data_no_shard` in `tests/node/test_shelf.py`, and `test_in_no_history_does_a_last_copy_go_while_the_keepers_have_room` in `tests/faults/test_last_copies.py`.

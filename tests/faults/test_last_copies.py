@@ -80,26 +80,33 @@ def start(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_no_history_makes_a_peer_delete_the_last_copy(start, seed):
+def test_in_no_history_does_a_last_copy_go_while_the_keepers_have_room(start, seed):
+    """With less room a leaver may take one along, but nobody deletes it."""
     chance = random.Random(seed)
-    count, most = chance.randint(4, 7), chance.choice([0.3, 0.6, 1.0])
-    shares = [chance.uniform(most / 2, most) for _ in range(count)]
+    count, most = chance.randint(6, 9), chance.choice([0.5, 0.7, 0.9])
+    shares = [chance.uniform(0.7 * most, most) for _ in range(count)]
     swarm = start(shares, chance.sample(range(3, count + 1), chance.randint(0, 2)))
-    source = swarm.hosts[0]
-    assert swarm.trains(20)
-    for turn in range(8):
-        host = source if turn % 4 == 0 else chance.choice(swarm.hosts[1:])
+    source, roomy = swarm.hosts[0], True
+    assert swarm.trains(20) and all(count > 1 for count in swarm.copies().values())
+    for host in source, *chance.choices(swarm.hosts, k=8):
         if host.peer is None:
-            if host is source and seed % 2:
+            if host is source:
                 source.profile = replace(source.profile, data_bytes=1 << 30)  # It has lost its data.
             swarm.start(host)
-        elif len(swarm.up) > 3:
-            chance.choice([swarm.leave, swarm.leave, swarm.crash])(host)
+        elif len(swarm.up) > 4 and chance.random() < 0.8:
+            swarm.leave(host)
         else:
-            swarm.crash(host)
+            swarm.crash(host, power=chance.random() < 0.5)
+            swarm.wait(chance.uniform(0, 10))
             swarm.start(host)
-        swarm.wait(chance.uniform(5, 40))
-    assert not swarm.lost
+        swarm.wait(chance.uniform(5, 30))
+        roomy &= sum(shares[each.number - 1] for each in swarm.up if each.number and each.address) >= 1.25
+        assert not swarm.lost
+        assert all(swarm.copies().values()) or not roomy
+    for host in swarm.hosts[1:]:
+        if host.peer is None:
+            swarm.start(host)
+    assert all(swarm.copies().values()) and swarm.trains(10)
     for host in swarm.hosts[1:]:
         sizes = (path.stat().st_size for path in swarm.folder_of(host).iterdir())
         assert sum(sizes) <= host.profile.data_bytes

@@ -25,7 +25,7 @@ class Course(Enum):
     LEAVING = auto()
     """I have given notice, and take part until the run can do without me."""
     RELEASED = auto()
-    """I pass my last block on, and the data if I keep all of it."""
+    """I pass my last block on, and data that others are copying."""
     CLOSING = auto()
     """I take no further block, and fetch the aggregates of those that I have."""
     SERVING = auto()

@@ -10,6 +10,7 @@ from swarmgrad.protocol.context import NOBODY
 from swarmgrad.protocol.effects import Inquire, Leave
 from swarmgrad.protocol.lifecycle import Course, Turn, Wait
 from swarmgrad.protocol.rules.revisions import what_to_install
+from swarmgrad.protocol.rules.training import holders
 
 REVIEW_SECONDS = 0.1
 NOTICEABLE_SECONDS = 8.0
@@ -127,17 +128,27 @@ class Attendance:
         behind = self.bearings.neighbours_lacking(height=self._height)
         self.bearings.greet(behind)
         if self._hands_over_data():
-            self._since = max(self._since, self.bearings.server.shard_asked_at)
+            if self._ctx.options.data_bytes is None:  # A source or an archive stays as long as it takes.
+                self._since = max(self._since, self.bearings.server.shard_asked_at)
             return Wait.DATA
         return Wait.LAST_BLOCK if behind and self._ctx.now < self._since + QUIET_SECONDS else None
 
     def _hands_over_data(self) -> bool:
-        """A source or an archive does, unless its owner's limits call for a break."""
-        ctx, server = self._ctx, self.bearings.server
-        if ctx.options.data_bytes is not None or self._reason or self.bearings.finished:
+        """Not before a break, which an owner's limits call for. A volunteer need not if a source stays."""
+        ctx, server, view = self._ctx, self.bearings.server, self._ctx.view
+        if self._reason or self.bearings.finished:
             return False
-        sending = not self.bearings.host.sending_to.isdisjoint(server.heirs)
-        return sending or ctx.now < server.shard_asked_at + QUIET_SECONDS
+        asked_at = server.shard_asked_at
+        if ctx.options.data_bytes is not None:
+            if not ctx.links.intersection(view.run.rules.sources) <= view.state.membership.away:
+                return False
+            if ctx.data_share < 1:
+                if not ctx.options.address or holders.ring(view).copies(ctx.data_share) < 1:
+                    return False
+                asked_at = max(asked_at, self._since)  # The next keepers have only just learned of it.
+        return (
+            not self.bearings.host.sending_to.isdisjoint(server.heirs) or ctx.now < asked_at + QUIET_SECONDS
+        )
 
     def _closing(self) -> Wait | None:
         """A folder that lacks a step of its ledger can found no successor."""
