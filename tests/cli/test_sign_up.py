@@ -113,3 +113,16 @@ def test_mistakes_with_keys_get_one_clear_line(collective, cli):
     for wrong, complaint in (line, "not a sign-up key"), (key[:-9], "cut short"):
         with pytest.raises(UserError, match=complaint):
             invitation(wrong)
+
+
+def test_no_invitation_is_printed_whose_place_a_key_could_take_unseen(collective, cli):
+    collective.found(max_invitations=4)
+    words = "invite", "--home", collective.folder / "organizer"
+    organizer = collective.join("organizer").takes_part()
+    collective.join("member", *collective.invite()).takes_part()
+    cli(*words, "--delegate", "--uses", 2)
+    organizer.leave()
+    assert "sign-up key can take" in cli(*words, "--count", 2, fails=True)
+    cli(*words)
+    collective.join("organizer").takes_part()
+    cli(*words, "--count", 2)

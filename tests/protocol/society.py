@@ -336,11 +336,11 @@ class Society:
         self.block()
         self.state.amendments.paused_at = 0 if self.state.amendments.paused_at else self.state.height
 
-    def found_successor(self):
+    def found_successor(self, revision=2):
         self.block()
         if ORGANIZER not in self.awake & roll.members(self.state) or len(self.view.run.passes) > 1:
             raise Impossible
-        run = self.view.run
+        run = replace(self.view.run, revision=revision)
         earlier = SimpleNamespace(run=run, run_id=self.view.domain.run_id)
         origin = replace(_origin(earlier, self.state, 0, run, ORGANIZER, ()), passes=passes_of(self.view))
         waiting = self.belong & self.state.membership.waiting

@@ -99,7 +99,7 @@ def toggle_pause(people, draw):
 
 
 def found_successor(people, draw):
-    people.found_successor()
+    people.found_successor(people.view.run.revision)
 
 
 MOVES = (

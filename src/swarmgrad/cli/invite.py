@@ -17,6 +17,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.compute.history import commits
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.overview.watcher import find_process
 from swarmgrad.node.setup import invitations, register
 from swarmgrad.node.setup.invitations import Invite, Secret, SignUpKey, new_secret, read_invite
 from swarmgrad.node.succession.checks import continues
@@ -106,10 +107,12 @@ def run(arguments: Namespace) -> None:
 
 def _delegate(home: Home, view: View, blank: Invite, per_day: int, uses: int | None) -> SignUpKey:
     with register.editing(home) as record:
-        room = register.check_room(view, record, uses or 1)
-        uses, number = uses or room, max(record.void_below, view.state.membership.void_below)
+        uses = register.uses_for_a_key(view, record, uses)
+        number = max(record.void_below, view.state.membership.void_below)
         made = invitations.new_sign_up_key(home.identity(), blank, min(per_day, uses), uses, number)
         record.standing.add(made.delegation.key)
+        if view.state.follows(2):
+            record.uses[made.delegation.key] = uses
     limits = f"This key admits {made.delegation.per_day:,} members a day, and {uses:,} in all."
     say(f"{limits} Keep it secret. {_how_to_revoke(made.delegation.key)}", sys.stderr)
     return made
@@ -151,6 +154,8 @@ def _holds_its_block(home: Home, invite: Invite) -> bool:
 
 def _issue(home: Home, view: View, count: int) -> list[Secret]:
     state, rules = view.state, view.run.rules
+    if len(state.membership.members) > 1 and not find_process(home):
+        register.check_unclaimed(view, register.read_register(home), count)
     secrets, record = register.issue(home, view, count), register.read_register(home)
     members = view.joined
     planned = max(members + len(register.unused(view, record)), roll.planned_size(state))

@@ -119,7 +119,7 @@ class Narrator:
             return f"Waiting: {lack}."
         if name == "joined" and ctx.me in ctx.view.state.membership.waiting:
             needed = roll.planned_voters(run.rules, ctx.view.state)
-            day = roll.expected(ctx.view.state) > ctx.view.state.membership.unused_invitations
+            day = roll.sign_ups_left(ctx.view.state) > 0
             until = f"once the run has {needed} members{', or after this day of sign-ups' * day}"
             return f"Admitted. Newcomers get their votes {until}, and train meanwhile."
         if name in ("paused", "unpaused", "unreachable") and ctx.view.state.training.hashed_step >= run.steps:

@@ -11,6 +11,7 @@ from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.network import TwoVersions
 from swarmgrad.protocol.disputes.mempool import MAX_WAITING
 from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.types.blocks import (
     MAX_BLOCK_BYTES,
     Equivocation,
@@ -53,6 +54,28 @@ class Wanderer(Attack):
             for port in range(4):
                 self.send(self.victims[:1], ctx.sign(Whereabouts(past, f"nowhere:{port}")))
         return None
+
+
+class Turnstile(Attack):
+    """While it has no vote, it leaves for good, and returns once a layout has been dealt without it."""
+
+    punishable: ClassVar[bool] = False
+
+    def start(self) -> None:
+        self._gone = False
+
+    def statement(self, statement: Statement) -> Statement:
+        if isinstance(statement, Presence) and not self._gone:
+            return structs.replace(statement, leaving=True, for_good=True)
+        return statement
+
+    def on_height(self) -> None:
+        ctx, state = self.ctx, self.ctx.view.state
+        self._gone |= (left := roll.has_left(state, ctx.me))
+        if ctx.me in state.membership.uncounted and (
+            left or not (self._gone or state.membership.next_layout)
+        ):
+            self.send(self.victims, Submit(ctx.sign(self.statement(ctx.membership.presence))))
 
 
 class BulkyProof(SignFlip):

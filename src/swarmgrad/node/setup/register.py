@@ -37,7 +37,9 @@ class Register(Struct, forbid_unknown_fields=True, omit_defaults=True):
     revoked: set[Digest] = set()
     """Withdrawn keys that `issued` does not count."""
     numbers: dict[Digest, int] = {}
-    """Of the withdrawn. It is kept from revision 2 on, when no peer of an earlier release reads this file."""
+    """Of the withdrawn."""
+    uses: dict[Digest, int] = {}
+    """Of the sign-up keys. Both are kept from revision 2 on, when no earlier release reads this file."""
 
     @property
     def summary(self) -> Issued:
@@ -111,11 +113,38 @@ def withdraw_all(view: View, record: Register) -> None:
     seconds = min(time.time(), 1 << 32)  # A wrong clock must not use up the ledger's numbers.
     record.issued = record.void_below = max(known + PER_SECOND, int(seconds * PER_SECOND))
     record.forget_invitations()
+    record.uses = {}
+
+
+def _room(view: View, record: Register) -> int:
+    return view.run.invitations - len(view.state.membership.invitations) - len(unused(view, record))
+
+
+def uses_for_a_key(view: View, record: Register, wanted: int | None) -> int:
+    room, membership = check_room(view, record, wanted or 1), view.state.membership
+    # Revision 1 keeps the room of the planned peers for printed invitations.
+    if view.run.invitations <= len(membership.invitations) + membership.unused_invitations and not (
+        view.state.follows(2) or record.withdrawn or record.void_below > membership.void_below
+    ):
+        raise UserError(
+            "the ledger keeps all of this run's room for the invited: first use --withdraw-unused"
+        )
+    return wanted or room
+
+
+def check_unclaimed(view: View, record: Register, count: int) -> None:
+    """For invitations of which the ledger will not hear at once, and so keeps no room from sign-up keys."""
+    used = {key: allowance.used for key, allowance in view.state.membership.delegates.items()}
+    claimed = sum(uses - used.get(key, 0) for key, uses in record.uses.items() if key not in record.revoked)
+    if count <= _room(view, record) < count + claimed:
+        raise UserError(
+            "while your peer is stopped, a sign-up key can take the places of these invitations: "
+            "start it with `swarmgrad join`, and retry"
+        )
 
 
 def check_room(view: View, record: Register, count: int) -> int:
-    room = view.run.invitations - len(view.state.membership.invitations) - len(unused(view, record))
-    if count > room:
+    if count > (room := _room(view, record)):
         raise UserError(
             f"this run admits at most {view.run.rules.max_invitations:,} members, "
             f"which leaves {max(0, room):,} invitations: "

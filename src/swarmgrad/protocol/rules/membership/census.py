@@ -17,7 +17,7 @@ from swarmgrad.protocol.types.statements import Presence, read
 
 
 def begin(run: Run, state: State) -> None:
-    """At revision 2. An older state does not say who has gone since the roll grew, so all may have."""
+    """At revision 2. An older state does not say which invitations were counted, so all may have been."""
     membership, size, founding = state.membership, roll.size(state), not state.height
     membership.voted = roll.last_votes(state)
     membership.expired_invitations = roll.expired_numbers(run, state)
@@ -33,9 +33,9 @@ def begin(run: Run, state: State) -> None:
         membership.unused_invitations = max(membership.unused_invitations, unspent)
     counted, membership.counted_invitations = size + membership.counted_invitations, 0
     gone, planned = _gone(state), roll.planned_size(state)
-    cautious = min(counted + len(gone), planned)
-    bearable = _is_bearable(run.rules, state, cautious, len(gone))
-    return roll.take_census(state, cautious if bearable else min(counted, planned), gone)
+    most = min(counted + len(gone) + sum(membership.inherited_invitations.values()), planned)
+    bearable = (each for each in range(most, counted, -1) if _is_bearable(run.rules, size, each, len(gone)))
+    return roll.take_census(state, next(bearable, min(counted, planned)), gone)
 
 
 def _gone(state: State) -> set[PeerId]:
@@ -45,9 +45,9 @@ def _gone(state: State) -> set[PeerId]:
     return gone - membership.probation.keys()
 
 
-def _is_bearable(rules: Rules, state: State, counted: int, gone: int) -> bool:
+def _is_bearable(rules: Rules, size: int, counted: int, gone: int) -> bool:
     """The roll can have filled that floor, and can still be its quorum."""
-    size, seats = roll.size(state), roll.floor_of(rules, counted)
+    seats = roll.floor_of(rules, counted)
     return seats <= size + gone and quorum(seats) <= size
 
 
@@ -56,7 +56,7 @@ def adopt(rules: Rules, state: State) -> None:
     if (census := state.membership.census) is not UNSET:
         size, gone = roll.size(state), bitmap.among(census.members, _gone(state))
         counted = max(size, census.size)
-        kept = roll.expected(state) and _is_bearable(rules, state, counted, len(gone))
+        kept = roll.expected(state) and _is_bearable(rules, size, counted, len(gone))
         roll.take_census(state, counted if kept else size, gone if kept else ())
         roll.enrol(rules, state)
 

@@ -432,8 +432,8 @@ def _layout_is_due(view: View, state: State, block: Block) -> bool:
 
 
 def seating_is_outdated(rules: Rules, state: State) -> bool:
-    voters, layout = _seating(rules, state).voters, state.membership.layout
-    if set(voters) != set(layout.seats):
+    (voters, hostile, _), layout = _seating(rules, state), state.membership.layout
+    if set(voters) != set(layout.seats) or (state.follows(2) and hostile > layout.hostile):
         return True
     return set(_contributors(state, voters)) != set(layout.probationers)
 

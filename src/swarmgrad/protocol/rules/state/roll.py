@@ -172,6 +172,8 @@ def mark_back(state: State, peer: PeerId) -> None:
     state.membership.away.remove(peer)
     state.membership.returned_at[peer] = state.training.step
     if state.membership.away_since.pop(peer, None) is None and peer not in state.membership.probation:
+        if state.follows(2) and not state.membership.gathered_at:  # No return puts off the end of a lull.
+            arrive(state, peer)
         state.membership.waiting.add(peer)
 
 

@@ -206,7 +206,8 @@ class View:
         # A successor goes on without those whom its earlier run has trained without.
         inherited = any(membership.inherited_invitations.values()) or membership.delegates
         if run.start and inherited and run.rules.planned_peers <= len(run.founders):
-            return run.rules.min_peers
+            voteless = len(membership.waiting) if self.state.follows(2) else 0
+            return max(1, run.rules.min_peers - voteless * (self.joined >= run.rules.min_peers))
         return max(run.rules.min_peers, roll.planned_voters(run.rules, self.state))
 
     @property

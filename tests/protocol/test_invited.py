@@ -1,0 +1,211 @@
+"""Whatever can admit somebody is counted, and whatever is no longer counted admits nobody."""
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.errors import UserError
+from swarmgrad.node.setup import register
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.membership import admission
+from swarmgrad.protocol.rules.state import roll
+from swarmgrad.protocol.rules.state.view import View
+
+from .society import HOUR, Impossible, Society
+
+
+def upgrade(people):
+    people.state.revision.number = 2
+    people.block()
+
+
+def ten_of_nineteen(revision):
+    people = Society(1, revision)
+    for ticket in people.invite(18, hostile=2)[:9]:
+        people.join(ticket)
+    people.wait(6)
+    assert people.view.hostile == 2
+    return people
+
+
+@pytest.mark.parametrize("revision", [1, 2])
+def test_a_key_can_be_revoked_after_any_number_of_invitations_were_withdrawn(revision):
+    people = Society(1, revision, max_invitations=1800)
+    for _ in range(3):
+        people.invite(1700)
+        people.withdraw_all()
+        people.tickets, people.recalled = [], []
+        people.wait(16)
+    people.delegate(5)
+    key = people.key[1].key
+    people.revoke()
+    people.block()
+    assert key in people.state.membership.withdrawn
+
+
+def test_a_register_that_lists_more_keys_than_fit_still_revokes(monkeypatch):
+    monkeypatch.setattr(admission, "SPARE_WITHDRAWALS", 0)
+    people = Society(1, 1)
+    people.withdraw_all()
+    people.block()
+    people.invite(20)
+    people.record.withdrawn = {bytes([number]) * 32 for number in range(200)}
+    people.record.revoked = {b"k" * 31 + b"y"}
+    people.wait(3)
+    assert people.state.membership.withdrawn == people.record.revoked and roll.expected(people.state) == 20
+
+
+def test_a_withdrawal_that_the_ledger_has_no_room_for_is_refused(monkeypatch):
+    monkeypatch.setattr(admission, "SPARE_WITHDRAWALS", 0)
+    people = Society(1, 2, max_invitations=2)
+    for ticket in people.invite(2):
+        people.withdraw(ticket)
+    with pytest.raises(UserError, match="--withdraw-unused"):
+        people.withdraw(*people.invite(1))
+
+
+def test_replacements_count_although_the_run_was_full_until_the_same_block():
+    people = Society(1, 2, max_invitations=20)
+    tickets = people.invite(20)
+    people.block()
+    for ticket in tickets[:15]:
+        people.withdraw(ticket)
+    people.invite(15)
+    people.wait(2)
+    assert roll.expected(people.state) == 20
+
+
+@pytest.mark.parametrize("revision", [1, 2])
+def test_invitations_count_in_full_after_the_register_is_lost(revision):
+    people = Society(1, revision)
+    people.invite(20)
+    people.block()
+    people.record = register.Register()
+    people.invite(20)
+    people.block()
+    assert roll.expected(people.state) == 40
+
+
+def test_a_withdrawal_that_expiry_has_overtaken_uncounts_no_other_invitation():
+    people = Society(4, 2)
+    old, *_ = people.invite(5)
+    people.block()
+    people.crash([0])
+    people.withdraw(old)
+    people.invite(9)
+    people.wait(8, HOUR)
+    people.wake([0])
+    people.wait(3)
+    assert "expired" in people.refusal(old) and roll.expected(people.state) == 9
+
+
+@pytest.mark.parametrize("revision", [1, 2])
+@pytest.mark.parametrize("change", [upgrade, Society.found_successor])
+def test_an_expired_invitation_stays_so_and_a_sign_up_key_does_not_expire(revision, change):
+    people = Society(1, revision)
+    ticket, *_ = people.invite(20)
+    people.wait(9, HOUR)
+    change(people)
+    people.invite(1)
+    people.block()
+    assert "expired" in people.refusal(ticket)
+    people.delegate(2)
+    people.sign_up(hostile=False)
+
+
+def test_at_the_first_revision_no_honest_peer_proposes_an_invitation_that_is_not_counted():
+    people = Society(1, 1)
+    ticket, *_ = people.invite(20)
+    people.wait(9, HOUR)
+    with pytest.raises(Impossible):
+        people.fork().join(ticket)
+    people.invite(1)
+    people.block()
+    assert roll.expected(people.state) == 21
+
+
+def test_the_first_comers_cannot_wait_out_the_invitations_of_the_others():
+    people = Society(1, 2)
+    for ticket in people.invite(20)[:3]:
+        people.join(ticket)
+    people.wait(30, HOUR)
+    assert people.voters == {0} and roll.expected(people.state) == 17
+
+
+def test_sign_ups_fill_the_places_of_the_planned_peers():
+    people = Society(1, 2, max_invitations=10, planned_peers=10)
+    assert register.uses_for_a_key(people.view, people.record, 9) == 9
+    people.delegate(9)
+    for _ in range(9):
+        people.sign_up(hostile=False)
+    people.wait(8)
+    assert len(people.voters) == roll.planned_size(people.state) == 10
+
+
+def test_at_the_first_revision_a_key_without_room_is_refused():
+    people = Society(1, 1, max_invitations=9, planned_peers=10)
+    with pytest.raises(UserError, match="--withdraw-unused"):
+        register.uses_for_a_key(people.view, people.record, 9)
+    people.withdraw_all()
+    assert register.uses_for_a_key(people.view, people.record, None) == 9
+
+
+def test_an_upgrade_restores_the_bound_that_a_leaver_has_lowered():
+    people = Society(7, 1, prudent=False)
+    people.invite(3)
+    people.block()
+    people.resign(1)
+    people.wait(6)
+    assert people.view.hostile == 0
+    upgrade(people)
+    people.wait(6)
+    assert people.view.hostile == 1 and len(people.voters) == 7
+
+
+@pytest.mark.parametrize("revision", [1, 2])
+def test_a_successor_allows_for_as_many_hostile_as_its_earlier_run(revision):
+    people = ten_of_nineteen(revision)
+    people.found_successor()
+    assert people.view.hostile == 2
+
+
+def migrated():
+    """As each member founds it: at the first revision, and with the invitations but no census."""
+    people = ten_of_nineteen(1)
+    people.found_successor(revision=1)
+    return people
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/successor-uncounts-the-invited.md")
+def test_a_migration_allows_for_as_many_hostile_from_its_first_step():
+    assert migrated().view.hostile == 2
+
+
+def test_a_migration_allows_for_as_many_hostile_once_it_has_upgraded():
+    upgrade(people := migrated())
+    people.wait(4)
+    assert people.view.hostile == 2
+
+
+@pytest.mark.parametrize("size", [0, 1 << 48])
+def test_no_inherited_census_leaves_a_successor_without_a_bound_or_a_quorum(size):
+    people = ten_of_nineteen(2)
+    people.found_successor()
+    run = people.view.run
+    origin = replace(run.origin, state={"census": {"size": size, "members": b"\xff" * 99}})
+    view = ledger.genesis(replace(run, origin=origin), bytes(32), people.view.verifier)
+    assert view.hostile >= 1 and len(view.grid.voters) == 10
+
+
+@pytest.mark.parametrize("trained", [0, 10])
+def test_a_successor_begins_with_members_that_have_no_vote_yet(trained):
+    people = Society(1, 2, min_peers=2)
+    for ticket in people.invite(20)[:2]:
+        people.join(ticket)
+    people.crash([1, 2])
+    people.found_successor()
+    people.state.first_step = b""
+    people.come_back([1, 2])
+    people.wait(0 if trained else 4, 20)
+    view = people.view
+    run = replace(view.run, origin=replace(view.run.origin, step=trained))
+    assert View(run, view.domain, view.verifier, view.state).voters_to_begin == len(people.voters) == 1
