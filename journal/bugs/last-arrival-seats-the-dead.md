@@ -1,0 +1,13 @@
+# Enrolment passed for a sign of life, and for a vote (I7, F2)
+
+**Found by** independent tests of membership and of recovery.
+
+**How it showed.** Three of five who waited for votes crashed, and the sixth invited joined. All seven got seats, and the run halted. In another run a member slept while it was enrolled, came back by a snapshot, and said that its ledger was lost.
+
+**Cause.** Enrolment set `seen`, so that nobody was evicted at once. The roll call took that for an answer, and recovery for a vote. A presence that reached a block late passed for a vote too.
+
+**Fix.** From revision 2 on, `enrolled_at` holds the grace, which only those need who waited for the first step. `voted` holds the last height at which a member has signed as a voter.
+
+**Cost.** One more number in the state for each member. Newcomers answer a roll call before their first layout. A run at revision 1 has both faults until it upgrades.
+
+**Test.** `test_the_last_arrival_seats_nobody_who_has_crashed` and `test_a_member_that_was_enrolled_in_its_sleep_has_lost_no_disk` in tests/faults/test_census.py. tests/protocol/test_society.py finds both by itself at revision 1.
