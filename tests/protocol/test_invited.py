@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.setup import register
+from swarmgrad.node.succession.changes import changed_records
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import admission
 from swarmgrad.protocol.rules.state import roll
@@ -166,6 +167,26 @@ def test_a_successor_allows_for_as_many_hostile_as_its_earlier_run(revision):
     people = ten_of_nineteen(revision)
     people.found_successor()
     assert people.view.hostile == 2
+
+
+def test_a_follower_is_told_if_a_successor_forgets_the_census_or_the_invitations():
+    people = ten_of_nineteen(2)
+    old = people.view
+    people.found_successor()
+    run = people.view.run
+    assert not list(changed_records(old.run, run, old.state))
+    for origin in replace(run.origin, state={}), replace(run.origin, passes=()):
+        assert "allows for 1 hostile" in " ".join(
+            changed_records(old.run, replace(run, origin=origin), old.state)
+        )
+
+
+def test_at_the_first_revision_no_honest_leader_lets_two_leavers_lower_the_floor_together():
+    people = Society(8, 1)
+    people.invite(3)
+    people.block()
+    notices = [people.presence(peer, leaving=True, for_good=True) for peer in (1, 2)]
+    assert len(ledger.select_entries(people.view, notices)[0]) == 1
 
 
 def migrated():

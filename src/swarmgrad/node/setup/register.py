@@ -46,6 +46,10 @@ class Register(Struct, forbid_unknown_fields=True, omit_defaults=True):
         withdrawn, revoked = frozenset(self.withdrawn), frozenset(self.revoked)
         return Issued(self.issued, withdrawn, self.void_below, revoked, tuple(self.numbers.items()))
 
+    def void(self, below: int) -> None:
+        self.issued, self.void_below, self.uses = below, below, {}
+        self.forget_invitations()
+
     def forget_invitations(self) -> None:
         """Once their numbers void them all."""
         self.keys, self.withdrawn, self.numbers = set(), set(), {}
@@ -111,9 +115,7 @@ def withdraw_all(view: View, record: Register) -> None:
     """By a number above every invitation's. Only the clock outlasts a restore to before a withdrawal."""
     known = max(record.issued, view.state.membership.issued_invitations)
     seconds = min(time.time(), 1 << 32)  # A wrong clock must not use up the ledger's numbers.
-    record.issued = record.void_below = max(known + PER_SECOND, int(seconds * PER_SECOND))
-    record.forget_invitations()
-    record.uses = {}
+    record.void(max(known + PER_SECOND, int(seconds * PER_SECOND)))
 
 
 def _room(view: View, record: Register) -> int:

@@ -15,6 +15,7 @@ from swarmgrad.numeric.rates import with_spans
 from swarmgrad.plugins import helpers_in
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership.inheritance import bequest, inherited
+from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import State, Suspension
 from swarmgrad.protocol.rules.training import credit
 from swarmgrad.protocol.types.run import Calibration, Run, TaskSpec, name_peers
@@ -176,6 +177,9 @@ def changed_records(old: Run, new: Run, own: State) -> Iterator[str]:
         yield f"the first clipping radius falls from {was:.3g} to {becomes:.3g}"
     left = bequest(old, own, new.task, new.seed, new.start)
     mine, given = _first_state(replace(new, origin=replace(new.origin, state=left))), _first_state(new)
+    bounds = mine.membership.layout.hostile, roll.hostile(new.rules, own) if roll.expected(own) else 0
+    if (hostile := given.membership.layout.hostile) < max(bounds):
+        yield f"it allows for {hostile} hostile members, and this peer's ledger for {max(bounds)}"
     by_member = [name for name, value in inherited(given).items() if isinstance(value, dict)]
     for name in by_member:
         ours, theirs = (_entries(inherited(each)[name]) for each in (mine, given))

@@ -48,8 +48,8 @@ def inherit_register(old: Home, new: Home, run: Run) -> None:
         record.withdrawn |= keys & record.keys
         record.revoked |= keys - record.withdrawn
         record.standing |= left.standing - left.revoked
+        record.uses |= left.uses if told else {}
         if left.void_below > max(record.void_below, told.void_below if told else 0):
             # Such numbers come from the clock, so a return to a run voids nothing that it has issued since.
             beyond = 1 if is_new and told else max(left.void_below, record.issued + 1)
-            record.issued = record.void_below = beyond
-            record.keys, record.withdrawn = set(), set()
+            record.void(beyond)

@@ -71,9 +71,8 @@ def must_stay(rules: Rules, state: State, peer: PeerId) -> bool:
     return roll.is_indispensable(rules, state, peer)
 
 
-def check_prudent(view: View, entry: Entry) -> None:
+def check_prudent(view: View, state: State, entry: Entry) -> None:
     """That an honest peer may send or propose an entry. The others' blocks are valid without this."""
-    state = view.state
     if state.follows(2):
         return
     if isinstance(entry, Application) and entry.invitation:
