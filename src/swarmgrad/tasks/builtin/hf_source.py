@@ -40,6 +40,8 @@ from swarmgrad.tasks.sources import Source
 ROUNDING_ERROR = 1e-4
 USUAL_WEIGHT = 0.025
 """The root mean square of a matrix, in a transformer whose training has kept its weights small."""
+RENAMED_SHARE = 0.02
+"""A chat model's tokenizer may have put so many of its base's spare tokens to use."""
 _ADVICE = "name a causal language model"
 _PROBE = "It's 12345.678, I'LL say:  caf\u00e9 cafe\u0301 \ufb01ne \u4e2d\u6587!\n\n\tf(x_1) \r\n"
 """Text that the usual kinds of tokenizer split or normalize differently."""
@@ -61,7 +63,12 @@ class Pretrained:
                 self._model = _load_weights(options.model)
             self._tokenizer = _load_tokenizer(options.tokenizer or label)
             if options.config is not None:
-                self._model = _with_random_weights(options.config, self._tokenizer, options.context)
+                self._model = _with_random_weights(options.config, self._tokenizer, options)
+            elif options.tokenizer and _numbers_alike(options.model, self._tokenizer) is False:
+                raise UserError(
+                    f"{options.tokenizer!r} numbers its tokens otherwise than {label!r} has learned them: "
+                    "set the task's `tokenizer` to one of the model's own family, or leave it out"
+                )
         self._files = self._save_files()
         keep_weights_still(self._model)
         if _reads_ahead(self._model):
@@ -241,6 +248,11 @@ def _load_weights(name: str) -> Any:
             output_loading_info=True,
         )
     model, loading = loaded
+    if getattr(model, "peft_config", None):
+        raise UserError(
+            f"{name!r} is an adapter: merge it into its base with peft's `merge_and_unload`, "
+            "save the result with the tokenizer, and name that folder"
+        )
     if missing := loading["missing_keys"]:  # transformers has filled these with random numbers.
         raise UserError(f"{name!r} has no weights for {min(missing)!r}: {_ADVICE}")
     return model
@@ -251,12 +263,25 @@ def _load_tokenizer(name: str) -> Any:
         return AutoTokenizer.from_pretrained(place, trust_remote_code=False)
 
 
-def _with_random_weights(given: dict[str, Any] | str, tokenizer: Any, context: int) -> Any:
+def _numbers_alike(name: str, tokenizer: Any) -> bool | None:
+    """Whether the ordinary tokens of a model's own tokenizer keep their numbers. None if it has none."""
+    try:
+        own = _load_tokenizer(name)
+    except UserError:
+        return None
+    if not (ordinary := own.get_vocab().items() - own.get_added_vocab().items()):
+        return None
+    return len(ordinary - tokenizer.get_vocab().items()) <= RENAMED_SHARE * len(ordinary)
+
+
+def _with_random_weights(given: dict[str, Any] | str, tokenizer: Any, options: HfOptions) -> Any:
     with _loading(given if isinstance(given, str) else "config", f"{_ADVICE}'s configuration") as place:
         if isinstance(given, str):
             config = AutoConfig.from_pretrained(place, trust_remote_code=False)
+            if options.tokenizer and not _numbers_alike(given, tokenizer):
+                _renumber(config, tokenizer)
         else:
-            config = _config_from_table(given, tokenizer, context)
+            config = _config_from_table(given, tokenizer, options.context)
         model = AutoModelForCausalLM.from_config(  # type: ignore[no-untyped-call]
             config, dtype=torch.float32, attn_implementation="eager", trust_remote_code=False
         )
@@ -264,6 +289,20 @@ def _with_random_weights(given: dict[str, Any] | str, tokenizer: Any, context: i
         if weight.ndim > 1:  # They are as random as before, and half the download.
             weight.data.copy_(weight.data.bfloat16())
     return model.eval()
+
+
+def _renumber(config: Any, tokenizer: Any) -> None:
+    """The numbers of one tokenizer's special tokens are those of ordinary ones in another."""
+    ends, text = _ends_of(tokenizer), config.get_text_config()
+    # The embedding of the padding token gets no gradient.
+    padding = None if tokenizer.pad_token_id in ends.values() else tokenizer.pad_token_id
+    for part in config, text:
+        part.update(ends | {"pad_token_id": padding})
+    text.vocab_size = max(text.vocab_size, len(tokenizer))
+
+
+def _ends_of(tokenizer: Any) -> dict[str, int | None]:
+    return {key: getattr(tokenizer, key) for key in ("bos_token_id", "eos_token_id")}
 
 
 def _fits_half(tensor: Tensor) -> bool:
@@ -275,7 +314,7 @@ def _config_from_table(table: dict[str, Any], tokenizer: Any, context: int) -> A
     usual = AutoConfig.for_model(table["model_type"])
     if unknown := [key for key in table if not hasattr(usual, key) and key not in _OLDER_KEYS]:
         raise UserError(f"a {table['model_type']!r} model has no setting {unknown[0]!r}: check the `config`")
-    fitted = {f"{name}_token_id": getattr(tokenizer, f"{name}_token_id") for name in ("bos", "eos")}
+    fitted = _ends_of(tokenizer)
     fitted |= {"vocab_size": len(tokenizer), "pad_token_id": None, "max_position_embeddings": context}
     named = {usual.attribute_map.get(key, key): value for key, value in (fitted | table).items()}
     return AutoConfig.for_model(**named)

@@ -35,7 +35,7 @@ class ChatEncoder:
         if not tokenizer.chat_template:
             raise UserError(
                 "the data holds conversations, and the tokenizer has no chat template: "
-                "set the task's `tokenizer` to that of a chat model"
+                "set the task's `tokenizer` to that of a chat model of the same family"
             )
         self._tokenizer, self._stops, self._vocabulary, self._window = tokenizer, stops, vocabulary, window
 

@@ -8,7 +8,7 @@ Conversations and labelled records come padded to whole windows, and those do no
 import heapq
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import accumulate, count, repeat
 from operator import itemgetter
 from typing import Literal
@@ -57,6 +57,14 @@ def padded(tokens: NDArray[np.integer], window: int) -> bytes:
     return np.pad(tokens, (0, window - len(tokens)), constant_values=PADDING).astype(CONVERSATIONS).tobytes()
 
 
+def _count(content: bytes, token_type: TokenType, window: int) -> int:
+    """Its tokens, without the padding at the end of each window."""
+    tokens = np.frombuffer(content, token_type)
+    if token_type != CONVERSATIONS:
+        return len(tokens)
+    return len(tokens) - int((tokens.reshape(-1, window)[:, ::-1] != PADDING).argmax(1).sum())
+
+
 def cut_corpus(
     passages: Iterable[bytes],
     token_type: TokenType,
@@ -70,7 +78,7 @@ def cut_corpus(
     size = window * width
     if rows * size > MAX_SHARD_BYTES:
         raise UserError(f"a batch of {rows * window:,} tokens is too large: lower `batch` or `context`")
-    held_out, pending = _HeldOut(width, window, source, validation), bytearray()
+    held_out, pending = _HeldOut(token_type, window, source, validation), bytearray()
     stride = rows * (window - overlap) * width
     span = MAX_SHARD_BYTES // stride * stride
     for section in held_out.sift(passages):
@@ -80,14 +88,14 @@ def cut_corpus(
             tokens = np.frombuffer(pending[: span + overlap * width], token_type)
             yield from _batches(tokens, window, window - overlap, rows)
             del pending[:span]
-    check_length(source.tokens, window)
+    check_length(held_out.sifted_bytes // width, window)
     if len(content := held_out.content) < size:
         content += pending[-size:]
         del pending[-size:]
     if len(pending) < size:
         raise UserError("the data only repeats a few lines, which leaves nothing to train on: add text")
     yield from _batches(np.frombuffer(pending, token_type), window, window - overlap, rows)
-    source.held_out_tokens = len(content) // width
+    source.held_out_tokens = _count(content, token_type, window)
     yield content
     yield msgspec.msgpack.encode(_Index(token_type))
 
@@ -98,8 +106,12 @@ class _HeldOut:
     Where there are too many, those with the lowest hashes stay, so all of the data has the same chance.
     """
 
-    def __init__(self, width: int, window: int, source: Source, validation: Iterable[bytes] | None) -> None:
-        self._width, self._window, self._source = width, window, source
+    def __init__(
+        self, token_type: TokenType, window: int, source: Source, validation: Iterable[bytes] | None
+    ) -> None:
+        self._width, self._window, self._source = np.dtype(token_type).itemsize, window, source
+        self._count = partial(_count, token_type=token_type, window=window)
+        self.sifted_bytes = 0
         self._chooses, self._copies = validation is None, Counter[int]()
         """For the hash of each such section, how often it has come again."""
         self._heap: list[tuple[int, int, bytes]] = []
@@ -107,7 +119,7 @@ class _HeldOut:
         if validation is not None:
             for section in self._sections(validation, source.validation or Source()):
                 self._take(int.from_bytes(digest(section)), section)
-            if self._size < window * width:
+            if self._size < window * self._width:
                 raise UserError(
                     f"the validation data is under {window:,} tokens: add text, or lower `context`"
                 )
@@ -119,13 +131,14 @@ class _HeldOut:
     def sift(self, passages: Iterable[bytes]) -> Iterator[bytes]:
         """The training sections. Without validation data, their hashes choose some to hold out."""
         for section in self._sections(passages, self._source):
+            self.sifted_bytes += len(section)
             if (name := int.from_bytes(digest(section))) in self._copies:
                 self._copies[name] += 1
-                self._source.repeated_tokens += len(section) // self._width
+                self._source.repeated_tokens += self._count(section)
             elif self._chooses and name % HELD_OUT_ONE_IN == 0:
                 for other, displaced in self._take(name, section):
                     copies = self._copies.pop(other)
-                    self._source.repeated_tokens -= copies * len(displaced) // self._width
+                    self._source.repeated_tokens -= copies * self._count(displaced)
                     yield from repeat(displaced, 1 + copies)
             else:
                 yield section
@@ -144,7 +157,7 @@ class _HeldOut:
     def _sections(self, passages: Iterable[bytes], source: Source) -> Iterator[bytes]:
         size = SECTION_WINDOWS * self._window * self._width
         for passage in passages:
-            source.tokens += len(passage) // self._width
+            source.tokens += self._count(passage)
             yield from (passage[at : at + size] for at in range(0, len(passage), size))
 
 

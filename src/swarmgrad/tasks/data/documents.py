@@ -26,6 +26,8 @@ TOOLS = "tools"
 """The field beside a conversation that lists the functions that its assistant may call."""
 TOKENS = "input_ids"
 
+_JSON, _TABLES, _SEPARATED = (".jsonl", ".ndjson", ".json"), (".parquet", ".arrow"), (".csv", ".tsv")
+_RENAME = "let the name of a file of JSON records end in .jsonl"
 _JSON_TYPE = "extension<arrow.json"
 _WORD_START = re.compile(r"(?<=\S)\s")
 _BLANK_LINES = re.compile(r"\A\s*[\r\n]")
@@ -80,29 +82,45 @@ def check_tokens(tokens: Tokens, vocabulary: int) -> None:
         )
 
 
+def check_field(source: Source, field: object) -> None:
+    """Refuse a `field` that the founder gave, if the files would be read whole in spite of it."""
+    kinds = {_kind(path): path for part in (source, source.validation) if part for path in part.files}
+    for kind in _SEPARATED:
+        if kind in kinds:
+            raise _read_whole(kinds[kind])
+    if field != "text" and kinds and kinds.keys().isdisjoint([*_JSON, *_TABLES, ".npy"]):
+        raise UserError(f"no data file is read by `field`: leave that out, or {_RENAME}")
+
+
+def _read_whole(path: Path) -> UserError:
+    return UserError(f"{str(path)!r} would be read whole, and not by `field`: save it as JSON Lines")
+
+
+def _kind(path: Path) -> str:
+    return Path(path.stem if path.suffix.lower() in UNPACKERS else path.name).suffix.lower()
+
+
 def _read_file(path: Path, field: str, source: Source) -> Iterator[Passage]:
     packed = path.suffix.lower() in UNPACKERS
-    kind, done = Path(path.stem if packed else path.name).suffix.lower(), 0
+    kind, done = _kind(path), 0
     with path.open("rb") as raw, _reading(path):
         file = UNPACKERS[path.suffix.lower()](raw) if packed else raw
         text = io.TextIOWrapper(file, encoding="utf-8-sig")
         match kind:
-            case ".jsonl" | ".ndjson" | ".json":
+            case _ if kind in _JSON:
                 passages = _records(_json_values(text, path, field), field, source)
-            case ".parquet" | ".arrow":
+            case _ if kind in _TABLES:
                 passages = _records(_table_values(file, kind, path, field), field, source)
             case ".npy":
                 passages = _token_file(path)
             case ".bin":
                 raise UserError(f"{str(path)!r} does not say what type its tokens have: save them as .npy")
-            case ".csv" | ".tsv" if field != "text":
-                raise UserError(
-                    f"{str(path)!r} would be read whole, and not by `field`: save it as JSON Lines"
-                )
+            case _ if kind in _SEPARATED and field != "text":
+                raise _read_whole(path)
             case ".tar" | ".tgz" | ".zip":
                 raise UserError(f"{str(path)!r} is an archive: unpack it into a folder")
             case _:
-                passages = _plain_text(text, path)
+                passages = _plain_text(text, path, field)
         for passage in passages:
             yield passage
             if (position := raw.tell()) > done:
@@ -123,13 +141,15 @@ def _reading(path: Path) -> Iterator[None]:
         ) from error
 
 
-def _plain_text(file: IO[str], path: Path) -> Iterator[Passage]:
+def _plain_text(file: IO[str], path: Path, field: str) -> Iterator[Passage]:
     """Blanks are dropped before the first line and at the end. The rest, such as indentation, is learnt."""
     held, blanks = "", list[str]()
     while not held and (line := file.readline(PASSAGE_CHARACTERS)):
         held = "" if line.isspace() else line
     if "\0" in held:  # UTF-16 and many binary formats happen to be valid UTF-8.
         raise _not_text(path)
+    if re.match(rf'[\s\[]*\{{(?=\s*").*"{re.escape(field)}"\s*:', held):
+        raise UserError(f"{str(path)!r} has records with {field!r}, but would be read whole: {_RENAME}")
     # Reading on to the line's end keeps words whole for a tokenizer.
     while more := file.read(PASSAGE_CHARACTERS) + file.readline(PASSAGE_CHARACTERS):
         if more.isspace():

@@ -1,6 +1,7 @@
 """Hard cases on which a device, with its drivers and its release of PyTorch, must give pinned hashes."""
 
 import functools
+import sys
 from collections.abc import Callable, Iterable
 
 import torch
@@ -148,6 +149,11 @@ def hash_of(case: Case, device: torch.device) -> str | None:
 @functools.cache
 def prove(device: torch.device) -> None:
     """Raise UserError unless this device gives the pinned results."""
+    if not sys.float_info.min / 2:
+        raise UserError(
+            "this process rounds tiny numbers to zero, which exact arithmetic cannot: "
+            "remove the task's torch.set_flush_denormal(True), or any library built with -ffast-math"
+        )
     for name, (case, pinned) in CASES.items():
         if hash_of(case, device) != pinned:
             raise UserError(
