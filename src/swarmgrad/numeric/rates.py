@@ -92,10 +92,10 @@ def with_spans(spec: OptimizerSpec, table: Sequence[TensorSpec]) -> OptimizerSpe
     stop = 0
     for tensor in trained:
         stop, kind = stop + tensor.size, _kind(spec, tensor)
-        rows = tensor.shape[0] if spec.name == "muon" and tensor.hidden else 0
+        count, rows, columns = tensor.matrices if spec.name == "muon" and tensor.hidden else (1, 0, 0)
         if spans and not rows and spans[-1] == Span(spans[-1].stop, *kind):
             spans.pop()
-        spans.append(Span(stop, *kind, rows))
+        spans += (Span(stop - later * rows * columns, *kind, rows) for later in reversed(range(count)))
     return replace(spec, spans=() if spans == [Span(stop)] else tuple(spans))
 
 

@@ -15,6 +15,7 @@ Points = tuple[tuple[Amount, Amount], ...]
 """Steps in rising order, each with a value. Straight lines join them."""
 Role = Literal["trained", "averaged", "fixed", "scratch"]
 
+MOST_EXPERTS = 4096
 FITTED_BITS = 2
 """With so few, the levels are fitted to values of like size, and far smaller values are sent as zero."""
 SHORT_VECTOR_FLOATS = 1 << 14
@@ -41,8 +42,21 @@ class TensorSpec(Struct, frozen=True, array_like=True):
     """How many bytes it takes in the run's last shards, which hold the shipped rows in order."""
     saved: bool = True
     """Whether an export holds it."""
-    hidden: bool = False
-    """Whether it is the matrix of a hidden layer, as opposed to an embedding, the head or a vector."""
+    hidden: bool | Literal["stack"] = False
+    """Whether it is the matrix of a hidden layer, as opposed to an embedding, the head or a vector.
+
+    The first axis of a "stack" counts such matrices, one for each expert.
+    """
+
+    def __post_init__(self) -> None:
+        if self.hidden == "stack" and not (len(self.shape) == 3 and self.shape[0] <= MOST_EXPERTS):
+            raise ValueError(f"a stack has three axes, and up to {MOST_EXPERTS} matrices")
+
+    @property
+    def matrices(self) -> tuple[int, int, int]:
+        """For a hidden one: how many Muon finds in it, and the rows and columns of each."""
+        count, rows, *rest = self.shape if self.hidden == "stack" else (1, *self.shape)
+        return count, rows, math.prod(rest)
 
     @property
     def size(self) -> int:

@@ -78,6 +78,8 @@ class Task(ABC):
     """Cleared for a migrated task, as in `TaskSpec`."""
     decides_in_float32: bool = True
     """As in `TaskSpec`."""
+    revised: bool = True
+    """Likewise."""
     between_steps: Callable[[], None] = staticmethod(lambda: None)
     """Called before each of several batches. A peer may replace it, and raise to abandon the others."""
     check_files: Callable[[], None] = staticmethod(lambda: None)

@@ -162,7 +162,8 @@ class Forecast:
         return SHORTEST_GRADIENT_SECONDS + self.tokens * each
 
     def _muon_seconds(self, operations_per_second: float) -> float:
-        sides = [sorted((t.shape[0], t.size // t.shape[0])) for t in self.tensors if t.hidden and t.size]
+        stacks = (tensor.matrices for tensor in self.tensors if tensor.hidden and tensor.size)
+        sides = [sorted(each) for count, *each in stacks for _ in range(count)]
         operations = sum(ITERATIONS * 2 * short**2 * (2 * long + short) for short, long in sides)
         return operations / operations_per_second + len(sides) * MATRIX_SECONDS
 

@@ -133,6 +133,8 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """The paths of the configuration files that its build read, within its code's or its working folder."""
     decides_in_float32: bool | UnsetType = UNSET
     """Whether a widened task compares and truncates as float32 would. Runs founded at revision 1 do not."""
+    revised: bool | UnsetType = UNSET
+    """Whether it was founded at revision 2, whose smaller batches, averages and experts differ."""
     sorts_listings: bool | UnsetType = UNSET
     """Whether its code finds a folder's files in the order of their names. A successor inherits this."""
 

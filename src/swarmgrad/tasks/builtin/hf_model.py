@@ -33,7 +33,7 @@ from swarmgrad.tasks.builtin.language_model import (
     printable,
     read_and_predicted,
 )
-from swarmgrad.tasks.data.corpus import Corpus
+from swarmgrad.tasks.data.corpus import PADDING, Corpus
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, decode_shard
 from swarmgrad.terminal import make_inert
@@ -179,10 +179,9 @@ def build_model(files: Files, tensor_bytes: dict[str, int]) -> PreTrainedModel:
     return model
 
 
-def forward(model: PreTrainedModel, tokens: Tensor, **options: Any) -> Any:
-    return model(
-        input_ids=tokens, attention_mask=torch.ones_like(tokens), use_cache=False, return_dict=True, **options
-    )
+def forward(model: PreTrainedModel, tokens: Tensor, mask: Tensor | None = None, **options: Any) -> Any:
+    mask = torch.ones_like(tokens) if mask is None else mask
+    return model(input_ids=tokens, attention_mask=mask, use_cache=False, return_dict=True, **options)
 
 
 class HfTask(LanguageModelTask[PreTrainedModel]):
@@ -240,9 +239,12 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
             asked.append(True)
             return cross_entropy(logits.view(*targets.shape, -1), targets)
 
+        # Padding follows all that is predicted, so only the balance of experts would notice it.
+        balances = self.revised and getattr(model.config.get_text_config(), "output_router_logits", False)
+        mask = (windows != PADDING).flip(1).cumsum(1).flip(1).clamp(max=1)[:, :-1] if balances else None
         usual, model.loss_function = model.loss_function, next_token_loss
         try:
-            output = forward(model, tokens, labels=tokens.contiguous())
+            output = forward(model, tokens, mask, labels=tokens.contiguous())
         finally:
             model.loss_function = usual
         # Older architectures have no loss to plug in, and some of them expect their labels shifted.

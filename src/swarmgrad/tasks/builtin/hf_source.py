@@ -301,7 +301,7 @@ def _renumber(config: Any, tokenizer: Any) -> None:
     text.vocab_size = max(text.vocab_size, len(tokenizer))
 
 
-def _ends_of(tokenizer: Any) -> dict[str, int | None]:
+def _ends_of(tokenizer: Any) -> dict[str, Any]:
     return {key: getattr(tokenizer, key) for key in ("bos_token_id", "eos_token_id")}
 
 

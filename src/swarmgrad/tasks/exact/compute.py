@@ -13,6 +13,7 @@ from torch import Tensor
 from swarmgrad.tasks.exact.cpu import CpuKernels
 from swarmgrad.tasks.exact.kernels import Kernels
 from swarmgrad.tasks.exact.products import LONGEST, ROTATED
+from swarmgrad.tasks.true_averages import averages_are_true
 
 VOCABULARY = 30_000
 """A product with a side this long is taken for a language model's head."""
@@ -83,6 +84,16 @@ def total(x: Tensor, dims: Dims = None, keepdim: bool = False) -> Tensor:
 def mean(x: Tensor, dims: Dims = None, keepdim: bool = False) -> Tensor:
     sums = total(x, dims, keepdim)
     return sums.mul_(sums.numel() / x.numel())
+
+
+def true_mean(x: Tensor, dims: Dims = None, keepdim: bool = False) -> Tensor:
+    """The mean of ones is one. Given a divisor on the host, a GPU would multiply by its reciprocal."""
+    sums = total(x, dims, keepdim)
+    return sums / sums.new_full((), float(x.numel() // sums.numel()))
+
+
+def average(x: Tensor, dims: Dims = None, keepdim: bool = False) -> Tensor:
+    return (true_mean if averages_are_true() else mean)(x, dims, keepdim)
 
 
 def product(

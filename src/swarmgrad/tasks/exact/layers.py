@@ -9,7 +9,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from swarmgrad.tasks.exact.compute import curve, kernels_for, mean, product, total
+from swarmgrad.tasks.exact.compute import average, curve, kernels_for, mean, product, total
 from swarmgrad.tasks.exact.functions import affine, log
 
 Sizes = Sequence[int]
@@ -252,7 +252,7 @@ def _pooling_windows(
 
 def average_pool(x: Tensor, *options: Any) -> Tensor:
     windows = _pooling_windows(x, *options)
-    return mean(windows.unfold(x.reshape(-1, 1, *x.shape[-2:])), 0).view(*x.shape[:-2], *windows.places)
+    return average(windows.unfold(x.reshape(-1, 1, *x.shape[-2:])), 0).view(*x.shape[:-2], *windows.places)
 
 
 def average_pool_backward(slope: Tensor, x: Tensor, *options: Any) -> Tensor:

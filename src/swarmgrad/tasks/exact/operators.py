@@ -14,6 +14,7 @@ from torch import Tensor
 from swarmgrad.tasks.exact import functions, layers
 from swarmgrad.tasks.exact.compute import (
     Dims,
+    average,
     batched_product,
     curve,
     kernels_for,
@@ -21,6 +22,7 @@ from swarmgrad.tasks.exact.compute import (
     product,
     reduced_dims,
     total,
+    true_mean,
 )
 from swarmgrad.tasks.exact.fused import MEAN, NO_REDUCTION
 from swarmgrad.tasks.exact.products import distances, weighted_differences
@@ -98,16 +100,10 @@ def _reduction(reduce: Callable[[Tensor, Dims, bool], Tensor]) -> Operator:
     return call
 
 
-def _true_mean(x: Tensor, dims: Dims, keepdim: bool) -> Tensor:
-    """By a division, so that the mean of ones is one."""
-    sums = total(x, dims, keepdim)
-    return _divide(sums, x.numel() // sums.numel())
-
-
 def _variance_and_mean(
     x: Tensor, dims: Dims = None, *, correction: float | None = None, keepdim: bool = False
 ) -> tuple[Tensor, Tensor]:
-    centre = mean(x, dims, keepdim=True)
+    centre = average(x, dims, keepdim=True)
     squares = total((x - centre) * (x - centre), dims, keepdim)
     freedom = x.numel() // centre.numel() - (1 if correction is None else correction)
     return squares * (1 / freedom if freedom > 0 else math.nan), centre.view(squares.shape)
@@ -371,7 +367,7 @@ FLOAT32: dict[str, Operator] = {
     "addmm": _add_product,
     "baddbmm": _add_product,
     "sum": _reduction(total),
-    "mean": _reduction(_true_mean),
+    "mean": _reduction(true_mean),
     "var_mean": _variance_and_mean,
     "var": lambda *args, **options: _variance_and_mean(*args, **options)[0],
     "std": lambda *args, **options: curve("sqrt", _variance_and_mean(*args, **options)[0]),

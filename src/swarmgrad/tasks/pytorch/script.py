@@ -1,5 +1,6 @@
 """Makes a task of the objects that an ordinary PyTorch training script has already built."""
 
+import math
 import warnings
 from collections.abc import Callable, Mapping, Sized
 from itertools import islice
@@ -21,6 +22,7 @@ from torch.utils.data import (
 from swarmgrad.errors import Inexact, UserError, is_machines_fault
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Vector
+from swarmgrad.tasks.draws import draw_integers
 from swarmgrad.tasks.exact import ExactMode
 from swarmgrad.tasks.exact.device_test import fingerprint
 from swarmgrad.tasks.factory import Setup
@@ -180,7 +182,12 @@ class ScriptTask(TorchTask[nn.Module]):
         with _disable_current_modes():  # Choosing examples is no arithmetic, and may need `multinomial`.
             indices = self._draw(batch)
         # Batch normalization needs two examples.
-        return self._collate(self._loader, indices[: max(2, batch.size(len(indices)))])
+        size = max(2, batch.size(len(indices)))
+        if self.revised and size < len(indices):
+            group = math.gcd(size, len(indices))  # Rows that belong together, such as pairs, stay so.
+            first = group * int(draw_integers("script rows", batch.seed, 1, len(indices) // group)[0])
+            indices = indices[first:] + indices[:first]
+        return self._collate(self._loader, indices[:size])
 
     def _draw(self, batch: Batch) -> list[int]:
         """Any batch of any epoch on any of the script's devices, each as likely as another."""

@@ -43,6 +43,7 @@ from swarmgrad.tasks.pytorch.torch_state import (
     find_slots,
     hidden_matrices,
     kept_in_evaluation,
+    kind_of_hidden,
     raw_bytes,
     tensor_digest,
 )
@@ -364,7 +365,8 @@ class TorchTask(Task, Generic[Model]):
             hashed = role == "fixed" or (role == "scratch" and slot.saved)
             digest = tensor_digest(slot.tensor) if hashed else b""
             shipped = slot.tensor.nbytes if hashed and self._ships(name) else 0
-            return TensorSpec(name, shape, role, dtype, aliases, digest, shipped, slot.saved, name in hidden)
+            kind = name in hidden and (kind_of_hidden(slot) if self.revised else True)
+            return TensorSpec(name, shape, role, dtype, aliases, digest, shipped, slot.saved, kind)
 
         return tuple(map(describe, sorted(roles, key=place)))
 

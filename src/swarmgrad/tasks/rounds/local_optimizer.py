@@ -95,7 +95,7 @@ class LocalOptimizer:
 
     def _direction(self, number: int, slope: Array, kept: float) -> Array:
         spec, space, earlier = self._spec, self._space, self._sums.get(number)
-        muon = spec.name == "muon" and self._places[number].tensor.hidden
+        muon = spec.name == "muon" and bool(self._places[number].tensor.hidden)
         if spec.name == "sgd" and earlier is None:
             # From rest, a full step could start a swing that ends the round farther away than it began.
             slope = slope * (1 / (1 + kept))
@@ -105,10 +105,18 @@ class LocalOptimizer:
         if spec.name == "sgd":
             return total * kept + slope if spec.nesterov else total
         if muon:
-            return orthogonalized(total * kept + slope, space) * spec.muon_gain
+            return self._orthogonalized(total * kept + slope, self._places[number].tensor) * spec.muon_gain
         direction = total / self._spread(number, slope) * ((1 - kept) / (1 - self._forgotten))
         # Among rows that are mostly unused, their mean would make a busy row's steps far longer than Adam's.
         return direction if spec.name == "muon" else direction.clip(min=-1, max=1)
+
+    def _orthogonalized(self, ahead: Array, tensor: TensorSpec) -> Array:
+        if tensor.hidden != "stack":
+            return orthogonalized(ahead, self._space)
+        count, *sides = tensor.matrices
+        for row in (ahead[..., number, :] for number in range(count)):
+            row[...] = orthogonalized(row.reshape(*row.shape[:-1], *sides), self._space).reshape(row.shape)
+        return ahead
 
     def _spread(self, number: int, slope: Array) -> Array:
         """AdamW's divisor. Its moment is a plain mean until `beta2` would forget faster than that.
