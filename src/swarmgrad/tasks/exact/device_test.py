@@ -149,14 +149,12 @@ def hash_of(case: Case, device: torch.device) -> str | None:
 @functools.cache
 def prove(device: torch.device) -> None:
     """Raise UserError unless this device gives the pinned results."""
+    remedy = "use another device or release, and check the hardware if it passed before"
     if not sys.float_info.min / 2:
-        raise UserError(
-            "this process rounds tiny numbers to zero, which exact arithmetic cannot: "
-            "remove the task's torch.set_flush_denormal(True), or any library built with -ffast-math"
-        )
+        remedy = "tiny numbers become zero, so remove any torch.set_flush_denormal(True) from the task"
     for name, (case, pinned) in CASES.items():
         if hash_of(case, device) != pinned:
             raise UserError(
                 f"PyTorch {torch.__version__} on {device} fails the test of exact arithmetic, in {name}: "
-                "use another device or release, and check the hardware if it passed before"
+                f"{remedy}"
             )
