@@ -1,4 +1,6 @@
-"""A checker that lacks a batch costs its author nothing beyond the trial."""
+"""A checker that lacks a batch costs its author a few steps, and nothing that lasts."""
+
+from itertools import count
 
 import pytest
 
@@ -6,6 +8,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Received
 from swarmgrad.protocol.jobs import Repeat
 from swarmgrad.protocol.net.loader import Loader
+from swarmgrad.protocol.rules.training import pledging
 from swarmgrad.protocol.types.statements import Call, Checked
 
 AUTHOR = 0
@@ -25,17 +28,21 @@ def unreachable(monkeypatch):
     return authors
 
 
-def test_an_author_whose_checkers_keep_giving_up_is_back_after_each_verdict(unreachable):
-    swarm = WatchedSwarm(7)
+@pytest.mark.parametrize("hostile", [(), (6,)], ids=["calm", "smeared"])
+def test_an_author_whose_checkers_keep_giving_up_is_soon_back_each_time(unreachable, hostile):
+    swarm = WatchedSwarm(7, hostile=hostile, attack="swarmgrad.lab.attacks.checks:Smear")
     unreachable.add(AUTHOR)
     swarm.advance(30)
-    assert len(swarm.noted("accused", swarm.hosts[1])) >= 3
+    assert sum(AUTHOR in pledging.refuted(block.entries) for block in swarm.checker.blocks) >= 3
+    assert bool(swarm.noted("accused")) == bool(hostile)
     unreachable.clear()
     swarm.advance(6)
     assert swarm.contributed(swarm.hosts[AUTHOR]) and not swarm.checker.view.state.trials.vetoed
 
 
-def test_a_checkers_patience_does_not_run_while_a_leader_has_withdrawn_its_call(unreachable):
+@pytest.fixture
+def gives_up(unreachable):
+    """Whether a checker has given up, so many steps' time after a further call for these authors."""
     swarm = WatchedSwarm(7, gradient=1)
     swarm.advance(3, swarm.hosts)
     unreachable.add(AUTHOR)
@@ -46,11 +53,23 @@ def test_a_checkers_patience_does_not_run_while_a_leader_has_withdrawn_its_call(
         if other.number not in (host.number, leader.me):
             swarm.crash(other)
 
-    def gives_up(number, wanted, steps):
-        swarm.feed(host, Received(leader.me, leader.sign(Call(view.height, 0, number, wanted))))
+    numbers = count(10)
+
+    def after_a_call(authors, steps):
+        wanted = tuple((author, (host.number,)) for author in authors)
+        swarm.feed(host, Received(leader.me, leader.sign(Call(view.height, 0, next(numbers), wanted))))
         swarm.wait(steps * host.peer.ctx.step_seconds)
         return any(not result.root for who, _, told in reports if who is host for result in told.results)
 
-    call = ((AUTHOR, (host.number,)),)
-    assert not (gives_up(10, call, 0.1) or gives_up(11, (), 0.8) or gives_up(12, call, 0.5))
-    assert gives_up(13, call, 0.5)
+    return after_a_call
+
+
+def test_a_checkers_patience_does_not_run_while_a_leader_has_withdrawn_its_call(gives_up):
+    assert not (gives_up([AUTHOR], 0.1) or gives_up([], 0.8) or gives_up([AUTHOR], 0.5))
+    assert gives_up([AUTHOR], 0.5)
+
+
+def test_a_leader_that_piles_on_checks_gives_more_time_to_fetch_their_batches(gives_up, unreachable):
+    unreachable.update(range(7))
+    assert not (gives_up([AUTHOR], 0.1) or gives_up(range(7), 1.5))
+    assert gives_up(range(7), 2)

@@ -253,6 +253,11 @@ class Voter:
             assert self.reports.add(word(self._swarm, peer, author, root))
         return peer
 
+    def upholds_veto(self, statement, root=b""):
+        made = Accusation(3, Charge.GRADIENT, statement, False, overruled=True, root=root)
+        entries = (Refuted((sign(self._swarm, 1, made),)),)
+        return self.proofs.uphold(replace(self._swarm.blocks[3], work=None, step=2, entries=entries))
+
 
 def test_a_short_lead_confirms_only_the_root_that_was_pledged(swarm):
     voter = Voter(swarm)
@@ -385,3 +390,17 @@ def test_a_report_counts_although_an_interlude_has_taken_out_one_of_its_authors(
 def test_a_leader_plans_on_after_an_interlude_has_refuted_an_author_without_a_place(swarm):
     view = caught_without_a_place(swarm)
     assert Planner(SimpleNamespace(view=view, grid=view.grid))._tiles(0) == ()
+
+
+def test_a_false_check_alone_is_no_ground_for_a_veto(swarm):
+    voter = Voter(swarm)
+    checker = voter.hear(AUTHOR, voter.reports.pledge(AUTHOR), 8)
+    assert voter.upholds_veto(word(swarm, AUTHOR, AUTHOR, LIE))
+    assert not voter.upholds_veto(word(swarm, checker, AUTHOR, LIE))
+
+
+@pytest.mark.parametrize("heard", [b"", LIE], ids=["given up", "another root"])
+def test_the_checks_and_not_the_leader_decide_whether_an_author_is_tried(swarm, heard):
+    voter, pledge = Voter(swarm), swarm.views[3].pledged[AUTHOR]
+    voter.hear(AUTHOR, heard, 8)
+    assert voter.upholds_veto(pledge, LIE) == bool(heard) != voter.upholds_veto(pledge, gradients.NO_ROOT)

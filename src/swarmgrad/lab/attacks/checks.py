@@ -167,3 +167,16 @@ class Babble(Attack):
             words.append(ctx.sign(Checked(view.opened, spec.step, spec.state_hash, results)))
         self.send(self.victims, ctx.sign(Proof(view.height, 1, None, (), tuple(words))))
         self.lied = True
+
+
+class Smear(Attack):
+    """Says that member 0's batch has no gradient, so that it is tried whenever other checkers lack that."""
+
+    punishable: ClassVar[bool] = False
+
+    def on_height(self) -> None:
+        view, victim = self.ctx.view, PeerId(0)
+        if victim in view.authors:
+            spec = gradients.due(view, victim, self.state_hash)
+            none = Result(victim, spec.effort, spec.draw, b"", b"made up")
+            self.tell_leaders(Checked(view.opened, spec.step, spec.state_hash, (none,)))

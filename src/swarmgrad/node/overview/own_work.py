@@ -70,7 +70,10 @@ class OwnWork:
         elif self._obstacle:
             advice = self._obstacle
         elif benched:
-            advice = "an audit has set its gradients aside: if that recurs, test this machine's hardware"
+            advice = (
+                "its checkers got another result, or its batch too late: if that recurs, make sure that "
+                "others can reach the data, and test this machine's hardware"
+            )
         elif seconds is None or seconds > SLOW_SHARE * (step_seconds or 0):
             faster = (
                 "more --threads, or a GPU with --device cuda" if settings.device == "cpu" else "a faster GPU"

@@ -4,10 +4,10 @@ The block waits for these checks and the tiles do not. So a silent checker costs
 its work, but has no say in whose gradients count.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Collection
 from functools import partial
 from itertools import islice
-from math import inf
 
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.health import Health
@@ -50,9 +50,12 @@ class Checker:
         self._call = 0, 0, 0
         """The height, the round and the number of the last call."""
         self._rivals: dict[PeerId, bytes] = {}
-        self._patience: dict[PeerId, float] = {}
-        """For each author that a leader has called me for, the seconds that were left at the last call."""
-        self._deadlines: dict[PeerId, float] = {}
+        self._pressed: dict[PeerId, float] = {}
+        """The authors that I may yet give up on, with the time of the last call."""
+        self._tried = defaultdict[PeerId, float](float)
+        """For how long earlier calls have had me try each."""
+        self._first_called: dict[PeerId, float] = {}
+        self._given_up: set[PeerId] = set()
         self._timers = stage.scope.child()
         self._holding = False
         """I keep my results back for others that lack their batch."""
@@ -187,24 +190,26 @@ class Checker:
     def _press(self) -> None:
         """My patience runs only while I try, or a leader could withdraw a call and renew it at the end."""
         stage, ctx, lines = self._stage, self._stage.ctx, self._stage.view.lines
-        self._patience |= {author: max(due - ctx.now, 0) for author, due in self._deadlines.items()}
+        for author, since in self._pressed.items():
+            self._tried[author] += ctx.now - since
         self._timers.close()
-        self._deadlines, self._timers = {}, stage.scope.child()
+        self._pressed, self._timers = {}, stage.scope.child()
+        # A step has time to fetch the batches of a lead, and a leader may call for several times as many.
+        fetching = ctx.step_seconds * max(len(self._duties) / lines.overruling.lead, 1)
         for author in self._duties:
             # A leader could swamp an author with checkers from far back, so those never give up.
             late = self._coin.way(author)
             fronts = (
                 islice(each.line(author), each.reach) for each in (lines, late.lines if late else lines)
             )
-            left = self._patience.get(author, max(ctx.step_seconds, stage.elapsed))
-            if left >= 0 and any(ctx.me in front for front in fronts):
-                self._deadlines[author] = ctx.now + left
-                self._timers.after(left, partial(self._give_up, author))
+            if author not in self._given_up and any(ctx.me in front for front in fronts):
+                self._pressed[author] = ctx.now
+                patience = max(fetching, self._first_called.setdefault(author, stage.elapsed))
+                self._timers.after(max(patience - self._tried[author], 0), partial(self._give_up, author))
 
     def _give_up(self, author: PeerId) -> None:
         """No step may wait for a gradient that nobody can repeat."""
-        del self._deadlines[author]
-        self._patience[author] = -inf
         if author in self._duties and self._repeats.is_stuck(self._spec(author)) and self._health.fit:
+            self._given_up.add(author)
             self._note(author, b"")
             self._report()

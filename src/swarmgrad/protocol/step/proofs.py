@@ -10,8 +10,7 @@ from itertools import islice
 
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.net.quota import Quota
-from swarmgrad.protocol.rules.training import confirmations, credit, gradients
-from swarmgrad.protocol.rules.training.gradients import GradientSpec
+from swarmgrad.protocol.rules.training import confirmations, credit, gradients, pledging
 from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.types.blocks import Block, Checks, Refuted, Signed, Work
 from swarmgrad.protocol.types.run import PeerId
@@ -25,12 +24,15 @@ HERALDS = 4
 """Beyond a star, so many members of a committee pass its proofs on. A leader that must remind draws more."""
 
 
-def _refuted(block: Block) -> Iterator[tuple[GradientSpec, bytes, PeerId]]:
-    """The gradient, the root and the signer of each result that a block calls wrong."""
+def _refuted(block: Block) -> Iterator[Accusation]:
     for entry in block.entries:
         for signed in entry.accusations if isinstance(entry, Refuted) else ():
-            spec, given = gradients.disputed(accusation := read_as(signed, Accusation))
-            yield spec, given.root, accusation.statement.signer
+            yield read_as(signed, Accusation)
+
+
+def _is_needless_veto(block: Block) -> bool:
+    """A false check spoils no slice, and its signer is pardoned too soon to pay for an exchange."""
+    return not (block.work or block.interlude or pledging.refuted(block.entries)) and any(_refuted(block))
 
 
 def _credited(work: Work, committee: int) -> dict[PeerId, int]:
@@ -95,18 +97,24 @@ class Proofs:
                 seen.update(self._earned(author, root, self._reports.backers(author, root)))
         return all(eighths <= seen[checker] for checker, eighths in _credited(work, committee).items())
 
-    def _refutes(self, spec: GradientSpec, root: bytes, signer: PeerId) -> bool:
+    def _refutes(self, accusation: Accusation) -> bool:
         """The checks are of the gradient that is due, and say nothing of a root for any other."""
-        return self._reports.refutes(spec.peer, root, signer) and spec == self._reports.spec(spec.peer)
+        reports, (spec, given) = self._reports, gradients.disputed(accusation)
+        author, root = spec.peer, given.root
+        if not reports.refutes(author, root, accusation.statement.signer) or spec != reports.spec(author):
+            return False
+        if accusation.root == gradients.NO_ROOT:
+            return reports.is_given_up(author, root)
+        return reports.is_contradicted(author, root) or not self._stage.view.state.follows(2)
 
     def uphold(self, block: Block) -> bool:
         """Whether I have seen the checks behind all that I must vouch for in a valid block."""
         reports, mine = self._reports, self._committee_of(self._stage.ctx.me)
-        if block is not self._upheld:
+        if block is not self._upheld and not _is_needless_veto(block):
             own = ((author, root) for _, author, root in self._claims(block, mine))
             if (
                 all(reports.confirms(*claim) for claim in own)
-                and all(self._refutes(*told) for told in _refuted(block))
+                and all(map(self._refutes, _refuted(block)))
                 and (not block.work or self._backs_credit(block.work, mine))
             ):
                 self._upheld = block
@@ -118,8 +126,8 @@ class Proofs:
         needed = defaultdict[int | None, list[Signed]](list)
         for committee, author, root in self._claims(block):
             needed[committee] += self._relied_on.get((author, root)) or reports.proof(author, root)
-        for spec, root, _ in _refuted(block):
-            needed[None] += reports.disproof(spec.peer, root)
+        for spec, given in map(gradients.disputed, _refuted(block)):
+            needed[None] += reports.disproof(spec.peer, given.root)
         for audience, signed in needed.items():
             heralds = self._heralds(audience)
             for part in _in_parts(signed):

@@ -136,8 +136,9 @@ class Referee:
         made = Accusation(
             stage.height, Charge.GRADIENT, word.signed, False, suspect=word.place, overruled=True
         )
-        author = gradients.disputed(made)[0].peer
-        return stage.ctx.sign(replace(made, root=roots.get(author, b"")))
+        spec, given = gradients.disputed(made)
+        late = stage.view.state.follows(2) and self._reports.only_lacks_checks(spec.peer, given.root)
+        return stage.ctx.sign(replace(made, root=gradients.NO_ROOT if late else roots.get(spec.peer, b"")))
 
     def _wrong(self, roots: dict[PeerId, bytes]) -> Iterator[tuple[PeerId, Word]]:
         """Authors come first, since a step needs them out."""
