@@ -439,6 +439,17 @@ def test_only_a_refutation_of_revision_2_can_end_unsure(court):
     assert 2 in court.view.benched
 
 
+def test_revision_2_ends_the_old_terms_of_the_acquitted_alone(court):
+    court.state.revision.number = court.state.revision.applied = 1
+    court.commit(entry := refutation(court, 1, 2, 3))
+    decide(court, entry.accusations[0], Finding.INNOCENT)
+    decide(court, entry.accusations[1], Finding.GUILTY)
+    assert court.state.trials.vetoed.keys() == {1, 2, 3}
+    court.state.revision.number = 2
+    court.commit()
+    assert court.state.trials.vetoed.keys() == court.state.trials.suspensions["author"].keys() == {2, 3}
+
+
 @pytest.mark.parametrize("kind", ["court", "rounds_court"])
 def test_no_case_makes_a_juror_compute_more_batches_than_a_step_asks_for(request, kind):
     court = request.getfixturevalue(kind)

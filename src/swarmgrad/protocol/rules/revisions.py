@@ -20,9 +20,19 @@ KNOWN = 2
 """The latest that this release can follow."""
 
 
+def _pardon_the_acquitted(run: Run, state: State) -> None:
+    """Revision 1 left them their terms. In float64 those stay, since liars were acquitted too."""
+    trials = state.trials
+    if run.task.arithmetic != "float64" and (terms := trials.suspensions.get("author")):
+        kept = trials.marks.keys() | {case.accused[0] for case in trials.cases.values() if case.refuted}
+        trials.suspensions["author"] = {peer: term for peer, term in terms.items() if peer in kept}
+        trials.vetoed = {peer: term for peer, term in trials.vetoed.items() if peer in kept}
+
+
 def _to_revision_2(run: Run, state: State) -> None:
     """Gives the state's new fields their first values."""
     census.begin(run, state)
+    _pardon_the_acquitted(run, state)
 
 
 UPGRADES: dict[int, Callable[[Run, State], None]] = {2: _to_revision_2}
