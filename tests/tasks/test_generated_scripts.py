@@ -1,0 +1,74 @@
+"""Scripts put together at random train as in their own loops, in whatever arithmetic `init` gives them."""
+
+import random
+
+import pytest
+
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.node.setup.founding import Charter, found
+from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.protocol.types.signing import member_of
+
+torch = pytest.importorskip("torch")
+
+SCRIPT = """
+import torch
+from torch import nn
+from torch.nn import functional as F
+from torch.utils.data import DataLoader, TensorDataset
+from swarmgrad.tasks import training_script
+from swarmgrad.tasks.script import ScriptTask
+
+X, Y = torch.randint(10, (2, 12, 4, 10), generator=torch.Generator().manual_seed(1)) / 10
+model = nn.ModuleList([{layer}, {then}, nn.Linear(10, 10)])
+
+def loss(batch):
+    x, y = batch
+    hidden = model[0]({given})
+    out = model[2](model[1](hidden[0] if isinstance(hidden, tuple) else hidden))
+    return {loss}
+
+@training_script
+def main(setup):
+    loader = DataLoader(TensorDataset(X, Y), 12)
+    return ScriptTask(setup, model, loss, loader, loader, torch.optim.SGD(model.parameters(), 0.1))
+"""
+CHOICES = {
+    "layer": ["nn.Conv1d(4, 4, 3, padding=1)", "nn.ConvTranspose1d(4, 4, 1)", "nn.LSTM(10, 10)"],
+    "then": ["nn.Tanh()", "nn.GELU()", "nn.LayerNorm(10)"],
+    "given": ["x", "(10 * x).floor() / 8", "x * (x <= 0.3)", "x + 1e7 - 1e7"],
+    "loss": [
+        "(out - y)[y != 0.9].square().mean()",
+        "F.cross_entropy(out.mT, (10 * y[..., 0]).long())",
+        "F.binary_cross_entropy_with_logits(out, (y >= 0.7).float())",
+        "F.mse_loss(out, y) + torch.tensor(0.0, requires_grad=True)",
+    ],
+}
+STEPS = 30
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_generated_script_ends_at_the_weights_of_its_own_loop(founder, install, seed):
+    chance = random.Random(seed)
+    source = SCRIPT.format(**{part: chance.choice(kinds) for part, kinds in CHOICES.items()})
+    install("generated.py", source)
+    charter = Charter("test", 1, STEPS, founder.prepare("generated:main"), OptimizerSpec())
+    run = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
+    task = founder.load(run.task)
+    first = weights = task.initial().copy()
+
+    exec(source, script := {})
+    model = script["model"]
+    model.load_state_dict({name: torch.tensor(x) for name, x in task.tensors(first).items()})
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    for step in range(STEPS):
+        optimizer.zero_grad()
+        script["loss"]((script["X"], script["Y"])).backward()
+        optimizer.step()
+        weights = weights - 0.1 * task.gradient(weights, b"%32d" % step, 1)
+
+    def distance(point):
+        parts = (model.state_dict()[name].numpy() - x for name, x in task.tensors(point).items())
+        return sum((part**2).sum() for part in parts) ** 0.5
+
+    assert distance(weights) < 0.02 * distance(first), source
