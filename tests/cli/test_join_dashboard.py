@@ -25,7 +25,7 @@ def test_a_break_and_a_stop_mark_the_figures_as_old(collective, page):
     peer.process.terminate()
     peer.wait()
     expect(page.locator("#notice")).to_contain_text("does not answer")
-    expect(page.locator("#condition")).to_have_text("stopped")
+    expect(page.locator("#condition")).to_have_text("no contact")
     expect(page.locator("#own")).to_contain_text("of its work was used")
 
 
@@ -40,5 +40,5 @@ def test_a_run_that_has_ended_stays_finished_and_counts_every_local_step(collect
     page.wait_for_event("requestfailed")
     page.wait_for_event("requestfailed")
     expect(page.locator("#condition")).to_have_text("finished")
-    expect(page.locator("#notice")).to_be_hidden()
+    expect(page.locator("#notice")).to_have_text("The run has ended. These figures are from its last steps.")
     expect(page.locator("#leaders .number")).to_have_text(f"{5 * 8 * 4 * 16:,}")

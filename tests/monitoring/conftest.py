@@ -1,11 +1,14 @@
 """A simulated run with one ban of each kind, written out as a peer's folder."""
 
 import json
+import socket
+import threading
 from contextlib import closing
 from dataclasses import dataclass, replace
 
 import pytest
 
+from swarmgrad.cli import dashboard
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator import simulation as simulator
@@ -95,3 +98,19 @@ def recording():
 @pytest.fixture
 def home(recording, tmp_path):
     return recording.write(Home(tmp_path / "home"))
+
+
+@pytest.fixture
+def serve(monkeypatch):
+    monkeypatch.setattr(dashboard, "FRESH_SECONDS", -1)
+    servers = []
+
+    def start(home, **options):
+        servers.append(server := dashboard._Server(home, socket.create_server(("127.0.0.1", 0)), **options))
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        return dashboard._url(server.socket)
+
+    yield start
+    for server in servers:
+        server.shutdown()
+        server.server_close()

@@ -4,7 +4,6 @@ import json
 import socket
 import subprocess
 import sys
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from urllib.parse import urlsplit
@@ -20,22 +19,6 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage.store import Store
 from swarmgrad.terminal import inert
-
-
-@pytest.fixture
-def serve(monkeypatch):
-    monkeypatch.setattr(dashboard, "FRESH_SECONDS", -1)
-    servers = []
-
-    def start(home, **options):
-        servers.append(server := dashboard._Server(home, socket.create_server(("127.0.0.1", 0)), **options))
-        threading.Thread(target=server.serve_forever, args=[0.01]).start()
-        return dashboard._url(server.socket)
-
-    yield start
-    for server in servers:
-        server.shutdown()
-        server.server_close()
 
 
 def fetch(url, path="/", method="GET", **headers):

@@ -7,11 +7,12 @@ const POLL_MILLISECONDS = 1000;
 const PATIENCE_MILLISECONDS = 15000;
 const LEADERS = 8;
 const TEAMS = 3;
+const ENDED = "The run has ended. These figures are from its last steps.";
 const PHASES = {
   apply: "Saving the last block and applying its step",
   gradient: "Computing this peer's gradient",
   tiles: "Sending gradients, waiting for others, and clipping them",
-  slices: "Combining tiles into slices, by column",
+  slices: "Checking others' gradients, and combining tiles into slices",
   audit: "Checking the step and saving it, until a quorum has",
   agreement: "The final vote",
 };
@@ -39,14 +40,14 @@ function meter(share) {
 
 function ownWork({ contribution: mine, time_shares: shares, running }) {
   const spent = Object.entries(shares ?? {}).map(([use, share]) => `${percent(share)} ${use}`);
-  const time = shares ? [element("p", "", `Its time: ${spent.join(", ")}.`)] : [];
-  if (!mine) return [element("h2", "", "This machine"), ...time, quiet("It has not yet trained in a step.")];
+  const time = shares ? [element("p", "", `Its time in the last 100 steps or fewer, with any pauses: ${spent.join(", ")}.`)] : [];
+  if (!mine) return [element("h2", "", "This machine"), ...time, quiet("It has trained in no recent step.")];
   const pace = mine.gradient_seconds === null ? "" : ` A gradient takes it ${span(mine.gradient_seconds)}.`;
   return [
     element("h2", "", "This machine"),
     element("p", "", element("b", "", percent(mine.used)), ` of its work ${running ? "is" : "was"} used `, meter(mine.used)),
-    ...time,
     quiet(`Over its last ${plural(mine.steps, "step")}.${pace}`),
+    ...time,
     ...(mine.advice ? [element("p", "notice", withCode(`That is low, because ${mine.advice}.`))] : []),
   ];
 }
@@ -209,14 +210,14 @@ function draw(seen) {
   document.title = `Step ${count(seen.step)} · ${seen.name} · swarmgrad`;
   document.querySelector("main").hidden = false;
   for (const [id, text] of Object.entries(texts)) fill(id, text, () => [text]);
-  const stale = condition !== "finished" && (!seen.running || ["paused", "banned", "failed"].includes(condition));
+  const stale = !seen.running || ["paused", "banned", "failed", "finished"].includes(condition);
   const old = !stale || !seen.last_commit_time ? "" : `These figures are old: this peer's last block came ${span(Math.max(1, seen.time - seen.last_commit_time))} ago.`;
   document.querySelector("main").classList.toggle("old", stale);
   document.body.classList.toggle("public", seen.public);
-  notify(seen.reason ? `${condition[0].toUpperCase()}${condition.slice(1)}: ${seen.reason}` : old);
+  notify(seen.reason ? `${condition[0].toUpperCase()}${condition.slice(1)}: ${seen.reason}` : condition === "finished" ? ENDED : old);
   const unused = condition === "training" && Boolean(seen.contribution?.advice);
   fill("condition", [condition, unused], () => [unused ? badge("waiting", "mostly unused") : badge(condition)]);
-  fill("own", [seen.contribution, seen.running], () => ownWork(seen));
+  fill("own", [seen.contribution, seen.time_shares, seen.running], () => ownWork(seen));
   fill("leaders", [seen.peers, seen.me], () => leaders(seen));
   fill("teams", seen.teams, () => teamRows(seen));
   fill("legend", PHASES, (phases) => [pairs(Object.entries(phases))]);
@@ -236,11 +237,11 @@ function draw(seen) {
 
 let last;
 
-// The server of `join --dashboard` ends with its peer.
+// The server of `join --dashboard` ends with its peer, but any other may end by itself.
 function lose(text) {
   const ended = ["finished", "banned", "failed"].includes(last?.condition);
   if (last) draw({ ...last, running: false, ...(ended ? {} : { condition: "stopped", reason: "" }) });
-  else fill("condition", "unknown", () => [badge("unknown", "no data")]);
+  if (!ended) fill("condition", "unknown", () => [badge("unknown", last ? "no contact" : "no data")]);
   if (last?.condition !== "finished") notify(ended ? `${text} It had ${last.condition === "failed" ? "failed" : "been banned"}: ${last.reason}` : text);
 }
 

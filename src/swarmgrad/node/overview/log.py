@@ -27,7 +27,7 @@ STALL_SECONDS, STALL_STEPS = 10, 3
 """A wait is a stall once it is this long, and this many times the slowest recent step."""
 MISSED_BLOCKS = 4
 """A slow peer is often too late for a block. Only after more in a row is it said to be catching up."""
-FETCHING = "fetching a checkpoint"
+FETCHING, STALLED = "fetching a checkpoint", "no block has been committed"
 
 _ROUTINE = ("applied", "replayed", "committed", "computed", "checked", "abstained", "round", "downloaded")
 _NOT_ROUTINE = re.compile(rb'\n(\{"event":"(?!%b).*)' % "|".join(_ROUTINE).encode())
@@ -69,11 +69,11 @@ class Curve:
 
 
 class Log:
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, path: Path, *, watching: bool = False) -> None:
+        self._path, self._watching = path, watching
         self._inode: int | None = None
         self._offset = 0
-        self._stopwatch = Stopwatch()
+        self._stopwatch = Stopwatch(watching=watching)
         self._condition: tuple[Condition, str] = "starting", ""
         self._paused = ""
         self._progress_time = 0.0
@@ -106,8 +106,9 @@ class Log:
             return "paused", self._paused
         # Voters that are frozen or overloaded keep their links, so the peer does not miss them.
         waited = now - self._progress_time
-        if self._condition[0] == "training" and not resting and self._is_stall(waited):
-            return "paused", f"no block has been committed for {waited:.0f} seconds"
+        following = self._condition[0] == "training" or (self._watching and not self.fetching)
+        if following and not resting and self._is_stall(waited):
+            return "paused", f"{STALLED} for {waited:.0f} seconds"
         return self._condition
 
     def _is_stall(self, seconds: float) -> bool:
@@ -155,7 +156,7 @@ class Log:
             self._offset += len(whole)
             yield b"\n".join(_NOT_ROUTINE.findall(b"\n" + whole)) if old else whole
             if old:
-                self._stopwatch = Stopwatch()
+                self._stopwatch = Stopwatch(watching=self._watching)
             if len(whole) < len(data):
                 return
 

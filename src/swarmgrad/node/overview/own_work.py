@@ -27,6 +27,8 @@ class OwnWork:
         self._spent: deque[tuple[float, float, float]] = deque(maxlen=TIMED_STEPS + 1)
         """At each step: the time, and the seconds so far of training and of checking."""
         self._since: int | None = None
+        self._outdated = False
+        """The shares are an earlier process's, and stand until this one has any."""
         self._obstacle = ""
         """Why it has computed no gradient since its last one, if it has said."""
 
@@ -37,7 +39,7 @@ class OwnWork:
                 self._spent.clear()
             case "resumed":
                 self._since = int(event["step"])
-                self._shares.clear()
+                self._outdated = True
             case "abstained":
                 self._excused.append(event["step"])
             case "skipped" | "unfit":
@@ -50,6 +52,9 @@ class OwnWork:
                     spent = float(event["training_seconds"]), float(event["checking_seconds"])
                     self._spent.append((float(event["time"]), *spent))
                 if event.get("share") is not None and event["step"] not in self._excused:
+                    if self._outdated:
+                        self._shares.clear()
+                    self._outdated = False
                     self._shares.append(float(event["share"]))
 
     def time_shares(self) -> Shares | None:

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from swarmgrad.node.amending.notices import PAUSED
+from swarmgrad.node.overview.log import STALLED
 from swarmgrad.node.overview.report import Ban, Overview
 from swarmgrad.tasks.registry import BUILT_IN
 
@@ -24,12 +25,20 @@ def published(seen: Overview) -> Overview:
         me=None,
         contribution=None,
         resources=None,
-        reason=PAUSED.partition(",")[0] if seen.reason == PAUSED else "",
+        reason=_cause_of_pause(seen) if seen.condition == "paused" else "",
         peers=[replace(row, address="") for row in seen.peers],
         bans=[_without_contents(ban) for ban in seen.bans],
         happenings=[replace(news, reason="") for news in seen.happenings if news.event in _NEWS],
         public=True,
     )
+
+
+def _cause_of_pause(seen: Overview) -> str:
+    if seen.reason == PAUSED or seen.reason.startswith(STALLED):
+        return seen.reason.partition(",")[0]
+    if seen.missing:
+        return "the peer behind this page reaches too few voters"
+    return "the peer behind this page is not following the run, which may be going on"
 
 
 def _without_contents(ban: Ban) -> Ban:

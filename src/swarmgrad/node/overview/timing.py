@@ -36,7 +36,9 @@ def split(seconds: float, marks: dict[str, float]) -> dict[str, float]:
 class Stopwatch:
     """Times the steps that the peer took part in. Blocks that it fetched later carry no marks."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, watching: bool = False) -> None:
+        """A watcher fetches every block. It times a step if it had applied the one before."""
+        self._watching, self._applied = watching, -1
         self._step: int | None = None
         self._since: float | None = None
         self._excused = 0
@@ -49,6 +51,8 @@ class Stopwatch:
             self._step = self._since = None
         elif event["event"] == "abstained":
             self._excused = event["step"]
+        elif event["event"] in ("applied", "replayed"):
+            self._applied = event["step"]
         elif event["event"] == "paused":
             self._paused = True
         elif event["event"] == "computed":
@@ -58,7 +62,8 @@ class Stopwatch:
         elif event["event"] == "committed" and (event["step"] != self._step or event["step"] == 0):
             since, self._step, self._since = self._since, event["step"], event["time"]
             paused, self._paused = self._paused, False
-            if since is not None and event["marks"] and event["step"]:
+            abreast = event["marks"] or (self._watching and self._applied == event["step"] - 1)
+            if since is not None and abreast and event["step"]:
                 seconds = max(0.0, event["time"] - since)
                 return Step(event["step"], seconds, self._phases(event, seconds), paused)
         return None

@@ -72,7 +72,8 @@ class Watcher:
     def _begin(self) -> None:
         home = self._home
         self._chain = Chain(home.run(), home.run_blob().digest)
-        self._log = Log(home.events_file)
+        self._read_settings()
+        self._log = Log(home.events_file, watching=self._settings.watching)
         self._key: bytes | None = None
         with suppress(UserError, OSError):
             self._key = home.identity().key
@@ -101,6 +102,9 @@ class Watcher:
             self._begin()
         self._chain.refresh(store)
         self._log.refresh()
+        self._read_settings()
+
+    def _read_settings(self) -> None:
         with suppress(UserError, OSError):
             self._settings = self._home.settings()
 
@@ -117,7 +121,10 @@ class Watcher:
     def _last_step(self) -> int:
         """`swarmgrad local` may go on past the steps that the run was founded with."""
         view = self._chain.view
-        return max(view.run.last_step(self._settings.stop_at), view.state.training.step)
+        last, pending = view.run.last_step(self._settings.stop_at), view.state.amendments.pending
+        if pending and pending.passed and pending.motion.then == "end":
+            last = min(last, pending.at or last)
+        return max(last, view.state.training.step)
 
     def _condition(self, process: _Process | None, me: int | None) -> tuple[Condition, str]:
         view = self._chain.view
