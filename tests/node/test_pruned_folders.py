@@ -207,6 +207,27 @@ def test_a_restart_waits_for_nothing_that_others_may_have_pruned(swarm, home, ha
         assert memory.view.state == swarm.state and not memory.gaps.blocks
 
 
+@pytest.mark.parametrize("noticed", ["never", "before the snapshot", "after it"])
+def test_an_archive_has_the_steps_around_a_damaged_block_that_a_snapshot_has_passed(tmp_path, noticed):
+    swarm = OnDisk(home := Home(tmp_path), [Profile()], archive=True)
+    assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) == STEPS, 120)
+    history, steps = swarm.hosts[0].engine.history, [*range(1, 55), *range(80, STEPS)]
+    hashes = [history.model_at(step).state_hash() for step in steps]
+    with closing(swarm.hosts[0].store) as store:
+        spoil(home, 61)  # Where a search among the first 120 looks first.
+        store.gaps = (61,) if noticed == "before the snapshot" else ()
+        store.begin_at(120)
+    if noticed == "after it":
+        restart(swarm, home)
+    with closing(Reader(home)) as reader:
+        assert [model and model.state_hash() for model in map(reader.history.model_at, steps)] == hashes
+    if noticed == "never":
+        with pytest.raises(Invalid, match="damaged"):
+            verify(home)
+    else:
+        assert set(steps) <= set(verify(home).replayed)
+
+
 def test_a_restart_stops_before_a_recent_block_that_is_damaged(swarm, home):
     spoil(home, damaged := swarm.state.height - 1)
     memory = restart(swarm, home)

@@ -89,10 +89,16 @@ class History:
         heights: Sequence[int] = range(max(first, end - reach), end)
         if heights and first > 1 and end - reach < first and self._step_at(first) >= step:
             heights = [*self._store.kept(), first]
-        if (place := bisect_left(heights, step, key=self._step_at)) == len(heights):
+
+        def held_from(place: int) -> Block | None:
+            return next((block for height in heights[place:] for block in self.blocks(height, 1)), None)
+
+        def is_reached(place: int) -> bool:
+            return (block := held_from(place)) is not None and block.step >= step
+
+        if (found := held_from(bisect_left(range(len(heights)), True, key=is_reached))) is None:
             return end
-        found = next(self.blocks(heights[place], 1), None)
-        return found.height if found and found.work and found.step == step else None
+        return found.height if found.work and found.step == step else None
 
     def _step_at(self, height: int) -> int:
         """A block that is pruned during a search counts as older than any."""
@@ -111,9 +117,13 @@ class History:
     def blocks(self, start: int, page: int = PAGE) -> Iterator[Block]:
         """Nobody mends a block from before the unbroken ledger, so a damaged one counts as pruned."""
         try:
-            yield from (decode_block(commit.block) for commit in commits(self._store, start, page))
+            for commit in commits(self._store, start, page):
+                yield decode_block(commit.block)
+                start += 1
         except Invalid:
-            if start >= self._store.first():
+            if page > 1:  # The page may begin with sound ones.
+                yield from self.blocks(start, 1)
+            elif start >= self._store.first():
                 raise
 
     def initial(self) -> Model | list[bytes]:
@@ -324,6 +334,8 @@ def _find_damage(store: Store, run: Run) -> Gaps:
     whole = sound.issuperset(range(first, end)) and any(_stored_states(store))
     if not whole and (first > 1 or end - len(sound) > RECENT or _lacks_first_base(store, run)):
         first = _pass_old_damage(store, run, sound)
+    if not sound.issuperset(store.kept()):
+        store.prune(first, sound)
 
     def parent_of(height: int) -> bytes | None:
         return decode_block(next(commits(store, height, 1)).block).parent if height in sound else None

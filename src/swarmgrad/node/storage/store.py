@@ -73,9 +73,11 @@ class Store:
 
     @disk_errors()
     def begin_at(self, first_height: int, records: Collection[bytes] = ()) -> None:
-        """Make this the start of the unbroken ledger, under one fsync. Earlier records count as kept."""
+        """Make this the start of the unbroken ledger, under one fsync. Sound earlier records are kept."""
         self._require_writable()
         self._records.begin_at(first_height, records)
+        if self.gaps:
+            self._records.prune(first_height, set(self._records.kept()).difference(self.gaps))
         self._fill(range(first_height + len(records)))
 
     @disk_errors()
