@@ -5,6 +5,7 @@ from contextlib import closing
 import pytest
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.node.compute.lowest import Lowest, read_lowest, recover_lowest, save_lowest
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.storage.store import Store
@@ -48,7 +49,5 @@ def test_without_that_record_a_long_log_names_the_best_step_that_is_held(tmp_pat
     with closing(Store(tmp_path)) as store:
         for step in 776, 777, 19_998, 19_999:
             store.write_pack("aggregate", step, [Blob.of(b"%d" % step)])
-        for since, best in (0, 777), (1000, 19_998):
-            save_lowest(store, Lowest())
-            recover_lowest(store, path, since)
-            assert read_lowest(store).step == best
+        recover_lowest(store, path, Simulation([Profile()], seed=1).run)
+        assert read_lowest(store).step == 777

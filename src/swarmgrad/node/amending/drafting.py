@@ -11,6 +11,7 @@ from msgspec.structs import astuple, replace
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute.divergence import is_finite
+from swarmgrad.node.compute.lowest import read_lowest
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.setup.founding import Charter
@@ -24,6 +25,7 @@ from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules.amending import restarts_epoch
 from swarmgrad.protocol.types.amendments import Change, Data, Rates
 from swarmgrad.protocol.types.run import Run, TaskSpec
+from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.founding.calibrate import REFERENCE_FLOATS, proven_batches
 from swarmgrad.tasks.registry import BUILT_IN
 from swarmgrad.tasks.sketch import matches, reference_of, summarize
@@ -142,10 +144,17 @@ def _data(given: TaskSpec, reader: Reader, shards: Path) -> Data:
                 "a running peer and a new one would get different gradients from the new data: let the "
                 f"task keep nothing of its data outside its factory, {_SUCCESSOR}"
             )
-        loss = float(f"{task.loss(parameters):.3g}")
+        loss = _first_loss(reader, task, parameters)
     files = {shards / name.hex() for name in spec.shard_names}
     sync_directory(shards, files)
     plain = room_for({shards / name.hex() for name in spec.shards}) if spec.dataset else old.plain_bytes
-    return replace(
-        data, data_bytes=room_for(files), plain_bytes=plain, first_loss=loss if math.isfinite(loss) else 0.0
-    )
+    return replace(data, data_bytes=room_for(files), plain_bytes=plain, first_loss=loss)
+
+
+def _first_loss(reader: Reader, task: Task, latest: Vector) -> float:
+    """Divergence is told by it from then on, so a spike of the `latest` parameters must not raise it."""
+    history, lowest = reader.history, read_lowest(reader.store)
+    steps = [lowest.step] if lowest.loss <= reader.run.calibration.initial_loss else []
+    good = next(filter(None, map(history.model_at, steps + history.checkpoint_steps())), None)
+    losses = map(task.loss, [latest, good.parameters] if good else [latest])
+    return float(f"{min(filter(math.isfinite, losses), default=0.0):.3g}")

@@ -65,7 +65,7 @@ class History:
         `amended` gives the run with the settings of a step. Without it, `run` must have every amendment.
         """
         self._store, self._run, self._regenerate = store, run, regenerate
-        self._amended = amended or run.at
+        self.run_at = amended or run.at
         self.mapper = store.mapper
 
     def block(self, height: int) -> Block:
@@ -175,7 +175,7 @@ class History:
 
     def tune(self, model: Model) -> None:
         """Give it the rates of its next step."""
-        model.spec = self._amended(model.step + 1).optimizer
+        model.spec = self.run_at(model.step + 1).optimizer
 
     def _codec(self, floats: int, columns: int) -> Codec:
         return Codec(floats, columns, self._run.precision)

@@ -1,8 +1,7 @@
 """The lowest held-out loss that a peer has measured. Pruning spares that step, in case the run diverges."""
 
 from contextlib import suppress
-from math import inf
-from operator import itemgetter
+from math import inf, isfinite
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,6 +12,7 @@ from swarmgrad.node.events import lasting_events
 from swarmgrad.node.storage.records import LOWEST_LOSS
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.types.amendments import Amended, decode_change
 from swarmgrad.protocol.types.blocks import parse
 from swarmgrad.protocol.types.run import Run
 
@@ -33,6 +33,32 @@ class Lowest(NamedTuple):
         }
 
 
+class Contest:
+    """Follows a peer's losses, of which those on different data cannot be compared."""
+
+    def __init__(self, lowest: Lowest) -> None:
+        self.lowest, self._last = lowest, Lowest()
+
+    def enter(self, run: Run, step: int, loss: float) -> None:
+        """`run` has the data on which the loss was measured."""
+        if not isfinite(loss):
+            return
+        bar = self.lowest.loss
+        if run.start <= self.lowest.step < run.data_since:
+            # New data may ruin the model, so it must first be seen to lower the loss.
+            follows = run.data_since <= self._last.step < step
+            bar = min(_first_loss(run), self._last.loss) if follows else -inf
+        self._last = Lowest(step, loss)
+        if loss <= bar:
+            self.lowest = self._last
+
+
+def _first_loss(run: Run) -> float:
+    """That of a good model from before the last change of data, on the new data."""
+    changes = (decode_change(each.edition.change) for each in run.versions if isinstance(each, Amended))
+    return next((change.data.first_loss for change in changes if change.data), inf)
+
+
 def read_lowest(store: Store) -> Lowest:
     with suppress(Invalid):
         if data := store.get(LOWEST_LOSS):
@@ -44,16 +70,16 @@ def save_lowest(store: Store, lowest: Lowest) -> None:
     store.put(LOWEST_LOSS, msgspec.msgpack.encode(lowest))
 
 
-def recover_lowest(store: Store, log: Path, since: int) -> None:
-    """If damage has taken the record, the log tells which of the steps held is best, from `since` on."""
+def recover_lowest(store: Store, log: Path, run: Run) -> None:
+    """If damage has taken the record, the log tells which of the steps held is best."""
     if read_lowest(store) != Lowest():
         return
-    held, losses = {step for step, _ in store.packs("aggregate") if step >= since}, dict[int, float]()
+    held, contest = {step for step, _ in store.packs("aggregate")}, Contest(Lowest())
     for event in lasting_events(log):
         match event:
             case {"event": "continued"}:
-                losses.clear()
+                contest = Contest(Lowest())
             case {"step": int(step), "loss": float(loss)} if step in held:
-                losses[step] = loss
-    if losses:
-        save_lowest(store, Lowest(*min(losses.items(), key=itemgetter(1))))
+                contest.enter(run.at(step + 1), step, loss)
+    if contest.lowest != Lowest():
+        save_lowest(store, contest.lowest)

@@ -2,7 +2,7 @@
 
 import threading
 from contextlib import suppress
-from math import ceil, isfinite
+from math import ceil
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
@@ -10,7 +10,7 @@ from swarmgrad.node.compute.checkpoints import Checkpoint, Cutter
 from swarmgrad.node.compute.history import History
 from swarmgrad.node.compute.horizon import Horizon
 from swarmgrad.node.compute.leftovers import Leftovers
-from swarmgrad.node.compute.lowest import Lowest, read_lowest, save_lowest
+from swarmgrad.node.compute.lowest import Contest, read_lowest, save_lowest
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.rules import ledger
@@ -39,21 +39,20 @@ class Keeper:
         self._unsaved: tuple[int, list[Blob]] | None = None
         self._latest = run.start
         """The checkpoint that I am writing or fetching."""
-        self._lowest = self._recorded = read_lowest(store)
+        self._recorded = read_lowest(store)
+        self._contest = Contest(self._recorded)
         self._pruning = threading.Lock()
         self._keep_from: int | None = None
 
-    def note_loss(self, step: int, loss: float, since: int = 0) -> None:
-        """Losses from before `since` were measured on other data."""
-        if isfinite(loss) and (loss <= self._lowest.loss or self._lowest.step < since):
-            self._lowest = Lowest(step, loss)
-            self._record_lowest()
+    def note_loss(self, step: int, loss: float) -> None:
+        self._contest.enter(self._history.run_at(step + 1), step, loss)
+        self._record_lowest()
 
     def _record_lowest(self) -> None:
-        if self._lowest != self._recorded:
+        if (lowest := self._contest.lowest) != self._recorded:
             with suppress(OSError):  # A full disk must not hold up the pruning that makes room on it.
-                save_lowest(self._store, self._lowest)
-                self._recorded = self._lowest
+                save_lowest(self._store, lowest)
+                self._recorded = lowest
 
     def take(self, model: Model) -> bytes | None:
         """Call after each step. Returns the manifest's digest if this one completes a checkpoint."""
@@ -100,7 +99,7 @@ class Keeper:
             )
         if self._latest > run.start and store.size() + coming > self.disk_bytes:
             store.delete_earlier_history()
-        kept, steps = self._lowest.packs(run), [step for step, _ in store.packs("checkpoint")]
+        kept, steps = self._contest.lowest.packs(run), [step for step, _ in store.packs("checkpoint")]
         # By count, so that a peer that returns keeps its old checkpoints until it has newer ones.
         old = steps[: -max(2, ceil(HISTORY_STEPS / run.rules.checkpoint_steps))]
         aged = max((step for step in old if step <= keep_from), default=-1)
@@ -113,7 +112,7 @@ class Keeper:
             if self.saved:
                 # On a full disk, the packs that go next make the room that this takes.
                 with suppress(OSError, Invalid):
-                    self._horizon.advance(self.saved, step, self._lowest)
+                    self._horizon.advance(self.saved, step, self._contest.lowest)
 
     def _coming(self) -> int:
         """The bytes that will be written before the next pruning."""
