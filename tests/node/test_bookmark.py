@@ -1,3 +1,4 @@
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -27,3 +28,11 @@ def test_a_bookmark_counts_if_it_is_sound_of_this_run_and_later_than_the_invitat
     data = (path := tmp_path / "bookmark").read_bytes()
     path.write_bytes(data[:-1] + bytes([data[-1] ^ 1]))
     assert bookmark().latest(0) == invited
+
+
+def test_a_bookmark_tells_the_next_start_when_its_peer_was_last_abreast(tmp_path):
+    view, home = WatchedSwarm(2).checker.view, SimpleNamespace(path=tmp_path)
+    (running := Bookmark(home, b"run")).resumed()
+    for write, age in (running.note, 9e6), (running.renew, 5e6), (running.renew, 0):
+        write(view.run.rules, view.state, age)
+        assert time.time() - Bookmark(home, b"run").made_at == pytest.approx(age, abs=600)

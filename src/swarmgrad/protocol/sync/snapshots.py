@@ -15,11 +15,11 @@ from swarmgrad.protocol.net.fetch import SLOW_SECONDS_PER_BYTE, Fetcher
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts.grid import quorum
 from swarmgrad.protocol.rules.state import trust
-from swarmgrad.protocol.rules.state.roll import DAY_SECONDS
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.sync.freshness import Freshness
 from swarmgrad.protocol.sync.sync import NEAR_BLOCKS
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Block, decode_block, require
@@ -159,10 +159,11 @@ class _Transfer:
 class Snapshots:
     """I ask a few peers for the latest base that my roll proves. An older one gives me a later roll."""
 
-    def __init__(self, ctx: Context, fetcher: Fetcher, jump: Callable[[SaveBase], None], age: float) -> None:
-        """`age` is the seconds since my invitation was made or I last voted."""
-        self._ctx, self._fetcher, self._jump, self._age = ctx, fetcher, jump, age
-        self._informed_at, self._new = inf, not ctx.view.state.height
+    def __init__(
+        self, ctx: Context, fetcher: Fetcher, jump: Callable[[SaveBase], None], freshness: Freshness
+    ) -> None:
+        self._ctx, self._fetcher, self._jump, self._freshness = ctx, fetcher, jump, freshness
+        self._new = not ctx.view.state.height
         self._stuck = (0, 0.0)
         """The height at which I last met a pruned block, and when."""
         self._heard: dict[PeerId, Status] = {}
@@ -215,12 +216,11 @@ class Snapshots:
         """Pages of blocks would hold up a transfer. They wait only once, and never on a minority's word."""
         if self._scope is None or self._searches > 1:
             return False
-        asked = {peer for peer in self._heard if peer >= 0 or peer not in self._callers}
-        return 2 * len(asked & (self._ahead(FAR_BLOCKS) | self._pruners)) > len(asked)
+        return self._are_most(self._ahead(FAR_BLOCKS) | self._pruners)
 
-    @property
-    def _outdated(self) -> bool:
-        return self._ctx.now - self._informed_at > trust.TRUST_DAYS * DAY_SECONDS
+    def _are_most(self, peers: set[PeerId]) -> bool:
+        asked = {peer for peer in self._heard if peer >= 0 or peer not in self._callers}
+        return 2 * len(asked & peers) > len(asked)
 
     @property
     def _known(self) -> Trust:
@@ -232,7 +232,7 @@ class Snapshots:
 
     @property
     def complaint(self) -> str:
-        if not self._pruners or not (self._outdated or self._fault):
+        if not self._pruners or not (self._freshness.expired or self._fault):
             return ""
         if 2 * len(self._ahead(NEAR_BLOCKS)) < len(self._heard):
             return ""
@@ -240,15 +240,27 @@ class Snapshots:
             return (
                 "others say that this peer has been banned, which `swarmgrad verify` shows on their folders"
             )
-        old = f"my invitation and my last vote are over {trust.TRUST_DAYS} days old"
-        cause = old if self._outdated else f"I cannot use the state that they offer, since {self._fault}"
+        cause = f"I cannot use the state that they offer, since {self._fault}"
+        if self._freshness.expired:
+            cause = f"my invitation and my last news of the run are over {trust.TRUST_DAYS} days old"
         return f"others have pruned block {self._ctx.view.height:,}, and {cause}: {RENEW}"
 
     def review(self, status: Callable[[], Status], neighbours: set[PeerId], *, taking_part: bool) -> None:
         """Call on each heartbeat. While a quorum is level with me, whoever says that I am behind is lying."""
         ctx, view = self._ctx, self._ctx.view
-        if taking_part or self._informed_at == inf:
-            self._informed_at = ctx.committed_at if taking_part else ctx.now - self._age
+
+        def level() -> set[PeerId]:
+            told, near = (self._heard | {ctx.me: status()}).items(), view.height + NEAR_BLOCKS
+            return {peer for peer, said in told if said.height <= near and not said.blank}
+
+        def quorum_is_level() -> bool:
+            groups = view.grid.voters, view.grid.voters.intersection(neighbours if taking_part else ())
+            return any(len(group & level()) >= quorum(len(group)) for group in groups)
+
+        # A few contacts could all be former members, so they cannot revive a roll that has expired.
+        self._freshness.review(
+            lambda: quorum_is_level() or (not self._freshness.expired and self._are_most(level()))
+        )
         sources = self._ahead(FAR_BLOCKS)
         # Where nobody may be hostile few signers prove a base, so a member prefers blocks.
         if ctx.options.archive or not (self._new or view.hostile):
@@ -261,12 +273,14 @@ class Snapshots:
             sources = self._pruners | self._ahead(NEAR_BLOCKS)
         if not (sources or self._pruners):
             self._patience, self._fault = FIRST_PATIENCE_SECONDS, ""
-        if self._scope or ctx.now < self._retry_at or self._outdated or not (sources := sources & ctx.links):
+        if (
+            self._scope
+            or ctx.now < self._retry_at
+            or self._freshness.expired
+            or not (sources := sources & ctx.links)
+        ):
             return
-        told = (self._heard | {ctx.me: status()}).items()
-        level = {peer for peer, said in told if said.height <= view.height + NEAR_BLOCKS and not said.blank}
-        groups = view.grid.voters, view.grid.voters.intersection(neighbours if taking_part else ())
-        if all(len(group & level) < quorum(len(group)) for group in groups):
+        if not quorum_is_level():
             self._ask(ctx.random.sample(sorted(sources), len(sources)))
 
     def _ask(self, sources: list[PeerId]) -> None:
