@@ -1,11 +1,21 @@
 """An archive ends up with every step, although it catches up by a checkpoint like any other peer."""
 
-import pytest
+import random
+from pathlib import Path
 
-from swarmgrad.lab.simulator import Profile
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute import horizon, upkeep
+from swarmgrad.node.compute.history import commits
+from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.sync import backfill
+from swarmgrad.protocol.types.amendments import Change, Data, Motion
+from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.messages import Want
+from swarmgrad.tasks.registry import prepare_task
 
 
 def lacking(swarm, host):
@@ -48,3 +58,64 @@ def test_an_archive_takes_part_although_the_others_have_pruned_what_it_lacks():
     asked = [want.digest for _, _, want in wants if want.digest in old]
     assert 0 < len(set(asked)) <= swarm.checker.view.grid.columns
     assert len(asked) <= 50 * len(set(asked))
+
+
+@pytest.mark.parametrize("twist", ["none", "restart", "newcomer", "false certificate", "false block"])
+def test_an_archive_fetches_what_a_snapshot_has_passed_once_another_returns(monkeypatch, twist):
+    monkeypatch.setattr(upkeep, "HISTORY_STEPS", 8)
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 8)
+    swarm = WatchedSwarm(2, rules={"checkpoint_steps": 4})
+    swarm.archive = True
+    sleeper, whole = swarm.join(Profile()), swarm.join(Profile())
+    assert swarm.run_until(lambda: swarm.contributed(sleeper) and swarm.contributed(whole), 60)
+    swarm.leave([sleeper], 30)
+    swarm.advance(200, [whole])
+    swarm.leave([whole], 30)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 1
+    if twist == "newcomer":
+        sleeper = swarm.join(Profile(gradient_seconds=1))
+    else:
+        swarm.start(sleeper)
+    assert swarm.run_until(lambda: swarm.noted("snapshot", sleeper) and swarm.contributed(sleeper), 120)
+    assert whole.store.first() == 1 and len(lacking(swarm, sleeper)) > 150
+    if twist == "restart":
+        swarm.restart([sleeper])
+    swarm.start(whole)
+    if twist.startswith("false"):
+        true, other, *_ = commits(whole.store, height := whole.store.height() - 100)
+        part = "block" if twist == "false block" else "certificate"
+        whole.store.append_many(height, [encode(replace(true, **{part: getattr(other, part)}))])
+        swarm.wait(90)
+        assert height < sleeper.store.first() <= height + 65
+        whole.store.append_many(height, [encode(true)])
+    assert swarm.run_until(lambda: sleeper.store.first() == 1, 150)
+    swarm.wait(60)
+    assert lacking(swarm, sleeper) == lacking(swarm, whole) and len(lacking(swarm, whole)) < 20
+    view = ledger.genesis(swarm.run, swarm.run_id, swarm.checker.view.verifier)
+    for commit in commits(sleeper.store):
+        view = ledger.accept(view, commit)[1]
+    assert view.state.height == sleeper.store.height()
+
+
+def test_an_archive_fetches_data_that_came_and_went_while_it_was_away(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
+    for seed in range(3):
+        (tmp_path / str(seed)).write_bytes(random.Random(seed).randbytes(2048 * 300))
+    swarm = Simulation(
+        [Profile(), Profile(), Profile(), Profile(data_bytes=1 << 30)],
+        steps=1000, task="records:make", options={}, data=[tmp_path / "0"], archive=True,
+    )  # fmt: skip
+    organizer, *_, archive = swarm.hosts
+    assert swarm.run_until(lambda: swarm.step_of(archive) > 3, 60)
+    swarm.crash(archive)
+    names = []
+    for number in 1, 2:
+        spec = prepare_task("records:make", {}, [tmp_path / str(number)], swarm.shards, 0)
+        change = Change(data=Data(0, spec.shards, spec.dataset, 2048 * 300, 4096, 0, 100.0))
+        swarm.wish(organizer, motion=Motion(number, encode(change)))
+        assert swarm.run_until(lambda: organizer.peer.ctx.view.run.task.dataset == spec.dataset, 120)  # noqa: B023
+        names += spec.shard_names
+    swarm.start(archive)
+    swarm.run_until(lambda: False, 20)
+    assert all(map(archive.shelf.serve, names))

@@ -7,10 +7,12 @@ import msgspec
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
+from swarmgrad.node.storage.records import RECENT
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.jobs import CHUNK_BYTES
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.rules.state.trust import are_linked
 from swarmgrad.protocol.types.blocks import Commit, decode_block, decode_commit, encode, parse
 from swarmgrad.protocol.types.canonical import canonical
 
@@ -70,6 +72,26 @@ def oldest(store: Store) -> State | None:
 
 def latest(store: Store) -> State | None:
     return next(filter(None, (state_at(store, height) for height in reversed(heights(store)))), None)
+
+
+def prepend(store: Store, commits: Sequence[Commit]) -> tuple[Commit, int] | None:
+    """See `PrependCommits`. Kept blocks that are damaged, or of another ledger, end it."""
+
+    def stored(first: int, count: int) -> list[Commit]:
+        return [decode_commit(record) for record in store.records(first, count)]
+
+    if commits and (start := decode_block(commits[0].block).height) < store.first() <= start + len(commits):
+        store.begin_at(start, [encode(commit) for commit in commits])
+    first = end = store.first()
+    kept = [0, *store.kept()]
+    while first - 1 == kept[-1] > max(0, end - RECENT):
+        first = kept.pop()
+    with suppress(Invalid):
+        if len(joined := stored(first, end + 1 - first)) > end - first and are_linked(joined):
+            if first < end:
+                store.begin_at(first)
+            return (joined[0], kept[-1]) if first > 1 else None
+    return None
 
 
 def begin_at(store: Store, commits: Sequence[Commit], state: State) -> None:

@@ -277,7 +277,9 @@ def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Recov
     height = max(view.height, gaps.end + 1)
     if record and record.height > height:
         record = _mark_lost(store)
-    return RecoveredState(view, tail, record, record is not None and record.doubt >= height, gaps)
+    return RecoveredState(
+        view, tail, record, record is not None and record.doubt >= height, gaps, pruned=store.first() > 1
+    )
 
 
 def _view_and_tail(store: Store, first: View) -> tuple[View, list[Commit]]:

@@ -27,6 +27,10 @@ class Backfill:
         self._through, self._unsearched = through, self._ctx.view.state.height
         self._found([])
 
+    def look_again(self) -> None:
+        """Older blocks have come."""
+        self.begin(self._through)
+
     def _found(self, gaps: list[tuple[int, Work]]) -> None:
         self._gaps = [(step, work) for step, work in gaps if step <= self._through]
         self._go_on()

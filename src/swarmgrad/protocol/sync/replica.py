@@ -50,7 +50,7 @@ class Replica:
             aggregate_store,
             on_current,
         )
-        self._backfill = Backfill(ctx, fetcher)
+        self.backfill = Backfill(ctx, fetcher)
         self._window = stripes.aggregates_at_once(ctx.view.run)
         """The aggregates that I fetch at once, and how far behind I may be to count as nearly current."""
         self.model: ModelState | None = None
@@ -235,7 +235,7 @@ class Replica:
                 self.model, self._download = result, None
                 ctx.note("loaded", step=step)
                 if step > ctx.view.run.start and ctx.options.archive:
-                    self._backfill.begin(step)
+                    self.backfill.begin(step)
                 return self.advance()
             self._distrust(stripes.first_step(ctx.view.run, step), step)
             if result:

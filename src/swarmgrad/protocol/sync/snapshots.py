@@ -65,7 +65,7 @@ def _step_of(base: Base) -> int:
     return decode_block(base.commits[0].block).hashed_step
 
 
-def _voters_of(block: Block, view: View) -> bytes:
+def voters_of(block: Block, view: View) -> bytes:
     """Empty if only its parent can tell."""
     if block.height == 1:
         return seal_of(ledger.first_state(view.run.founded, view.domain.run_id)).voters
@@ -132,7 +132,7 @@ class _Transfer:
             return self._then(self, "")
         if block.hashed_step >= needed:
             require(first < block.height, "it lacks the blocks of its checkpoint")
-        elif voters := _voters_of(block, view):
+        elif voters := voters_of(block, view):
             trust.check_certificates(view, self.tail[:1], voters)
             return self._then(self, "")
         self.awaited = max(min(first, block.height - 1), block.height - self._span)
