@@ -290,3 +290,13 @@ def test_a_ledger_of_mostly_beats_is_pruned_and_keeps_to_its_forecast(tmp_path, 
     with closing(EventLog(home.events_file)), closing(Watcher(home)) as watcher:
         assert len(watcher.look().radius.recent) == steps
     assert verify(home).replayed[-32:] == list(range(29, 61))
+
+
+def test_the_last_step_before_a_hole_can_be_exported_although_its_hash_is_in_the_hole(tmp_path):
+    swarm = OnDisk(home := Home(tmp_path), [Profile()], archive=True)
+    assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) == STEPS, 120)
+    publisher = swarm.hosts[0].engine.history.publisher(60)
+    with closing(swarm.hosts[0].store) as store:
+        store.prune(120, range(publisher.height))
+    with closing(Reader(home)) as reader:
+        assert reader.model_at(60).state_hash() == publisher.state_hash

@@ -176,8 +176,13 @@ class Reader:
             raise UserError(f"{self.home.path} has reached only step {last}")
         if step == last:
             model: Model | None = self.latest_model(view)
-        elif model := self.history.model_at(step):
-            self.check_published(model)
+        else:
+            # Like the newest, the last step before a hole is one certified aggregate from a published hash.
+            hashed = step if step <= self.run.start or self.history.publisher(step) else step - 1
+            if model := self.history.model_at(hashed):
+                self.check_published(model)
+                if hashed < step:
+                    self.history.replay(model)
         if model and model.step == step:
             return model
         held = (start for start in self.history.checkpoint_steps() if start > step)
