@@ -5,6 +5,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 
 ## Open
 
+- [Catching up from an archive can fill a small disk limit](catching-up-outgrows-the-disk.md)
 - [A successor stopped counting the invited, and a migration still does at first](successor-uncounts-the-invited.md)
 - [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)
 - [Floods delayed restarts and trials, and a neighbour can still take much of a processor](floods-delay-restarts.md)

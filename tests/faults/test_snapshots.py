@@ -8,11 +8,12 @@ from msgspec import structs
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
+from swarmgrad.lab.promises import stored_record
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier, MemoryStore
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import bases, horizon, upkeep
-from swarmgrad.node.compute.history import commits, remember
+from swarmgrad.node.compute.history import commits, is_of_another_run, remember
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.rules import ledger
@@ -535,3 +536,44 @@ def test_the_first_block_of_a_snapshot_needs_a_quorum_too(monkeypatch, seats):
     assert swarm.run_until(lambda: swarm.noted("rejected", sleeper) or swarm.noted("snapshot"), 30)
     assert not swarm.noted("snapshot") and "lacks a quorum" in swarm.noted("rejected", sleeper)[0]["reason"]
     assert takes_part(swarm, sleeper)
+
+
+def test_an_only_voter_returns_although_it_crashed_before_saving_its_handover():
+    swarm = WatchedSwarm(1, rules=RULES)
+    swarm.advance(12)  # So that the handover is no base, which its heir would keep.
+    voter, heir, disks = swarm.hosts[0], swarm.join(Profile()), {}
+
+    def copy_disk(*_):
+        if stored_record(voter).height == voter.store.height() + 1:
+            disks[voter.store.height()] = voter.store.copy()
+
+    swarm.observers.append(copy_disk)
+    assert swarm.run_until(lambda: swarm.noted("asking", heir), 60)
+    swarm.feed(voter, fx.Leave())
+    assert swarm.run_until(lambda: swarm.checker.view.grid.voters == {1}, 60)
+    handover = next(block.height for block in swarm.checker.blocks if block.seal.voters != bitmap.pack([0]))
+    swarm.crash(voter)
+    outrun(swarm, swarm.checker.view.height)
+    voter.store = disks[handover - 1]
+    swarm.start(voter)
+    assert takes_part(swarm, voter) and swarm.contributed(heir)
+
+
+@pytest.mark.xfail(strict=True, reason="under seven members, a sleeper stores every block that it has missed")
+def test_a_sleeper_stores_few_of_the_blocks_that_an_archive_has(monkeypatch):
+    monkeypatch.setattr(snapshots, "FAR_BLOCKS", 16)
+    swarm = WatchedSwarm(2, rules=RULES, archive=True)
+    swarm.advance(5, swarm.hosts)
+    swarm.leave([sleeper := swarm.hosts[1]], 30)
+    swarm.advance(600)
+    swarm.archive, held = False, []
+    swarm.observers.append(lambda *_: held.append(sleeper.store.height() - sleeper.store.first()))
+    swarm.start(sleeper)
+    takes_part(swarm, sleeper)
+    assert max(held) < 300
+
+
+def test_a_pruned_ledger_knows_its_run():
+    outrun(swarm := WatchedSwarm(2, rules=RULES))
+    assert not is_of_another_run(swarm.hosts[0].store, swarm.run_id, FakeVerifier())
+    assert is_of_another_run(swarm.hosts[0].store, bytes(32), FakeVerifier())

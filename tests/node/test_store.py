@@ -202,6 +202,27 @@ def test_read_errors_that_pass_change_no_pack(filled, monkeypatch):
     assert contents(filled / "packs") == before
 
 
+@pytest.mark.parametrize("readonly", [False, True])
+def test_a_pack_on_a_bad_sector_keeps_no_other_from_being_read_and_is_left_alone(
+    tmp_path, monkeypatch, readonly
+):
+    with closing(Store(tmp_path)) as store:
+        store.write_pack("step", 1, [old := Blob.of(b"old")])
+        store.write_pack("step", 2, [new := Blob.of(b"new")])
+
+    def bad_sector(path, *given, usual=Path.open):
+        if path.name.startswith("step.1."):
+            raise OSError(errno.EIO, "a bad sector")
+        return usual(path, *given)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "open", bad_sector)
+        with closing(Store(tmp_path, readonly=readonly)) as store:
+            assert store.read(new.digest) and not store.has(old.digest)
+    with closing(Store(tmp_path)) as store:
+        assert store.read(old.digest)
+
+
 def test_a_pack_is_synced_whole_before_it_is_named(store, tmp_path, monkeypatch):
     synced = []
 

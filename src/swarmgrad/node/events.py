@@ -3,7 +3,7 @@
 import os
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -31,6 +31,12 @@ def recent_events(path: Path, size: int = 1 << 20) -> list[Event]:
             file.seek(max(0, os.fstat(file.fileno()).st_size - size + len(data)))
             data = file.read() + b"\n" + data
     return list(parse_events(data))
+
+
+def numbers(events: Iterable[Event], name: str, field: str) -> list[int]:
+    """That field of the events with that name. A damaged line may parse without it."""
+    values = (event.get(field) for event in events if event.get("event") == name)
+    return [value for value in values if isinstance(value, int)]
 
 
 def older(path: Path) -> Path:

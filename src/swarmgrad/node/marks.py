@@ -22,8 +22,8 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.crypto.keys import Verifier
-from swarmgrad.errors import Invalid
-from swarmgrad.node.compute.history import WAL_RECORD, remember
+from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.compute.history import WAL_RECORD, is_of_another_run, remember
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage.files import disk_errors, sync, sync_directory
 from swarmgrad.node.storage.mounts import IN_MEMORY, file_system
@@ -119,6 +119,10 @@ class Marks:
         with suppress(Invalid):
             record = parse(_RECORD, store.get(WAL_RECORD) or encode(record))
         inner, self._vote = self.last_vote(), Vote.of(record)
+        if inner is None and is_of_another_run(store, self._run_id, verifier):
+            raise UserError(
+                f"{self._home.run_file} is damaged, or is not this ledger's: copy another member's"
+            )
         outer = max(filter(None, map(_read_outer, self.outers)), key=lambda mark: mark.vote, default=None)
         if inner is None or self._vote < max(inner, outer.vote if outer else inner):
             # On disk, since a reboot would take the outer mark's evidence away.

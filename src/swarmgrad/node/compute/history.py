@@ -25,9 +25,11 @@ from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.sync.gaps import Gaps
+from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import (
     Block,
     Commit,
+    Phase,
     Work,
     decode_block,
     decode_commit,
@@ -37,6 +39,7 @@ from swarmgrad.protocol.types.blocks import (
 )
 from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.run import Run
+from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.tasks.base import Vector
 
 SNAPSHOT = f"{CACHE}3"
@@ -250,6 +253,20 @@ def later_addresses(store: Store) -> dict[bytes, str]:
         dialable.sort(key=lambda peer: (peer in roll.away, -roll.seen[peer]))
         return {roll.members[peer].key: roll.members[peer].address for peer in dialable[:LATER_CONTACTS]}
     return {}
+
+
+def is_of_another_run(store: Store, run_id: bytes, verifier: Verifier) -> bool:
+    """The first block names the run's id, and every vote covers it."""
+    for block in sound_blocks(store, 1, 1):
+        return block.parent != run_id
+    with suppress(Invalid):
+        for state in islice(_stored_states(store), 1):
+            for commit in islice(commits(store, state.height, 1), 1):
+                proof = commit.certificate
+                keys = [state.membership.members[peer].bls_key for peer in bitmap.unpack(proof.signers)]
+                vote = Domain(run_id).vote(state.height, proof.round, Phase.PRECOMMIT, state.tip)
+                return not verifier.bls_verify(keys, vote, proof.signature)
+    return False
 
 
 def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> RecoveredState:

@@ -126,10 +126,14 @@ class Keeper:
         self._unsaved, self._latest = None, step
         self.leftovers.published(step, manifest)
         target = Checkpoint(self._store, self._run, step, manifest)
+        # First, since it is the load that finds a damaged piece.
+        if model := target.load(self._history.replay):
+            return model
         if target.missing() and (source := self._best_source(target)):
             self._carry(source, target)
             target = Checkpoint(self._store, self._run, step, manifest)
-        return target.load(self._history.replay) or target.missing()
+            model = target.load(self._history.replay)
+        return model or target.missing()
 
     def _best_source(self, target: Checkpoint) -> Checkpoint | None:
         """Of the older checkpoints that my aggregates connect to `target`, the one that adds most to it."""

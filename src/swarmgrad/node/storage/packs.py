@@ -85,7 +85,7 @@ class Packs:
         self._damaged: dict[Path, int] = {}
         """The sizes of those that are set aside, by their former paths."""
         for path in sorted(directory.glob("*")):
-            with suppress(FileNotFoundError):
+            with suppress(FileNotFoundError), _outlasting_read_errors():
                 if path.suffix == _DAMAGED:
                     self._damaged[path.with_suffix(_FINISHED)] = path.stat().st_size
                 elif path.suffix == _UNFINISHED and not readonly:

@@ -13,6 +13,7 @@ from swarmgrad.protocol.jobs import FindBase, SaveBase
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.net.fetch import SLOW_SECONDS_PER_BYTE, Fetcher
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.membership.membership import coming_voters
 from swarmgrad.protocol.rules.parts.grid import quorum
 from swarmgrad.protocol.rules.state import trust
 from swarmgrad.protocol.rules.state.seals import seal_of
@@ -254,6 +255,10 @@ class Snapshots:
             return {peer for peer, said in told if said.height <= near and not said.blank}
 
         def quorum_is_level() -> bool:
+            # I may have voted for a handover without saving it. Then only those whom it seats can tell.
+            coming, ahead = () if taking_part else coming_voters(view, redraw=True), self._ahead(NEAR_BLOCKS)
+            if any(len(group - ahead) < quorum(len(group)) for group in coming):
+                return False
             groups = view.grid.voters, view.grid.voters.intersection(neighbours if taking_part else ())
             return any(len(group & level()) >= quorum(len(group)) for group in groups)
 
