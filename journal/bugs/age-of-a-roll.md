@@ -8,6 +8,8 @@
 
 **Fix.** `sync/freshness` reads the wall clock whenever the age matters. A new block renews the roll if most linked peers are level with it. An expired roll needs a quorum of voters for that, since a few contacts could all be former members. For two minutes after the clock has leapt nothing renews it: blocks that waited in a socket would pass for news. The bookmark carries the date over a restart. A vote no longer does, unless there is no bookmark, since a peer that wakes may vote at its old height.
 
+A first attempt left the watcher as it was: only a peer that had resumed wrote a bookmark, and a watcher never resumes.
+
 **Cost.** A watcher whose roll has expired, and that is linked to no quorum, still needs a renewed line for its next snapshot.
 
-**Test.** `tests/faults/test_age_of_rolls.py`, and `test_a_bookmark_tells_the_next_start_when_its_peer_was_last_abreast` in `tests/node/test_bookmark.py`.
+**Test.** `tests/faults/test_age_of_rolls.py`, and `tests/node/test_bookmark.py`.

@@ -6,6 +6,7 @@ from contextlib import closing
 
 from msgspec.structs import replace
 
+from swarmgrad.node.bookmark import Bookmark
 from swarmgrad.node.home import Home
 from swarmgrad.node.marks import INNER
 from swarmgrad.node.storage.store import Store
@@ -43,6 +44,8 @@ def test_a_newcomer_joins_from_a_snapshot_returns_by_another_and_follows_a_succe
     home, long_ago = Home(late.home), int(time.time()) - 31 * 86_400
     home.save_settings(replace(home.settings(), invited_at=long_ago))
     os.utime(late.home / INNER, (long_ago, long_ago))
+    bookmark = Bookmark(home, home.run_blob().digest)
+    bookmark._write(bookmark._own._replace(made_at=long_ago))
     organizer.until(lambda: held(organizer).start > held(late).stop + 8)
     late = collective.join("late")
     late.until(lambda: "invite --renew" in late.output)

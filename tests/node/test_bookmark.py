@@ -33,6 +33,15 @@ def test_a_bookmark_counts_if_it_is_sound_of_this_run_and_later_than_the_invitat
 def test_a_bookmark_tells_the_next_start_when_its_peer_was_last_abreast(tmp_path):
     view, home = WatchedSwarm(2).checker.view, SimpleNamespace(path=tmp_path)
     (running := Bookmark(home, b"run")).resumed()
-    for write, age in (running.note, 9e6), (running.renew, 5e6), (running.renew, 0):
+    for write, age in (running.note, 9e6), (running.renew, 0):
         write(view.run.rules, view.state, age)
         assert time.time() - Bookmark(home, b"run").made_at == pytest.approx(age, abs=600)
+
+
+def test_a_peer_that_never_votes_keeps_a_bookmark_once_it_has_been_abreast(tmp_path):
+    view, home = WatchedSwarm(2).checker.view, SimpleNamespace(path=tmp_path)
+    (watching := Bookmark(home, b"run")).note(view.run.rules, view.state, 9e6)
+    watching.renew(view.run.rules, view.state, 9e6)
+    assert not Bookmark(home, b"run").made_at
+    watching.renew(view.run.rules, view.state, 0)
+    assert time.time() - Bookmark(home, b"run").made_at < 600

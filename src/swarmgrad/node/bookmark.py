@@ -17,7 +17,7 @@ from swarmgrad.protocol.types.blocks import DIGEST_BYTES, encode, parse
 from swarmgrad.protocol.types.messages import Trust
 from swarmgrad.protocol.types.run import Rules
 
-RENEW_SECONDS, REDATE_SECONDS = 60.0, 3600.0
+RENEW_SECONDS = 60.0
 
 
 class Bearings(NamedTuple):
@@ -31,7 +31,8 @@ class Bearings(NamedTuple):
 class Bookmark:
     def __init__(self, home: Home, run_id: bytes) -> None:
         self._home, self._run_id, self._path = home, run_id, home.path / "bookmark"
-        self._due, self._own, self._renewed = inf, self._read(), False
+        self._due, self._started_at = inf, time.time()
+        self._own = self._newest = self._read()
 
     def _read(self) -> Bearings:
         with suppress(OSError, Invalid):
@@ -60,20 +61,26 @@ class Bookmark:
 
     def note(self, rules: Rules, base: State, age: float = 0.0) -> None:
         """`age` is the seconds since I was last abreast."""
-        if time.monotonic() >= self._due:
-            self._due, trust = time.monotonic() + RENEW_SECONDS, trust_in(rules, base)
-            # A swarm too small for a liar may lose every copy of a block, and go on by its owners' word.
-            anchor = (base.height, base.tip) if trust.faulty else None
-            self._write(Bearings(time.time() - age, anchor, trust))
+        trust = trust_in(rules, base)
+        # A swarm too small for a liar may lose every copy of a block, and go on by its owners' word.
+        self._newest = Bearings(0, (base.height, base.tip) if trust.faulty else None, trust)
+        self._write_if_due(rules, base, age)
 
     def renew(self, rules: Rules, state: State, age: float) -> None:
-        """Weeks may pass without a base. The last one is as good as new while its roll is the present one."""
-        own, abreast_at = self._own, time.time() - age
-        # The first base may come before I know that I am abreast, and then has my invitation's date.
-        stale = abreast_at > own.made_at + (REDATE_SECONDS if self._renewed else 1)
-        if stale and self._due < inf and own.trust and own.trust.signers == trust_in(rules, state).signers:
-            self._renewed = True
-            self._write(own._replace(made_at=abreast_at))
+        """Call after each stored block, since weeks may pass without a base."""
+        if time.time() - age >= self._started_at:
+            # I am abreast for the first time since my start. A watcher never resumes.
+            self._started_at, self._due = inf, -inf
+        self._write_if_due(rules, state, age)
+
+    def _write_if_due(self, rules: Rules, state: State, age: float) -> None:
+        """The last base is as good as new while its roll is the present one."""
+        newest = self._newest._replace(made_at=time.time() - age)
+        # An old base must not get the date of a renewed invitation, which it would then replace.
+        trust = newest.trust if self._started_at == inf or not self._newest.made_at else None
+        if time.monotonic() >= self._due and trust and trust.signers == trust_in(rules, state).signers:
+            self._due = time.monotonic() + RENEW_SECONDS
+            self._write(newest)
 
     def _write(self, bearings: Bearings) -> None:
         self._own = bearings
