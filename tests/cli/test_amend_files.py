@@ -114,6 +114,23 @@ def test_a_migrated_run_of_rounds_does_not_guess_its_files_units(desk):
         assert desk.charter(text, migrated).steps == steps
 
 
+def test_sgd_can_lose_its_momentum_and_is_told_why_it_cannot_gain_one(desk):
+    text = 'steps = 10\n[task]\nname = "synthetic"\n[optimizer]\nname = "sgd"\nmomentum = '
+    desk.found(f"{text}0.9")
+    assert desk.amended(f"{text}0").optimizer.momentum == 0
+    desk.cli("init", desk.file, "--from", desk.home.path)
+    with pytest.raises(UserError, match="`momentum`"):
+        desk.amended(f"{text}0.9")
+
+
+def test_no_amendment_gives_a_group_its_own_rate_at_two_bits(desk):
+    text = 'steps = 10\n[task]\nname = "synthetic"\nfloats = 50000\nlocal_steps = 2\n'
+    text = f'{text}[[optimizer.groups]]\ntensors = ["*"]\n'
+    assert desk.found(text).precision.input_bits == 2
+    with pytest.raises(UserError, match="at one rate"):
+        desk.amended(f"{text}learning_rate = 0.5")
+
+
 SLOW = "[expect]\npeers = 16\nupload_mbit = 0.02\ngradient_seconds = 0.01\n"
 TEXT = '[task]\nname = "text"\nwidth = 32\nlayers = 1\ncontext = 16\n'
 LLAMA = """

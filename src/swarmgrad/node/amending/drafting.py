@@ -14,7 +14,7 @@ from swarmgrad.node.compute.divergence import is_finite
 from swarmgrad.node.compute.lowest import read_lowest
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.setup.founding import Charter
+from swarmgrad.node.setup.founding import Charter, precision_for
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.node.storage.files import sync_directory
 from swarmgrad.node.storage.shelf import Shelf, room_for
@@ -59,6 +59,10 @@ def read_change(
     run, network = reader.run, reader.home.settings().network or "internet"
     charter = RunFile(file).charter(draft.shards, report, run, network, taken)
     wanted = _as_founded(charter, run, RunFile(file).task_keys())
+    if wanted.optimizer.brakes > run.optimizer.brakes and not with_brakes(run.optimizer).brakes:
+        raise UserError(
+            f"{file}: an amendment cannot bring in SGD with plain `momentum`: put it back, {_SUCCESSOR}"
+        )
     before, after = settings_of(run), settings_of(wanted)
     for key in {**before, **after}:
         if key not in _AMENDABLE and before.get(key) != after.get(key):
@@ -68,6 +72,10 @@ def read_change(
             )
     if charter.task.code_digest != run.task.code_digest:
         raise UserError(f"an amendment cannot change the task's code: put it back, {_SUCCESSOR}")
+    try:
+        precision_for(run.precision, wanted.task, run.calibration)
+    except UserError as error:
+        raise UserError(f"{file}: {error}, which takes a successor") from error
     same_data = (charter.task.dataset, charter.task.shards) == (run.task.dataset, run.task.data_shards)
     change = Change(
         None if wanted.steps == run.steps else wanted.steps,
@@ -98,6 +106,7 @@ def _as_founded(charter: Charter, run: Run, named: set[str]) -> Run:
         local_optimizer=_with_findings(charter.optimizer, local) if local and given.has_rounds else None,
     )
     optimizer = _with_findings(with_brakes(charter.swarms_optimizer), run.optimizer)
+    optimizer = replace(optimizer, brakes=optimizer.brakes or run.optimizer.brakes)  # Idle at no momentum.
     if given.has_rounds:
         optimizer = replace(optimizer, short_momentum=run.optimizer.short_momentum)
     bits = (own or old for own, old in zip(astuple(charter.precision), astuple(run.precision), strict=True))
