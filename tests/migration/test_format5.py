@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import zlib
 from contextlib import closing
 
 import numpy as np
@@ -52,6 +53,16 @@ def test_what_a_successor_had_inherited_is_passed_on(released):
         old._old.run = replace(run, origin=replace(run.origin, data_since=3, admitted=5))
         successor = old.successor()[0]
         assert (successor.data_since, successor.admitted, old.knowledge(successor).admitted) == (3, 5, 5)
+
+
+def test_the_batches_of_steps_that_a_migration_gives_up_are_dealt_again(released):
+    def used(origin):
+        unused = len(zlib.decompress(origin.state["returned"])) // 4
+        return (origin.state["dealt"] << old._old.run.task.dataset.shard_level) - unused
+
+    home = peer(released, "inexact_text")
+    with closing(Format4(home, home.shards)) as old:
+        assert used(old._origin(0)) < used(old._origin(2)) < used(old._origin(old.steps))
 
 
 def test_exact_rounds_go_on_as_they_were(released):

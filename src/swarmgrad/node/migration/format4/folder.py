@@ -19,6 +19,7 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.migration.damage import stop_at_damage
 from swarmgrad.node.migration.format3.records import Commit, decode
 from swarmgrad.node.migration.format4 import ledger, records
+from swarmgrad.node.migration.format4.state import State
 from swarmgrad.node.migration.tally import Tally
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.storage.store import Store
@@ -77,7 +78,7 @@ class Folder(Reader):
         self.store = Store(home.path, readonly=True)
         self.damage = stop_at_damage(self.store, records.Block)
         self.history = _History(self.store, self.run, lambda: regenerate(self.task, self.run))
-        self.state = ledger.genesis(decode(bytes(blob.data), records.Run), self.run_id)
+        self.state = self._first = ledger.genesis(decode(bytes(blob.data), records.Run), self.run_id)
         self.at_last_step, self.radii, verifier = self.state, tuple[float, ...](), Verifier()
         self.tally = Tally()
         for commit in _commits(self.store, 1, PAGE):
@@ -87,6 +88,15 @@ class Folder(Reader):
                 self.at_last_step, self.radii = self.state, block.work.radii
                 slices = [result.contributors for result in block.work.slices]
                 self.tally.add(slices, efforts, (note.signer for note in block.work.audits))
+
+    def state_after(self, step: int) -> State:
+        """That of the block which committed it."""
+        if step >= self.state.step:
+            return self.at_last_step
+        state, commits, verifier = self._first, _commits(self.store, 1, PAGE), Verifier()
+        while state.step < step:
+            state = ledger.accept(state, next(commits), self.run_id, verifier)[1]
+        return state
 
     @cached_property
     def task(self) -> Task:

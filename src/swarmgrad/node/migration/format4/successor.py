@@ -145,13 +145,14 @@ class Format4(OldRun):
         groups = state.banned, state.off_roll - state.banned
         banned, former = (tuple(map(PeerId, sorted(peers))) for peers in groups)
         absent = tuple(map(PeerId, roll.latest_first(on_roll - present, last.away_since, last.voters)))
-        unused = batches.pack([last.returned, hands.kept(last), *last.hands.values()], same_everywhere)
+        then = self._old.state_after(step)
+        unused = batches.pack([then.returned, hands.kept(then), *then.hands.values()], same_everywhere)
         ancestors = tuple(earlier.lineage.items()) if (earlier := self._old.run.origin) else ()
         trained, checked = self._old.tally.packed(len(state.members), self._old.run.task.local_steps)
         kept = {"probation": dict(sorted(state.probation.items())), "credit": trained, "checked": checked}
         return Origin(
             self._old.run_id, step, banned, absent, former, self._old.run.data_since, ancestors,
-            self._admitted(), self._passes(), kept | {"dealt": last.dealt, "returned": unused},
+            self._admitted(), self._passes(), kept | {"dealt": then.dealt, "returned": unused},
         )  # fmt: skip
 
     def _calibration(self, model: Model) -> Calibration:
