@@ -66,3 +66,28 @@ def test_a_watcher_follows_with_any_line_of_the_same_organizer(collective, which
     watcher = collective.start("watch", "w", lines[which])
     assert watcher.wait() == 0 and Home(watcher.home).run().start == 8, watcher.output
     assert watcher.events("finished")
+
+
+@pytest.mark.parametrize("holds_it", [False, True])
+def test_an_amendment_that_a_member_never_accepted_is_shown_with_the_successor(collective, holds_it):
+    collective.found(min_peers=2)
+    organizer, member = collective.join("organizer"), collective.join("a", *collective.invite(), "--ask")
+    member.advances()
+    collective.succeed("amend", "--pause", "--home", organizer.home)
+    member.leave()
+    rate = "[optimizer]\nlearning_rate = 0.0007"
+    (file := collective.folder / "run.toml").write_text(f"{file.read_text()}\n{rate}")
+    collective.succeed("amend", file, "--resume", "--home", organizer.home)
+    organizer.advances()
+    if holds_it:
+        member = collective.join("a")
+        member.until(lambda: "Taking a break" in member.output)
+        member.process.kill()
+        member.wait()
+    organizer.leave()
+    line = continued(collective, f"steps = 100_000\n{rate}\n[rules]\nmin_peers = 2")
+    organizer = collective.join("organizer")
+    organizer.until(lambda: organizer.events("started"))
+    member = collective.join("a", line)
+    member.until(lambda: member.events("started"))
+    assert re.search(r"optimizer.learning_rate: \S+ becomes 0.0007", member.output)

@@ -58,12 +58,15 @@ class Lone:
         (collective.folder / "ramp.py").write_text(RAMP)
         self.init("--home", self.home.path)
 
-    def init(self, *words, rate=0.001, batches=50, steps=1000):
+    def init(self, *words, rate=0.001, batches=50, steps=1000, epochs=None):
+        length = f"epochs = {epochs}" if epochs else f"steps = {steps}"
         (self.collective.folder / "data").write_text(" ".join(f"{each:04}" for each in range(batches)))
         (file := self.collective.folder / "run.toml").write_text(
-            f'name = "n"\nsteps = {steps}\nvalidation_steps = 1\n'
+            f'name = "n"\n{length}\nvalidation_steps = 1\n'
             '[task]\nname = "ramp:make"\ndata = ["data"]\n'
             f"[optimizer]\nlearning_rate = {rate}\nwarmup_steps = 0\naverage_decay = 0"
+            + "\n[expect]\npeers = 1"
+            * bool(epochs)
         )
         return self.collective.succeed("init", file, "--address", self.collective.address(), *words)
 
@@ -120,6 +123,23 @@ def test_a_member_that_stopped_as_the_loss_rose_follows_a_diverged_run_on_its_ow
         follow(member, lone.home.run_file.read_bytes(), print)
     follow(member, lone.home.run_file.read_bytes(), (told := []).extend, at_step=10)
     assert member.run().start == 10 and "it gives up steps 11 to 14" in " ".join(told)
+
+
+def test_the_batches_of_steps_that_are_given_up_are_dealt_again(lone):
+    def place(home):
+        return [home.run().origin.state.get(name) for name in ("dealt", "returned")]
+
+    lone.train("--steps", 10)
+    lone.init("--from", (sound := lone.copy()).path)
+    assert lone.train() == 2
+    lone.successor()
+    assert lone.home.run().start == 10 and place(lone.home) == place(sound) and all(place(sound))
+
+
+def test_epochs_of_new_data_count_from_the_best_step_of_a_diverged_run(lone):
+    assert lone.train() == 2
+    lone.successor(batches=70, epochs=1)
+    assert (lone.home.run().start, lone.home.run().steps) == (10, 80)
 
 
 def test_a_successor_shows_its_own_loss_and_an_undo_the_earlier_one(lone):

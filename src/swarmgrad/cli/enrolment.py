@@ -2,6 +2,7 @@
 
 from argparse import Namespace
 from contextlib import suppress
+from functools import partial
 from math import ceil
 from typing import Any
 
@@ -9,6 +10,8 @@ from msgspec.structs import replace
 
 from swarmgrad.cli.preview import costs
 from swarmgrad.errors import UserError
+from swarmgrad.node.amending.answers import read_answers
+from swarmgrad.node.amending.consent import unaccepted
 from swarmgrad.node.breaks import parse_hours
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import repair
@@ -31,6 +34,7 @@ from swarmgrad.node.succession.checks import continues, predecessor
 from swarmgrad.node.succession.continuation import follow
 from swarmgrad.node.succession.swap import exclusive, vacant
 from swarmgrad.numeric import aggregation
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.run import MAX_NAME, Run, decode_run
 from swarmgrad.tasks.builtin import hf
 from swarmgrad.tasks.custom.custom import check_code, import_factory, is_script
@@ -171,11 +175,19 @@ def ask_to_follow(changes: list[str]) -> None:
         raise UserError("this peer stays in its run, and nothing was changed")
 
 
+def _as_accepted(home: Home, settings: Settings, view: View) -> Run:
+    """The run before the first amendment that lacks the owner's consent."""
+    if home.identity().key == view.run.inviter:
+        return view.run
+    answers = read_answers(home, view.domain.run_id)
+    return next(run for run in view.run.versions if not unaccepted(settings, answers, run))
+
+
 def _follow(home: Home, data: bytes, run: Run, settings: Settings, at_step: int | None) -> None:
     if needs_migration(predecessor(home, run)):
         follow_migration(home, data, ask_to_follow, at_step)
     else:
-        follow(home, data, ask_to_follow, settings, at_step)
+        follow(home, data, ask_to_follow, settings, at_step, partial(_as_accepted, home, settings))
 
 
 def _with_options(settings: Settings, arguments: Namespace) -> Settings:

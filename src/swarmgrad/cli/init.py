@@ -7,6 +7,7 @@ import shlex
 import time
 from argparse import ArgumentParser, Namespace
 from contextlib import closing, nullcontext
+from functools import cache, partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -100,14 +101,17 @@ def _continue(old: Home, home: Home, settings: Settings, arguments: Namespace) -
     if home != old:
         copy_peer(old, home)
     taken = taken if arguments.at_step is None else arguments.at_step
-    charter = _charter(arguments.file, home, settings, earlier, taken)
+    charter_after = cache(partial(_charter, arguments.file.absolute(), home, settings, earlier))
+    charter_after(taken)  # A mistake in the file shows before the model is loaded.
     with stages() as tell:
-        founded = found_successor(old, home, charter, settings, arguments.without, arguments.at_step, tell)
+        founded = found_successor(
+            old, home, charter_after, settings, arguments.without, arguments.at_step, tell
+        )
     say("Compared with the earlier run:")
     everybody = len(founded.founders)
     for change in (*changed_settings(earlier, founded), *changed_roll(founded, everybody, everybody)):
         say(f"  {change}")
-    return founded, charter
+    return founded, charter_after(founded.start)
 
 
 def _undo(home: Home) -> None:

@@ -23,7 +23,7 @@ def with_table(spec: TaskSpec, task: Task, shard_dir: Path) -> TaskSpec:
     fixed = write_shards(even_pieces(task.fixed_bytes(), MAX_SHARD_BYTES), shard_dir)
     return replace(
         spec,
-        shards=spec.shards + fixed,
+        shards=spec.data_shards + fixed,
         fixed_shards=len(fixed),
         tensors=task.table(),
         portable_initial=task.portable_initial,

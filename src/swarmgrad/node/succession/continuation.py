@@ -22,12 +22,14 @@ from swarmgrad.node.storage.store import DATABASE
 from swarmgrad.node.succession.changes import changed_records, changed_roll, changed_settings, starting_point
 from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, predecessor
 from swarmgrad.node.succession.last_steps import catch_up
+from swarmgrad.node.succession.outset import rules_to_go_on, view_after, with_shipped_tensors
 from swarmgrad.node.succession.passes import inherit_register, passes_of
 from swarmgrad.node.succession.room import make_room
 from swarmgrad.node.succession.swap import earlier, share_shards, swap
 from swarmgrad.protocol.rules.membership.inheritance import bequest
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.run import Origin, PeerId, Run, decode_run
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.terminal import say
@@ -46,7 +48,7 @@ def copy_peer(old: Home, new: Home) -> None:
 def found_successor(
     old: Home,
     home: Home,
-    charter: Charter,
+    charter_after: Callable[[int], Charter],
     settings: Settings,
     without: Collection[int],
     at_step: int | None = None,
@@ -55,13 +57,14 @@ def found_successor(
     """`home` may be `old`. Its peer becomes the organizer, and `without` are taken off the roll.
 
     `at_step` is the owner's word that the steps after it may be given up, if the folder cannot reach them or
-    their loss has blown up.
+    their loss has blown up. `charter_after` is given the step at which the successor starts.
     """
     key, address = old.identity().key, settings.address
     tell("loading the last step")
     with closing(Reader(old)) as reader:
         view, latest, saved_step = reader.latest()
         model = model_to_found_on(reader, latest, at_step, gave_up=has_given_up(old))
+        then = view if model.step == view.state.training.step else view_after(reader, model.step)
     if model is latest and model.step < saved_step and at_step != model.step:
         raise UserError(
             f"the ledger has step {saved_step}, but {old.path} is at step {model.step}, since its peer "
@@ -73,7 +76,8 @@ def found_successor(
         advice = "leave out --at-step" if model is latest else f"give --at-step {model.step}"
         raise UserError(f"the successor would start after step {model.step}: {advice}")
     del latest
-    state, run = view.state, reader.run
+    state, run, charter = view.state, reader.run, charter_after(model.step)
+    charter = dataclasses.replace(charter, task=with_shipped_tensors(charter.task, run.task))
     me = _my_number(state, key)
     if strangers := [peer for peer in without if peer >= len(state.membership.members) or peer == me]:
         raise UserError(f"peer {strangers[0]} cannot be left out: give the numbers of other members")
@@ -97,6 +101,8 @@ def found_successor(
             raise UserError(f"{path} is damaged: replace it, or name the data's files under [task]")
 
     origin = _origin(reader, state, model.step, charter, me, without)
+    if then and then is not view:
+        origin = _with_place_of(then, origin, charter)
     if key == run.inviter:
         origin = replace(origin, passes=passes_of(view))
     members = [
@@ -104,7 +110,8 @@ def found_successor(
         for member in state.membership.members
     ]
     outer = replace(charter.outer, short_momentum=run.optimizer.short_momentum)
-    charter = dataclasses.replace(charter, rules=replace(charter.rules, sources=(me,)), outer=outer)
+    rules = rules_to_go_on(charter.rules, state, without)
+    charter = dataclasses.replace(charter, rules=replace(rules, sources=(me,)), outer=outer)
     parameters, *moments = model.arrays
     inheritance = Inheritance(origin, parameters, moments, key, run.task.tensors)
     successor, first_checkpoint = found(charter, home.shards, members, inheritance, tell)
@@ -120,7 +127,22 @@ def found_successor(
     for line in given_up(model.step, saved_step):
         say(f"The successor starts before the last step: {line}.")
         say(f"Members who saw no divergence, or a later best step, follow it with --at-step {model.step}.")
+    if then is None and run.task.dataset and run.keeps_data(charter.task, charter.seed):
+        say(f"This folder lacks the block of step {model.step:,}, so the later steps' batches count as used.")
     return successor
+
+
+def _with_place_of(then: View, origin: Origin, charter: Charter) -> Origin:
+    """The model has not seen the batches of steps that are given up, though their members keep the credit."""
+    run, place = then.run, ("dealt", "returned")
+    earlier = bequest(run, then.state, charter.task, charter.seed, origin.step)
+    state = {name: value for name, value in origin.state.items() if name not in place}
+    state |= {name: earlier[name] for name in place if name in earlier}
+    return replace(origin, state=state, data_since=_data_since(run, charter, origin.step))
+
+
+def _data_since(run: Run, charter: Charter, step: int) -> int:
+    return min(run.epochs_since, step) if run.keeps_data(charter.task, charter.seed) else step
 
 
 def _origin(
@@ -148,7 +170,7 @@ def _origin(
             )
         ),
         former=tuple(sorted(former - state.membership.banned)),
-        data_since=run.epochs_since if run.keeps_data(charter.task, charter.seed) else step,
+        data_since=_data_since(run, charter, step),
         ancestors=tuple(run.origin.lineage.items()) if run.origin else (),
         admitted=run.admitted + len(state.membership.invitations),
         state=bequest(run, state, charter.task, charter.seed, step),
@@ -187,10 +209,12 @@ def follow(
     consent: Callable[[list[str]], None],
     settings: Settings | None = None,
     at_step: int | None = None,
+    accepted: Callable[[View], Run] = lambda view: view.run,
 ) -> None:
     """`consent` is shown what changes, and raises to refuse. Until then the folder stays as it is.
 
     `settings` are those that the peer will have, if they are not saved yet. `at_step` is the owner's word.
+    The changes are those since the version of the run that the owner has `accepted`.
     """
     run = decode_run(data)
     rescue_if_damaged((old := predecessor(home, run)).path / DATABASE)
@@ -228,7 +252,7 @@ def follow(
         ),
         at_step,
     )
-    told = [starting_point(run, checked=bool(model)), *changed_settings(reader.run, run)]
+    told = [starting_point(run, checked=bool(model)), *changed_settings(accepted(view), run)]
     told += changed_roll(run, len(state.membership.members), len(state.membership.banned))
     told += changed_records(view.run, run, state)
     told += given_up(left_at, saved)

@@ -1,0 +1,59 @@
+"""A successor from the file with which its run has trained can be founded, and trains."""
+
+import re
+
+import numpy as np
+import pytest
+
+from swarmgrad.node.home import Home
+
+CENTRED = """
+import numpy as np, torch
+from torch.utils.data import DataLoader
+from swarmgrad.tasks import training_script
+from swarmgrad.tasks.script import ScriptTask
+
+@training_script
+def main(setup):
+    points = torch.tensor(np.loadtxt(setup.folder / "points.txt"), dtype=torch.float32)
+    model = torch.nn.Linear(4, 4)
+    model.register_buffer("centre", points.mean(0))
+    def loss(batch):
+        return (model(batch - model.centre) - batch).square().mean()
+    loaders = DataLoader(points[8:], batch_size=4, shuffle=True), DataLoader(points[:8], batch_size=8)
+    return ScriptTask(setup, model, loss, *loaders, torch.optim.AdamW(model.parameters()), epochs=9)
+"""
+
+
+def continued(collective, *words):
+    file = collective.folder / "run.toml"
+    file.write_text(re.sub(r"\nsteps = \d+", "\nsteps = 200_000", file.read_text()))
+    told = collective.succeed("init", file, "--from", collective.folder / "organizer", *words)
+    return re.search(r"swarmgrad join (swarmgrad1-\S+)", told)[1]
+
+
+@pytest.mark.parametrize(("count", "planned"), [(3, 1), (7, 7)])
+def test_it_does_not_wait_for_those_who_are_left_out(collective, count, planned):
+    collective.found(steps=5, min_peers=count, planned_peers=planned)
+    peers = [collective.join("organizer"), *map(collective.join, "abcdef", collective.invite(count - 1))]
+    assert [peer.wait() for peer in peers] == [0] * count
+    continued(collective, "--without", *range(1, count))
+    collective.join("organizer").advances()
+
+
+def test_it_keeps_a_buffer_that_was_made_from_data_which_an_amendment_has_replaced(collective):
+    pytest.importorskip("torch")
+    (collective.folder / "centred.py").write_text(CENTRED)
+    np.savetxt(points := collective.folder / "points.txt", np.random.default_rng(0).random((40, 4)))
+    collective.found(task={"name": "centred:main", "data": [points.name]})
+    (organizer := collective.join("organizer")).advances()
+    first = Home(organizer.home).run().task
+    np.savetxt(points, np.random.default_rng(1).random((80, 4)))
+    collective.succeed("amend", collective.folder / "run.toml", "--home", organizer.home)
+    organizer.until(lambda: organizer.events("amended"))
+    organizer.advances()
+    organizer.leave()
+    continued(collective)
+    task = Home(organizer.home).run().task
+    assert task.tensors == first.tensors and task.data_shards != first.data_shards
+    collective.join("organizer").advances()
