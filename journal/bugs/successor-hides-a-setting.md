@@ -4,7 +4,7 @@
 
 **How it showed.** A hostile founder made `optimizer.flags` cover all weights, so steps snapped them to 0 or 1. Members saw the list of an honest successor, and the loss rose fourteenfold.
 
-**Cause.** The list was made by hand, and left out `flags`, `spans`, most of the task, the calibration and the revision. There were more ways to hide: a `local_optimizer` in a run without rounds covered the whole optimizer, an option called `name` covered the task's name, and "the data is new" covered another pretrained model.
+**Cause.** The list was made by hand, and left out `flags`, `spans`, most of the task, the calibration and the revision. There were more ways to hide: a `local_optimizer` in a run without rounds covered the whole optimizer, an option called `name` covered the task's name, and "the data is new" covered another pretrained model. Amendments that a member caught up with on the way counted as already seen.
 
 **Fix.** Every field of `Run` is listed unless it is named as worded, derived or exempt. A member refuses flags among the trained weights, and spans that do not follow from the groups. It is told of a return to earlier rules, and of a radius that has shrunk a hundredfold.
 
