@@ -375,7 +375,7 @@ def high(released, monkeypatch):
 
     monkeypatch.setattr(Folder, "__init__", unfinished)
     with closing(format3_successor.Format3(home, home.shards)) as old:
-        high = {old._task.loss(old._state(step).parameters) for step in (19, 20, 21)}
+        high = {old._task.loss(old.state_at(step).parameters) for step in (19, 20, 21)}
     monkeypatch.setattr(salvage, "has_grown", lambda _, loss: loss in high)
     return high
 
