@@ -639,3 +639,10 @@ The loads that ran between the two commits had the weaker verdict.
 | `test_membership.py`: withdrawn invitations | It no longer asserts step 0, since the run may now begin after a minute | Accepted. It still asserts the seats, and the message of a run that has not begun |
 | `test_forfeits.py` | The case of former members gave way to one of members without a vote | Accepted. Those without a vote still set no allowance, but can now exceed it |
 | The recorded load | A lost folder tries once more after the partition, not during it. Liars get the new release after an upgrade | **None yet** |
+
+## Acquittals at revision 2
+
+| Test | Change | A second reader |
+|---|---|---|
+| `test_cases.py`: the author that is always acquitted, and whoever cannot be confirmed | The verdict is `UNSURE` in place of `INNOCENT`. The terms are the same | Less strict at first, since nothing showed that a liar gets that verdict, and [it could get the other](bugs/acquittal-undoes-a-liars-term.md). Accepted together with that bug's two tests |
+| `test_attacks_on_checks.py`: voters do not take a leader's word | The harm is any block that refutes the honest author, and no longer a term at the end | Accepted: as strict, and trusting voters still show the harm |

@@ -6,6 +6,9 @@ import pytest
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.last_digits import COARSEST_GRAIN
+from swarmgrad.protocol.leader import Leader
+from swarmgrad.protocol.rules.trials.cases import TERM_BLOCKS
+from swarmgrad.protocol.types.blocks import Finding, Verdict
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 
 FLOATS = 4096
@@ -110,6 +113,28 @@ def test_a_liar_whose_roots_no_judge_is_sure_of_sits_out_ever_longer(swarm_with)
     )
     vetoes = [block for block in skirmish.checker.blocks if not block.work and block.step < 60]
     assert not skirmish.suspended and 3 <= len(vetoes) <= 4
+
+
+def verdicts(skirmish):
+    entries = ((block.height, entry) for block in skirmish.checker.blocks for entry in block.entries)
+    return [(height, entry.finding) for height, entry in entries if isinstance(entry, Verdict)]
+
+
+def test_a_liar_that_leads_twice_cannot_undo_the_term_for_its_veto(swarm_with):
+    skirmish = swarm_with(tipped(lambda _: True, ()), 80, "swarmgrad.lab.attacks.trials:Encore", seed=4)
+    assert {finding for _, finding in verdicts(skirmish)} == {Finding.UNSURE}
+    assert skirmish.checker.view.state.trials.vetoed.keys() == {6}
+
+
+def test_unsure_jurors_acquit_only_once_a_whole_panel_has_hung(swarm_with, monkeypatch):
+    count = Leader._on_ballot
+    monkeypatch.setattr(
+        Leader, "_on_ballot", lambda *told: told[-1].finding is Finding.UNSURE or count(*told)
+    )
+    skirmish = swarm_with(tipped(lambda spec: (spec.peer, spec.step) == (3, 4), {3}), 20)
+    refuted = next(block.height for block in skirmish.checker.blocks if not block.work)
+    [(height, finding)] = verdicts(skirmish)
+    assert finding is Finding.INNOCENT and TERM_BLOCKS < height - refuted < 2 * TERM_BLOCKS
 
 
 @pytest.mark.parametrize("wide", [True, False], ids=["float64", "plain"])

@@ -1,6 +1,7 @@
 """Attacks on trials by allies who accuse each other, or time their accusations."""
 
 from collections.abc import Iterable
+from functools import partial
 from typing import Any, ClassVar
 
 from msgspec.structs import replace
@@ -9,12 +10,14 @@ from swarmgrad.lab.attacks.accusers import CryWolf, phantom, sham_charge
 from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.lab.attacks.gradients import Drift, Size
 from swarmgrad.lab.attacks.harness import statement_in
+from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import Contribute, Contribution, Job, ModelState, SaveBlobs
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.protocol.rules.trials.juries import is_hung
+from swarmgrad.protocol.rules.trials.juries import decides, is_hung
 from swarmgrad.protocol.types.blocks import (
+    Block,
     Finding,
     Refuted,
     Signed,
@@ -32,6 +35,7 @@ from swarmgrad.protocol.types.statements import (
     Proof,
     Proposal,
     Statement,
+    TileList,
 )
 from swarmgrad.tasks.base import Vector
 
@@ -128,17 +132,63 @@ class Ordeal(Attack):
     batches: int = MAX_BATCHES
 
     def statement(self, statement: Statement) -> Statement:
-        ctx, view = self.ctx, self.ctx.view
+        view = self.ctx.view
         if isinstance(statement, Proof):
             return replace(statement, committee=None)
-        if not isinstance(statement, Proposal) or statement.justification or ctx.me not in view.authors:
+        if not isinstance(statement, Proposal) or statement.justification:
             return statement
-        draw = ctx.random.randbytes(DRAW_BYTES + self.batches * BATCH_NUMBER_BYTES)
+        return replace(statement, block=ledger.sealed(view, self._instead_of(decode_block(statement.block))))
+
+    def _instead_of(self, block: Block) -> Block:
+        if self.ctx.me not in self.ctx.view.authors:
+            return block
+        draw = self.ctx.random.randbytes(DRAW_BYTES + self.batches * BATCH_NUMBER_BYTES)
+        return replace(block, entries=(self._refutation(draw),))
+
+    def _refutation(self, draw: bytes) -> Refuted:
+        ctx, view = self.ctx, self.ctx.view
         spec = replace(gradients.due(view, ctx.me, self.state_hash), draw=draw)
         word = ctx.sign(spec.statement(view.opened, 0, view.grid.columns, spec.name, spec.name))
-        refuted = Refuted((ctx.sign(Accusation(view.opened, Charge.GRADIENT, word, False, overruled=True)),))
-        block = replace(decode_block(statement.block), entries=(refuted,))
-        return replace(statement, block=ledger.sealed(view, block))
+        return Refuted((ctx.sign(Accusation(view.opened, Charge.GRADIENT, word, False, overruled=True)),))
+
+
+class Encore(Ordeal):
+    """Vetoes over a false root of its own whenever an ally leads next, who is to enter an acquittal."""
+
+    def start(self) -> None:
+        self._acquittals: dict[bytes, Tally] = {}
+
+    def hears(self, received: Received) -> bool:
+        ctx, signed, batch = self.ctx, received.message, statement_in(received.message)
+        if isinstance(signed, Signed) and isinstance(batch, EntryBatch):
+            for ballot in batch.ballots:
+                case = ctx.view.state.trials.cases.get(ballot.case)
+                if case and ballot.finding is Finding.INNOCENT:
+                    message = ctx.view.domain.ballot(ballot.case, ballot.finding)
+                    tally = Tally(ctx, message, 0, partial(decides, case))
+                    self._acquittals.setdefault(ballot.case, tally).add(signed.signer, ballot.signature)
+        return True
+
+    def _verdicts(self) -> tuple[Verdict, ...]:
+        return tuple(
+            Verdict(key, Finding.INNOCENT, tally.certificate, True)
+            for key, tally in self._acquittals.items()
+            if tally.certificate and key in self.ctx.view.state.trials.cases
+        )
+
+    def plan(self, columns: tuple[TileList, ...]) -> tuple[TileList, ...]:
+        """My step waits for the ballots."""
+        return columns if self._verdicts() or not self.ctx.view.state.trials.cases else ()
+
+    def _instead_of(self, block: Block) -> Block:
+        me, view = self.ctx.me, self.ctx.view
+        if verdicts := self._verdicts():
+            return replace(block, entries=verdicts)
+        if not (block.work and me in block.work.confirmed):
+            return block
+        refuted = self._refutation(view.dues.batch(me).draw)
+        veto = replace(block, step=block.step - 1, work=None, entries=(refuted,))
+        return veto if ledger.extend(view, ledger.sealed(view, veto)).leader(0) in self.allies else block
 
 
 class FalseDebt(Attack):
