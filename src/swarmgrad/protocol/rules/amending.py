@@ -147,6 +147,8 @@ def _enact(run: Run, state: State, motion: Motion) -> None:
         record.editions += (Edition(motion.number, training.step, data),)
     if restarts_epoch(run, state, change):
         training.hands, training.dealt, training.returned, training.lanes = {}, 0, b"", NOTHING_OWED
+        if state.follows(2):
+            training.postponed, training.setbacks = {}, {}
     if record.paused_at:
         lifting = record.lifting
         _resume(state)

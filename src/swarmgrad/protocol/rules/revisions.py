@@ -33,6 +33,7 @@ def _to_revision_2(run: Run, state: State) -> None:
     """Gives the state's new fields their first values."""
     census.begin(run, state)
     _pardon_the_acquitted(run, state)
+    state.training.postponed, state.training.setbacks = {}, {}
 
 
 UPGRADES: dict[int, Callable[[Run, State], None]] = {2: _to_revision_2}

@@ -27,7 +27,7 @@ _OWN = {
     "the seating": "uncounted counted_next layout layout_since layout_tries deals roster next_layout "
     "next_layout_at unanswered answered_at redraws key next_key hands",
     "the step under way": "hashed_step recent_hashes draw choices beats_before cast terms lanes carries "
-    "pledges",
+    "postponed setbacks pledges",
     "the trials under way": "recent_columns cases juror_debt idle_blocks",
     "the task, which may change": "radii efforts resized_at speeds unfit reported",
 }

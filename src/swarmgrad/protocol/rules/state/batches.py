@@ -8,6 +8,9 @@ Anybody can work out how a hand leans, and could make its member run up debts th
 So a member with debts draws from the hand of a random member, and fetches that one batch.
 
 An epoch is dealt only once the one before has been drawn. Until then, an empty hand borrows too.
+
+A redraw cannot tell batches that fail from an outage. So it waives none, but *postpones* them until steps
+have come. They hold up neither a hand nor the epoch meanwhile.
 """
 
 import zlib
@@ -17,6 +20,7 @@ from itertools import count, islice, product
 from math import gcd
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from swarmgrad.crypto import draws
@@ -38,6 +42,8 @@ MAX_UNUSED_BYTES = 1 << 28
 """The most that the numbers of a successor's inherited batches may take."""
 ATTEMPTS = 4
 """A batch that so many trainers in a row have left unused is waived, since it may be one that fails."""
+POSTPONING = 4
+"""A batch is postponed by one step, and so many times as long at each further step that fails with it."""
 _NUMBER = np.dtype(">u4")
 """Hands are packed, since each block copies a thousand batches' numbers for each member."""
 
@@ -171,15 +177,52 @@ def hand_on(before: Lane, settled: Lane, picks: Picks, *, few_train: bool) -> La
 def take_back(state: State) -> None:
     """Deal the unused batches again, as their members are excused from them."""
     unused = (batch.draw for lane in state.training.lanes for _, batch in sorted(lane.kept.items()))
-    state.training.returned += b"".join(end[-_NUMBER.itemsize :] for each in unused for end in endings(each))
+    _deal_again(state, (end for each in unused for end in endings(each)))
 
 
 def take_back_leftovers(state: State) -> None:
     """Only as the draw changes, since the step under way may hold some of them."""
     training = state.training
-    left = (end for lane in training.lanes for end, _ in lane.left if training.hands)
-    training.returned += b"".join(end[-_NUMBER.itemsize :] for end in left)
+    _deal_again(state, (end for lane in training.lanes for end, _ in lane.left if training.hands))
     training.lanes = tuple(replace(lane, left=()) for lane in training.lanes)
+
+
+def take_back_drawn(run: Run, state: State, picks: Picks) -> None:
+    """As a draw is given up. If they stayed in the hands, at last only those that fail would be left."""
+    if run.task.dataset and state.follows(2):
+        strike_off(run, state, picks)
+        _deal_again(state, (p.number for _, each in sorted(picks.items()) for p in each if not p.misses))
+
+
+def _deal_again(state: State, ends: Iterable[bytes]) -> None:
+    training, numbers = state.training, [end[-_NUMBER.itemsize :] for end in ends]
+    if training.setbacks is UNSET or training.postponed is UNSET or not training.hands:
+        training.returned += b"".join(numbers)
+        return
+    for number in numbers:
+        times, until = training.setbacks.get(number, (0, 0))
+        if until <= training.step:
+            until = training.step + POSTPONING**times
+            training.setbacks[number] = times + 1, until
+        elif times >= ATTEMPTS:
+            continue  # It still waits from an earlier epoch, and copies must not pile up.
+        training.postponed[until] = training.postponed.get(until, b"") + number
+
+
+def bring_back(state: State, before: Lane, picks: Picks) -> None:
+    """After a step, deal what has waited for it, and forget the setbacks of what it has used or waived."""
+    training = state.training
+    if training.setbacks is UNSET or training.postponed is UNSET:
+        return
+    training.returned += training.postponed.pop(training.step, b"")
+    if training.setbacks:
+        drawn = {pick.number for each in picks.values() for pick in each}
+        for end in (drawn | _waiting_in(before)) - _waiting_in(training.lanes[-1]):
+            training.setbacks.pop(end[-_NUMBER.itemsize :], None)
+
+
+def _waiting_in(lane: Lane) -> set[bytes]:
+    return {end for batch in lane.kept.values() for end in endings(batch.draw)}.union(dict(lane.left))
 
 
 def unused(state: State) -> bytes:
@@ -187,7 +230,8 @@ def unused(state: State) -> bytes:
     state = state.draft()
     take_back(state)
     take_back_leftovers(state)
-    return pack([state.training.returned, *state.training.hands.values()])
+    training = state.training
+    return pack([training.returned, *training.hands.values(), *(training.postponed or {}).values()])
 
 
 def pack(hands: Iterable[bytes], compress: Callable[[bytes], bytes] = zlib.compress) -> bytes:

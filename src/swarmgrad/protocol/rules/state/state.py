@@ -303,6 +303,10 @@ class Training(_Part, kw_only=True):
     """How many shards have been dealt, over all epochs."""
     returned: bytes = b""
     """The hands of departed members, until they are dealt again."""
+    postponed: dict[int, bytes] | UnsetType = UNSET
+    """The batches that redraws have taken back, by the step after which they are dealt again."""
+    setbacks: dict[bytes, tuple[int, int]] | UnsetType = UNSET
+    """How often each batch has been postponed since its last use, and the last such step."""
 
     missed: dict[PeerId, int] = {}
     """Steps in a row at which each owner delivered no tile."""

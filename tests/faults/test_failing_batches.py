@@ -1,0 +1,102 @@
+"""Batches of a dataset that fail hold up no epoch, and failed steps cost no sound batch."""
+
+import random
+from collections import Counter
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from swarmgrad.lab.records import simulated_records
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute import calculator
+from swarmgrad.protocol.rules.state import batches
+from swarmgrad.protocol.rules.training import gradients
+
+
+@pytest.fixture
+def streaming(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
+    monkeypatch.setattr(calculator, "MEMORY_WAITS", ())
+
+    def start(peers, count, **rules):
+        (data := tmp_path / "data").write_bytes(random.Random(0).randbytes(2048 * (count + 1)))
+        return WatchedSwarm(peers, rules=rules, task="records:make", options={}, data=[data])
+
+    return start
+
+
+def numbers_of(swarm, spec):
+    return [swarm.run.task.dataset.batch(seed).number for seed in spec.batch_seeds]
+
+
+def fail(swarm, chosen):
+    for host in swarm.hosts:
+
+        def gradient(parameters, spec, sound=host.engine.gradient):
+            if chosen(spec):
+                raise ValueError("this record cannot be decoded")
+            return sound(parameters, spec)
+
+        host.engine.gradient = gradient
+
+
+def uses(swarm):
+    return Counter(
+        number
+        for view, work in simulated_records(swarm).works()
+        for peer in view.authors
+        if work.share_of(peer)
+        for number in numbers_of(swarm, gradients.due(view, peer, b""))
+    )
+
+
+def waived(swarm):
+    """The batches that were dealt more often than they have been used or still wait to be."""
+    state, dataset = swarm.checker.view.state, swarm.run.task.dataset
+    shards = (batches._shard_in_turn(swarm.run, dataset, turn) for turn in range(state.training.dealt))
+    dealt = Counter(number for shard in shards for number in shard)
+    waiting = np.frombuffer(batches.inherited(swarm.run, batches.unused(state)), ">u4").tolist()
+    kept = uses(swarm) + Counter(waiting)
+    assert kept <= dealt
+    return set(dealt - kept)
+
+
+@pytest.mark.parametrize(
+    ("peers", "count", "bad", "rules"),
+    [
+        pytest.param(1, 48, {17}, {}, id="alone"),
+        pytest.param(1, 100, set(range(3, 100, 10)), {"shuffle_batches": 4}, id="more than a buffer holds"),
+        pytest.param(4, 200, set(range(96, 112)), {"shuffle_batches": 8}, id="sixteen in a row"),
+        pytest.param(7, 50, set(range(3, 50, 10)), {"few_train": True}, id="few train"),
+    ],
+)
+def test_epochs_end_although_some_batches_always_fail(streaming, peers, count, bad, rules):
+    swarm = streaming(peers, count, **rules)
+    fail(swarm, lambda spec: bad.intersection(numbers_of(swarm, spec)))
+    swarm.advance(4 * count // peers, swarm.hosts, seconds=600)
+    assert uses(swarm).total() >= 2 * count and waived(swarm) <= bad
+
+
+def test_a_batch_that_always_fails_costs_about_one_try_in_each_later_epoch(streaming):
+    swarm = streaming(1, 20)
+    fail(swarm, lambda spec: numbers_of(swarm, spec) == [17])
+    swarm.advance(200, seconds=600)
+    tries = len(swarm.noted("skipped"))
+    swarm.advance(10 * 19, seconds=600)
+    assert 9 <= len(swarm.noted("skipped")) - tries <= 12
+    assert list(swarm.checker.view.state.training.postponed.values()) == [(17).to_bytes(4)]
+
+
+@pytest.mark.parametrize(("steps", "redraws"), [(1, 150), (40, 1)], ids=["a long outage", "every step fails"])
+def test_redraws_waive_no_sound_batch(streaming, steps, redraws):
+    swarm = streaming(1, 60)
+    ctx = swarm.hosts[0].peer.ctx
+    fail(swarm, lambda spec: spec.step <= steps and ctx.view.state.membership.redraws < redraws)
+    swarm.advance(steps + 1, seconds=100_000)
+    assert sum(block.redraw for block in swarm.checker.blocks) >= steps * redraws
+    swarm.advance(1, swarm.hosts)
+    assert not waived(swarm)
+    swarm.advance(400, swarm.hosts, seconds=600)
+    training = swarm.checker.view.state.training
+    assert not (waived(swarm) or training.postponed or training.setbacks)
