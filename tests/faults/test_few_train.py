@@ -156,3 +156,10 @@ def test_most_inputs_of_each_step_are_honest():
         swarm.advance(1)
         work = [block.work for block in swarm.checker.blocks if block.work][-1]
         assert sum(map(work.share_of, range(12))) > work.share_of(12) + work.share_of(13)
+
+
+def test_the_log_says_how_many_batches_a_trainer_has_computed():
+    swarm = WatchedSwarm(16, rules={"few_train": True})
+    each = swarm.checker.view.batches
+    swarm.advance(1)
+    assert each > 1 and {note.get("batches") for note in swarm.noted("computed")} == {each}
