@@ -22,6 +22,14 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
 - [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
+- [Where few train, members that come and go restart a slow exchange](leavers-restart-a-slow-exchange.md)
+- [Hurried beats leave no room for a step](hurried-beats-starve-steps.md)
+- [On slow uplinks, a calm swarm gives up its exchange or asks for blobs again and again](timers-assume-quick-uplinks.md)
+- [The organizer's pause frees no silent seat](pause-keeps-dead-seats.md)
+- [A redraw forgives every debt](redraw-forgives-debts.md)
+- [A careful checker can copy roots for credit](copied-checks-go-unseen.md)
+- [Even a small model in float64 can acquit gross lies](small-float64-model-acquits.md)
+- [`status` does not say that a peer drops a certified block, or that its work raises errors](status-hides-errors.md)
 
 ## Limits of the design
 

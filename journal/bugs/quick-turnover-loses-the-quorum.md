@@ -1,6 +1,6 @@
 # Members who come and go within a minute take the quorum with them
 
-**Found by** shortened [days and nights](../nights.md#short-days), on d67d8f43.
+**Found by** shortened [days and nights](../nights.md#short-days), on d67d8f43 (Z25), and again by an independent test of stalls (U2).
 
 **How it showed.** Blocks stopped although enough members were awake, and came again at about the same hour of the next day. Days of 30 minutes were enough for that.
 
@@ -17,6 +17,10 @@ So the run still pauses if its spare votes go within about a minute and a half. 
 | 100 real, a day of 10 minutes, 8 under `last-moment` | 11 of about 50 went in 30 s |
 | 300 simulated, a day of 30 minutes, 24 under `last-moment` | 26 of 151 went in three minutes. A layout took eight steps, and the hurry began just as the honest ceased to be a quorum |
 | 14 real, two of which stall | five died in 80 s, in one try of two |
+| 17 real, 12 of them awake | one froze as another woke, five times at 7 s apart |
+
+The hurry begins only when half of the spare votes are known to be lost. In the last row that was at 17 s, and the quorum went at 21 s. The hurry can also end while the dead hold seats, and an eviction first waits for a tick.
+Hurrying at a quarter saved none of three such runs. Hurrying for each member that wakes saved one, and would let a liar cause hurries.
 
 To hurry at a quarter of the spare votes would help, but the hostile alone hold that many. It might be free just after a step, while gradients are computed. That was not tried.
 To discount voters that show themselves only by entries (fd27792e) changed nothing among the 300, and was dropped. Most likely a late sign of life still reaches the same height's block.

@@ -12,7 +12,7 @@ Where members are awake for a sixth of the day, `init` allows few hostile, so co
 Most likely a committee had lost its majority, which members without links to it learn only by timeouts. A test of that alone gives 2.4 to 3.2 steps, so the rest is not explained.
 In another run the only dialable member awake was the attacker, and the run stopped. `init` does not count relays in its margin.
 
-[1,800 real peers](../collective.md#the-second-run-stalled-at-night) took no step in 560 s, for most of which 2.5 went to sleep each second. Blocks went on. The cause was not traced, and no test repeats it at that size.
+[1,800 real peers](../collective.md#the-second-run-stalled-at-night) took no step in 560 s, for most of which 2.5 went to sleep each second. Blocks went on. [Hurried beats](hurried-beats-starve-steps.md) are the likely cause, but no test repeats it at that size.
 
 Among 1,800 real peers with 2.5 leavers a second, hurried beats kept the quorum, but no step came for 350 s. Each beat sends all reports to a new leader, who needs over 10 s to read them.
 

@@ -222,6 +222,15 @@ def deep_in_debt(monkeypatch, peers):
     return swarm
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every redraw empties the lanes")
+def test_a_single_redraw_forgives_no_debt(monkeypatch):
+    swarm = deep_in_debt(monkeypatch, 8)
+    monkeypatch.setattr(TileOwner, "on_input", lambda *_: None)
+    if not swarm.run_until(lambda: swarm.checker.view.state.membership.redraws == 1, 60):
+        pytest.fail("no redraw came")
+    assert debts.unpaid(swarm.checker.view.state.training.lanes, 1)
+
+
 @pytest.mark.parametrize("peers", [2, 3])
 def test_a_member_with_nothing_but_debts_pays_them_and_never_abstains(monkeypatch, peers):
     """An abstention would close the tile before the debt is in it."""

@@ -1,0 +1,106 @@
+"""Slow links, comings and goings, and a pause should cost an honest swarm no finished work.
+
+Each test also runs without its trigger, and then passes.
+"""
+
+from functools import partial
+
+import pytest
+
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol import effects as fx
+
+
+def known(value, reason):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.param(value, marks=mark)
+
+
+@pytest.fixture(autouse=True)
+def rare_heartbeats(monkeypatch):
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 4)
+
+
+def with_two_million_floats(peers, gradient=1, **rules):
+    return WatchedSwarm(
+        peers, gradient=gradient, delay=0.04, rules=rules, options={"floats": 4096}, scale=500
+    )
+
+
+def set_uplinks(swarm, mbit):
+    for host in swarm.hosts:
+        host.profile.upload_bytes_per_second = mbit * 1e6 / 8
+
+
+@pytest.mark.parametrize("sleeping", [False, known(True, "hurried beats come before any plan")])
+def test_distant_members_that_sleep_in_turn_keep_a_third_of_their_pace(sleeping):
+    rules, options = {"few_train": True}, {"floats": 64}
+    swarm = WatchedSwarm(20, hidden=range(4, 20), delay=0.3, gradient=0.2, rules=rules, options=options)
+    swarm.advance(2)
+    calm, first, blocks = swarm.advance(2) / 2, swarm.step, len(swarm.checker.blocks)
+    for turn in range(20):
+        if sleeping:
+            swarm.feed(host := swarm.hosts[4 + turn % 16], fx.Leave())
+            swarm.at(20, partial(swarm.restart, [host]))
+        swarm.wait(3)
+    if len(swarm.checker.blocks) - blocks < 60 / calm / 2:
+        pytest.fail("blocks have stopped too")
+    assert swarm.step - first >= 60 / calm / 3
+
+
+@pytest.mark.parametrize("mbit", [20, known(0.4, "the first guess at a step ignores the uplink")])
+def test_a_calm_swarm_gives_up_no_exchange_whose_inputs_are_travelling(mbit):
+    swarm = with_two_million_floats(14, few_train=False)
+    set_uplinks(swarm, mbit)
+    swarm.advance(1, seconds=2000)
+    assert not any(block.redraw for block in swarm.checker.blocks)
+
+
+@pytest.mark.parametrize("mbit", [10, known(0.25, "a request that was given up is still served")])
+def test_slower_uplinks_carry_hardly_more_bytes_for_a_step(mbit):
+    def sent(mbit):
+        swarm = with_two_million_floats(20, few_train=True)
+        set_uplinks(swarm, mbit)
+        swarm.run_until(lambda: swarm.step, 600)
+        return sum(host.sent_bytes for host in swarm.hosts)
+
+    assert sent(mbit) < 1.5 * sent(20)
+
+
+@pytest.mark.parametrize("leavers", [0, known(2, "a checker with few inputs is not under way")])
+def test_checkers_that_leave_restart_no_exchange_whose_inputs_are_travelling(leavers):
+    swarm = with_two_million_floats(20, gradient=60, few_train=True)
+    set_uplinks(swarm, 20)
+    swarm.advance(1, swarm.hosts, seconds=2000)
+    set_uplinks(swarm, 0.02)
+    trainers = swarm.checker.view.authors
+
+    def all_have_computed():
+        return sum(note["step"] == 2 for note in swarm.noted("computed")) == len(trainers)
+
+    if not swarm.run_until(all_have_computed, 300):
+        pytest.fail("the inputs are not on their way")
+    blocks = len(swarm.checker.blocks)
+    checkers = [host for host in swarm.hosts if host.number not in trainers]
+    for turn in range(3):
+        if turn < leavers:
+            swarm.feed(checkers.pop(), fx.Leave())
+        swarm.wait(22)
+    beats = [block for block in swarm.checker.blocks[blocks:] if not (block.work or block.redraw)]
+    if not beats:
+        pytest.fail("no beat came")
+    assert all(beat.interlude for beat in beats)
+
+
+@pytest.mark.parametrize("paused", [False, known(True, "a pause has no beats, and seats go by them")])
+def test_voters_that_die_minutes_apart_do_not_take_the_quorum(paused):
+    swarm = WatchedSwarm(5, gradient=20, options={"floats": 64})
+    swarm.advance(2, seconds=600)
+    if paused:
+        swarm.propose(then="pause")
+        if not swarm.run_until(lambda: swarm.checker.view.state.amendments.paused_at, 600):
+            pytest.fail("it did not pause")
+    for host in swarm.hosts[3:]:
+        swarm.crash(host, power=True)
+        swarm.wait(300)
+    assert swarm.checker.view.is_quorum(range(3))

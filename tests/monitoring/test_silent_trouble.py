@@ -1,0 +1,37 @@
+"""A peer that cannot follow the ledger or do its work should say why in `status`."""
+
+from dataclasses import replace
+
+import pytest
+
+from swarmgrad.cli.main import main
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.node.home import Home
+from swarmgrad.protocol.rules import ledger
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error reaches at most the log")
+@pytest.mark.parametrize(
+    ("rule", "error"), [("accept", Invalid), ("sealed", TypeError)], ids=["a certified block", "its own work"]
+)
+def test_status_names_the_error_that_keeps_a_peer_from_going_on(
+    recording, tmp_path, monkeypatch, capsys, rule, error
+):
+    simulation, calls = Simulation([Profile()], steps=1000, true_id=True), []
+    simulation.strict = False
+    simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) == 40, 60)
+
+    def broken(*given, **_):
+        calls.append(given)
+        raise error("a broken rule")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(ledger, rule, broken)
+        simulation.run_until(lambda: False, 120)
+    home = replace(recording, simulation=simulation).write(Home(tmp_path / "home"))
+    with home.locked():
+        home.mark_running()
+        if not calls or main(["status", str(home.path)]):
+            pytest.fail("the rule was not reached, or `status` failed")
+    assert "a broken rule" in capsys.readouterr().out
