@@ -93,7 +93,7 @@ def runs_in(folder):
         with safe_open(path, "numpy") as file:
             return file.metadata()["run"]
 
-    return {facts(path)[0]: run(path) for path in folder.glob("step-*")}
+    return {facts(path)[0]: run(path) for path in folder.glob("step-*.safetensors")}
 
 
 @pytest.mark.parametrize("named", [True, False], ids=["this release's record", "one that names no run"])
@@ -118,11 +118,15 @@ def test_a_successor_exports_the_steps_that_it_takes_again_and_keeps_those_given
     home = Home(shutil.copytree(tmp_path / "organizer", tmp_path / "heir"))
     assert collective.join("organizer", *options).wait() == 0
     old = home.run_blob().digest.hex()
+    reports = [folder / f"step-00000020.{ending}" for ending in ("json", "log", "txt")]
+    for report in reports:
+        report.write_text("as from --then")
     collective.succeed("init", tmp_path / "run.toml", "--from", home.path)
     assert collective.join("heir", *options, "--moved").wait() == 0
     new = home.run_blob().digest.hex()
     assert runs_in(folder) == {10: old, 20: new, 30: new}
     assert runs_in(folder / f"given-up-{old[:12]}") == {20: old, 30: old}
+    assert all((folder / f"given-up-{old[:12]}" / report.name).exists() for report in reports)
 
 
 def test_an_interrupted_first_export_is_made_up_and_runs_no_module_of_the_working_folder(

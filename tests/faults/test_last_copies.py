@@ -9,6 +9,7 @@ import pytest
 
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import MemoryStore
+from swarmgrad.node.storage.shelf import BLOCK_BYTES
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.types.run import Rules
 from swarmgrad.tasks.shards import BatchData, write_data
@@ -19,12 +20,13 @@ SHARDS, BATCH_BYTES, SHARD_BYTES, HELD_OUT_BYTES = 30, 2048, 36_864, 4096
 class Swarm(Simulation):
     """Host 0 is the source. Each of the others has room for a share of the data."""
 
-    def __init__(self, folder, shares, behind_nat=()):
-        (folder / "data").write_bytes(random.Random(0).randbytes(BATCH_BYTES * (16 * SHARDS + 1)))
+    def __init__(self, folder, shares, behind_nat=(), shards=SHARDS, level=4):
+        (folder / "data").write_bytes(random.Random(0).randbytes(BATCH_BYTES * ((shards << level) + 1)))
+        shard_bytes = SHARD_BYTES if level else BLOCK_BYTES
         profiles = [Profile(0.5)] + [
             Profile(
                 0.5,
-                data_bytes=HELD_OUT_BYTES + SHARD_BYTES * round(share * SHARDS),
+                data_bytes=HELD_OUT_BYTES + shard_bytes * round(share * shards),
                 dialable=number not in behind_nat,
             )
             for number, share in enumerate(shares, 1)
@@ -33,7 +35,7 @@ class Swarm(Simulation):
         super().__init__(
             profiles, steps=10_000, rules=rules, task="records:make", options={}, data=[folder / "data"]
         )
-        self.names = {self.run.task.dataset.shard(number).name.hex() for number in range(SHARDS)}
+        self.names = {self.run.task.dataset.shard(number).name.hex() for number in range(shards)}
         self.deleted, self.lost = [], []
 
     @property
@@ -64,8 +66,9 @@ def start(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
     unlink = Path.unlink
 
-    def begin(*given):
-        swarm = Swarm(tmp_path, *given)
+    def begin(*given, shards=SHARDS, level=4):
+        monkeypatch.setattr("swarmgrad.tasks.shards.SHARD_LEVEL", level)
+        swarm = Swarm(tmp_path, *given, shards=shards, level=level)
 
         def watched(path, missing_ok=False):
             if path.name in swarm.names and path.exists():
@@ -156,3 +159,28 @@ def test_a_source_that_leaves_first_hands_its_data_to_an_archive(start):
     assert min(swarm.copies().values()) == 1
     swarm.leave(source)
     assert swarm.names <= {path.name for path in swarm.folder_of(archive).iterdir()}
+
+
+def test_shards_of_one_batch_outlive_their_keepers_too(start):
+    swarm = start([0.4] * 9, shards=100, level=0)
+    assert swarm.trains(60)
+    for host in swarm.hosts[:6]:
+        swarm.leave(host)
+        assert all(swarm.copies().values()) and swarm.trains(25)
+    assert not swarm.lost
+
+
+@pytest.mark.parametrize("with_archive", [False, True])
+def test_a_source_stays_for_those_who_copy_shards_of_one_batch_and_not_for_who_trains(start, with_archive):
+    swarm = start([0.02] * 4, shards=800, level=0)
+    source = swarm.hosts[0]
+    source.profile.upload_bytes_per_second = 100_000
+    assert swarm.trains(30)
+    if with_archive:
+        archive = swarm.join(Profile(0.5, data_bytes=1 << 30))
+        assert swarm.run_until(lambda: len(list(swarm.folder_of(archive).glob("*"))) > 20, 60)
+        swarm.leave(source)
+        assert all(swarm.copies().values())
+    else:
+        swarm.feed(source, fx.Leave())
+        assert swarm.run_until(lambda: source.peer is None, 30)

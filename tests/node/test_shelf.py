@@ -186,3 +186,15 @@ def test_batches_stay_in_memory_until_their_jobs_have_read_them(source, tmp_path
     shelf, names = volunteer(source, tmp_path / "mine")[0], batch_names(source[0], range(100))
     offer(shelf, source, names, in_use=frozenset(names[:40]))
     assert shelf.perform(LayOut(names, frozenset(names[:40]))) == names[40:]
+
+
+def test_a_shard_of_one_batch_is_served_only_from_the_disk(tmp_path):
+    """Whoever is sent a shard may delete its own copy."""
+    (folder := tmp_path / "source").mkdir()
+    _, dataset = write_data([BatchData(bytes([number]) * 2_100_000) for number in range(2)], folder)
+    spec = TaskSpec("any", dataset=dataset)
+    shelf, fetch, _ = volunteer((spec, Shelf(folder, shared=spec)), tmp_path / "mine")
+    kept, checked = spec.shard_names
+    fetch(kept)
+    fetch(checked, needed=False)
+    assert shelf.content(checked) and shelf.serve(kept) and not shelf.serve(checked)

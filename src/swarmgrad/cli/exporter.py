@@ -83,9 +83,9 @@ class Exporter:
         """The folder may have served this run or an ancestor, whose given-up steps then move aside."""
         progress, run_id = self._progress, self._home.run_blob().digest.hex()
         exports = {
-            int(path.stem[5:]): path for path in self._folder.glob("step-*") if path.stem[5:].isdecimal()
+            path: int(path.stem[5:]) for path in self._folder.glob("step-*") if path.stem[5:].isdecimal()
         }
-        files = [path for _, path in sorted(exports.items()) if path.is_file()]
+        files = sorted((path for path in exports if path.suffix == ".safetensors"), key=exports.__getitem__)
         earlier = progress.run or (facts_of(files[-1]).get("run") if files else None)
         kept = {name.hex(): step for name, step in lineage_of(self._home).items()}
         reached = max(last_logged_step(self._home), self._home.run().start)
@@ -93,7 +93,7 @@ class Exporter:
             raise UserError(f"{self._folder} has the exports of another run: choose another folder")
         if earlier in kept:
             last, aside = kept[earlier], self._folder / f"given-up-{earlier[:12]}"
-            for path in (path for step, path in exports.items() if step > last):
+            for path in (path for path, step in exports.items() if step > last):
                 aside.mkdir(exist_ok=True)
                 path.rename(aside / path.name)
             progress.exported = progress.exported and min(progress.exported, last)

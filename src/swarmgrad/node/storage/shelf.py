@@ -160,9 +160,13 @@ class Shelf:
                 del self._recent[used]
 
     def serve(self, name: bytes) -> Blob | None:
-        """For another peer. It never waits."""
-        data = self._find(name) if self._is_shared(name) else None
+        """For another peer. It never waits. A shard must be on my disk, since the other may rely on that."""
+        data = self._find(name, stored=self._is_shard(name)) if self._is_shared(name) else None
         return None if data is None else Blob.of(data)
+
+    def _is_shard(self, name: bytes) -> bool:
+        with self._lock:
+            return name in self._present
 
     def _is_shared(self, name: bytes) -> bool:
         part = merkle.part_named(name)
@@ -218,10 +222,10 @@ class Shelf:
         data = self._bytes_of(name)
         return data if data is not None and is_right(name, data) else None
 
-    def _find(self, name: bytes) -> Buffer | None:
+    def _find(self, name: bytes, *, stored: bool = False) -> Buffer | None:
         part = merkle.part_named(name)
         with self._lock:
-            if name in self._recent:
+            if name in self._recent and not stored:
                 return self._recent[name]
             wholes = (
                 [part.within(level) for level in self._levels if level] if part and not part.level else []

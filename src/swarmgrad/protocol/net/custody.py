@@ -29,8 +29,10 @@ class Custody:
         self._pause = LOOK_SECONDS
 
     def present(self, peers: Collection[PeerId]) -> list[PeerId]:
-        """One without a seat may be about to go."""
-        return [peer for peer in peers if peer in self._ctx.view.grid.place and peer in self._ctx.links]
+        """One without a seat may be about to go, and so may one that keeps its seat after its notice."""
+        view = self._ctx.view
+        seated = (peer for peer in peers if peer in view.grid.place and peer in self._ctx.links)
+        return [peer for peer in seated if peer not in view.state.membership.away]
 
     def review(self) -> None:
         """Call after each commit, and whenever a link has gone down. Its peer may return without its disk."""
