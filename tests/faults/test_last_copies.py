@@ -15,6 +15,26 @@ from swarmgrad.protocol.types.run import Rules
 from swarmgrad.tasks.shards import BatchData, write_data
 
 SHARDS, BATCH_BYTES, SHARD_BYTES, HELD_OUT_BYTES = 30, 2048, 36_864, 4096
+WHOLE_FILES = """
+import numpy as np
+from swarmgrad.tasks import Task, task_factory
+
+class Unread(Task):
+    bit_reproducible = True
+
+    def initial(self):
+        return np.ones(256, np.float32)
+
+    def gradient(self, parameters, seed, share):
+        return parameters + np.float32(seed[0] / 256 - 0.5)
+
+    def loss(self, parameters):
+        return float(np.mean(parameters**2))
+
+@task_factory
+def make(setup):
+    return Unread()
+"""
 
 
 class Swarm(Simulation):
@@ -184,3 +204,27 @@ def test_a_source_stays_for_those_who_copy_shards_of_one_batch_and_not_for_who_t
     else:
         swarm.feed(source, fx.Leave())
         assert swarm.run_until(lambda: source.peer is None, 30)
+
+
+@pytest.mark.parametrize("keeps", [False, True])
+def test_a_source_stays_only_for_a_member_that_keeps_the_files_that_it_asks_for(tmp_path, monkeypatch, keeps):
+    (tmp_path / "whole_files.py").write_text(WHOLE_FILES)
+    monkeypatch.syspath_prepend(tmp_path)
+    (tmp_path / "data").mkdir()
+    for number in range(400):
+        (tmp_path / "data" / str(number)).write_bytes(random.Random(number).randbytes(256))
+    swarm = Simulation(
+        [Profile(0.5) for _ in range(4)],
+        steps=10_000,
+        task="whole_files:make",
+        options={},
+        data=sorted((tmp_path / "data").iterdir()),
+    )
+    source, files, chance = swarm.hosts[0], swarm.run.task.shards, random.Random(0)
+    assert swarm.run_until(lambda: swarm.step_of(source) > 20, 300)
+    swarm.feed(source, fx.Leave())
+    for name in files[:300] if keeps else chance.choices(files, k=300):
+        if source.peer:
+            source.peer._server.want(1, name)
+            swarm.run_until(lambda: False, 0.3)
+    assert (source.peer is not None) == keeps

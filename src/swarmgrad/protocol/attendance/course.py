@@ -129,16 +129,16 @@ class Attendance:
         self.bearings.greet(behind)
         if self._hands_over_data():
             if self._ctx.options.data_bytes is None:  # A source or an archive stays as long as it takes.
-                self._since = max(self._since, self.bearings.server.shard_asked_at)
+                self._since = max(self._since, self.bearings.server.heirs.copied_at)
             return Wait.DATA
         return Wait.LAST_BLOCK if behind and self._ctx.now < self._since + QUIET_SECONDS else None
 
     def _hands_over_data(self) -> bool:
         """Not before a break, which an owner's limits call for. A volunteer need not if a source stays."""
-        ctx, server, view = self._ctx, self.bearings.server, self._ctx.view
+        ctx, heirs, view = self._ctx, self.bearings.server.heirs, self._ctx.view
         if self._reason or self.bearings.finished:
             return False
-        asked_at = server.shard_asked_at
+        asked_at = heirs.copied_at
         if ctx.options.data_bytes is not None:
             if not ctx.links.intersection(view.run.rules.sources) <= view.state.membership.away:
                 return False
@@ -146,9 +146,7 @@ class Attendance:
                 if not ctx.options.address or holders.ring(view).copies(ctx.data_share) < 1:
                     return False
                 asked_at = max(asked_at, self._since)  # The next keepers have only just learned of it.
-        return (
-            not self.bearings.host.sending_to.isdisjoint(server.heirs) or ctx.now < asked_at + QUIET_SECONDS
-        )
+        return not self.bearings.host.sending_to.isdisjoint(heirs.asked) or ctx.now < asked_at + QUIET_SECONDS
 
     def _closing(self) -> Wait | None:
         """A folder that lacks a step of its ledger can found no successor."""
