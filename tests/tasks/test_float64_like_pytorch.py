@@ -12,6 +12,7 @@ from swarmgrad.errors import Inexact
 from swarmgrad.node.compute.accuracy import AccuracyCheck
 from swarmgrad.node.setup.founding import Charter, found
 from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks import survey
 from swarmgrad.tasks.base import DamagedData
@@ -33,6 +34,13 @@ def waves(count):
     return torch.arange(8 * count).view(8, count).sin()
 
 kept, refilled = functools.cache(waves), functools.lru_cache(1)(waves)
+third = functools.lru_cache(1)(lambda count: torch.ones(count).div(3).sum().item())
+
+def forgiving(count):
+    try:
+        return refilled(count) * 2
+    except Exception:
+        return torch.zeros(8, count)
 
 def nearest(y):
     points = (torch.arange(90).view(30, 3) % 31 // 3 - y.mean()) / 7
@@ -97,6 +105,9 @@ def gradients(task):
         "out * torch.bucketize(y * 10, torch.arange(10.0))",
         "out * (TIMES + 1 > 1.7e9 + 3)",
         "out * (TIMES.long().double() > 1.7e9 + 3)",
+        "out * (TIMES[5] - 1 > 1.7e9 + 3)",
+        "out * (TIMES.max() > TIMES[2])",
+        "out * (y[0, 0] * 0 + TENTHS[0, 7] == 0.7)",
         "out + torch.tensor(0.0, requires_grad=True)",
     ],
 )
@@ -174,3 +185,38 @@ def test_a_cache_that_only_a_trial_has_filled_has_the_task_built_anew(wide):
     assert task.inaccuracy(task.initial(), SEEDS) is None
     with pytest.raises(DamagedData, match="refills a cache"):
         gradients(task)
+
+
+def test_a_script_that_catches_every_error_cannot_hide_a_spoiled_cache(wide):
+    task = wide("sum((out @ forgiving(count)).sum() for count in (3, 4, 3))", UNSET)
+    assert task.inaccuracy(task.initial(), SEEDS) is None
+    with pytest.raises(DamagedData, match="refills a cache"):
+        gradients(task)
+
+
+def test_a_comparison_leaves_no_number_of_float32_in_a_cache(wide):
+    task = wide("out * (1 + (third(1) - 1 / 3) * 1e4 + 0 * third(2) * third(1))", UNSET)
+    before = gradients(task)
+    assert task.inaccuracy(task.initial(), SEEDS) is None
+    assert (gradients(task) == before).all()
+
+
+def test_a_bad_record_spoils_no_cache_for_the_next_batch_of_its_mean(wide):
+    task = wide("sum((out @ refilled(count)).sum() for count in (3, 4, 3)) * torch.nan", UNSET)
+    assert np.isnan(task.mean(task.initial(), SEEDS, FULL_EFFORT, 1)).all()
+
+
+@pytest.mark.parametrize(
+    "noise",
+    [
+        "torch.distributions.Normal(y - 0.5, 1).sample()",
+        "torch.normal(0, 1, (2, 8))",
+        "torch.randn(2, 8, dtype=torch.float64).float()",
+        "torch.empty(2, 8, dtype=torch.float64).uniform_(-1, 1).float()",
+        "(torch.bernoulli(TIMES / 3.4e9).float() - 0.5)",
+    ],
+)
+def test_a_comparison_has_the_same_noise_on_both_sides(wide, noise):
+    task = wide(f"out @ {noise}.view(-1, 8).T", UNSET)
+    task.test_accuracy(task.initial())
+    assert task.inaccuracy(task.initial(), SEEDS) is None

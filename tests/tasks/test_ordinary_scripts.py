@@ -87,6 +87,26 @@ def test_a_script_prepares_its_data_on_one_thread_in_every_build(founder, spec_o
     assert subprocess.check_output(command, input=spec, env=os.environ | variables) == b"1 3\n" * 2
 
 
+FACTORY = """
+import torch
+from swarmgrad.tasks import task_factory
+
+@task_factory
+def make(setup):
+    raise ValueError(f"threads: {torch.get_num_threads()}")
+"""
+
+
+def test_init_gives_a_factory_as_many_threads_as_a_peer_does(tmp_path):
+    (tmp_path / "counted.py").write_text(FACTORY)
+    (tmp_path / "run.toml").write_text('name = "n"\nsteps = 5\n[task]\nname = "counted:make"')
+    variables = os.environ | {"OMP_NUM_THREADS": "2", "MKL_NUM_THREADS": "2", "PYTHONPATH": str(tmp_path)}
+    command = [sys.executable, "-m", "swarmgrad", "init", "run.toml", "--home=home"]
+    command.append("--address=127.0.0.1:23999")
+    said = subprocess.run(command, cwd=tmp_path, env=variables, capture_output=True, text=True).stderr
+    assert "threads: 1" in said
+
+
 def test_a_schedule_whose_peak_is_not_among_its_recorded_points_is_taken(spec_of):
     rate = "lambda n: min((n + 1) / 4000, (4000 / (n + 1)) ** 0.5)"
     spec = spec_of(f"scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, {rate})")

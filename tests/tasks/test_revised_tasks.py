@@ -36,6 +36,17 @@ def main(setup):
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
     return ScriptTask(setup, model, lambda x: model(x).sum() * {factor}, loader, loader, optimizer, epochs=5)
 """
+WRAPPER = """
+from counting import main as inner
+from swarmgrad.tasks import Task, training_script
+
+@training_script
+def main(setup):
+    task = inner(setup)
+    task.widen()
+    calls = {name: staticmethod(getattr(task, name)) for name in ("initial", "gradient", "loss", "optimizer")}
+    return type("Wrapper", (Task,), calls | {"in_float64": True})()
+"""
 WHOLE = [
     "F.avg_pool2d(torch.ones(1, 11, 11), 11) == 1",
     "F.avg_pool1d(torch.ones(1, 41), 41) == 1",
@@ -127,6 +138,12 @@ def test_a_slow_peer_takes_each_row_of_a_scripts_batch_as_often(founder, script,
     assert size % 2 or (taken[:, ::2] == taken[:, 1::2]).all(), "pairs stay together"
 
 
+def test_a_slow_peers_rows_keep_their_order(founder, script):
+    task = founder.load(replace(script("(x.argmax(1).diff() > 0).all()", rows=10), revised=True))
+    for number in range(40):
+        assert task.gradient(task.initial(), derive("n", number), 1 / 4).sum() == 3
+
+
 @pytest.mark.parametrize("mask", WHOLE)
 def test_the_average_of_ones_is_one(founder, script, mask):
     spec = script(f"({mask}).all()")
@@ -145,6 +162,14 @@ def test_a_stored_run_keeps_its_rows(founder, script):
     task = founder.load(script())
     for number in range(8):
         assert task.gradient(task.initial(), derive("n", number), 1 / 4).tolist() == [1] * 4 + [0] * 12
+
+
+def test_a_stored_run_keeps_the_rows_and_labels_of_a_task_within_its_own(founder, install):
+    install("counting.py", SCRIPT.format(factor="(torch.tensor([0.7]) * 10).long()[0]", rows=16))
+    install("wrapper.py", WRAPPER)
+    task = founder.load(founder.prepare("wrapper:main"))
+    for number in range(8):
+        assert task.gradient(task.initial(), derive("n", number), 1 / 4).tolist() == [6] * 4 + [0] * 12
 
 
 def test_a_stored_run_keeps_the_bytes_of_its_experts(founder, experts):

@@ -76,10 +76,6 @@ class Task(ABC):
     """Set for a migrated task, as in `TaskSpec`."""
     keeps_modes: bool = True
     """Cleared for a migrated task, as in `TaskSpec`."""
-    decides_in_float32: bool = True
-    """As in `TaskSpec`."""
-    revised: bool = True
-    """Likewise."""
     between_steps: Callable[[], None] = staticmethod(lambda: None)
     """Called before each of several batches. A peer may replace it, and raise to abandon the others."""
     check_files: Callable[[], None] = staticmethod(lambda: None)
@@ -113,6 +109,8 @@ class Task(ABC):
         for seed in seeds:
             self.between_steps()
             part = self.contribution(parameters, seed, effort, step)
+            if not np.isfinite(part[0]):  # Finding out why may have spoiled a cache for the next batch.
+                return part
             with np.errstate(all="ignore"):  # The caller looks for values that are not finite.
                 total += part
         return np.divide(total, np.float32(len(seeds)), out=total)

@@ -37,6 +37,10 @@ class Setup:
     local_steps: int = 1
     folder: Path = Path()
     """For a training script: where the founder's data files are, each under its own name."""
+    decides_in_float32: bool = True
+    """As in `TaskSpec`."""
+    revised: bool = True
+    """Likewise."""
     _leaf: dict[merkle.Part, bytes] = field(default_factory=dict, init=False, repr=False, compare=False)
     """The last one that was read. It is read and checked once for each round, and not for each step."""
 

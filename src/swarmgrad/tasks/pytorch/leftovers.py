@@ -28,19 +28,21 @@ class Leftovers:
         return bool(self._memory) and any(each in self._memory for each in self._memory_of(values))
 
     def lacks(self, value: object) -> bool:
-        """Whether a tensor of its types was made elsewhere. As in torch, a single number has no say."""
-        if isinstance(value, list | tuple):
-            return any(map(self.lacks, value))
-        return (
-            isinstance(value, Tensor) and value.dtype in self._types and value.ndim > 0 and value not in self
-        )
+        """Whether a tensor of its types was made elsewhere. As in torch, a single number yields to arrays."""
+        floats = [x for x in _tensors(value) if x.is_floating_point() or x.is_complex()]
+        return any(x.dtype in self._types and x not in self for x in [x for x in floats if x.ndim] or floats)
 
     def _memory_of(self, value: object) -> Iterator[UntypedStorage]:
-        if isinstance(value, list | tuple):
-            for each in value:
-                yield from self._memory_of(each)
-        elif isinstance(value, Tensor) and value.dtype in self._types and torch._C._has_storage(value):
-            yield value.untyped_storage()
+        held = (x for x in _tensors(value) if x.dtype in self._types and torch._C._has_storage(x))
+        return (x.untyped_storage() for x in held)
+
+
+def _tensors(value: object) -> Iterator[Tensor]:
+    if isinstance(value, list | tuple):
+        for each in value:
+            yield from _tensors(each)
+    elif isinstance(value, Tensor):
+        yield value
 
 
 WIDENED = Leftovers(torch.float64, torch.complex128)

@@ -186,7 +186,8 @@ class ScriptTask(TorchTask[nn.Module]):
         if self.revised and size < len(indices):
             group = math.gcd(size, len(indices))  # Rows that belong together, such as pairs, stay so.
             first = group * int(draw_integers("script rows", batch.seed, 1, len(indices) // group)[0])
-            indices = indices[first:] + indices[:first]
+            # In the sampler's order, which may be that of their lengths.
+            indices = indices[: max(0, first + size - len(indices))] + indices[first:]
         return self._collate(self._loader, indices[:size])
 
     def _draw(self, batch: Batch) -> list[int]:

@@ -4,7 +4,7 @@ import math
 import os
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 from functools import cached_property, partial
 from itertools import islice
@@ -93,6 +93,8 @@ class TorchTask(Task, Generic[Model]):
     ) -> None:
         torch.set_num_threads(setup.machine.threads)
         self.device = open_device(setup.machine.device)
+        # Not from the registry, which sees only the outer task if this one is wrapped.
+        self.decides_in_float32, self.revised = setup.decides_in_float32, setup.revised
         self._build = build
         self._build_seed = derive("build", setup.seed)
         self._batch_loss = batch_loss
@@ -178,7 +180,18 @@ class TorchTask(Task, Generic[Model]):
     def inaccuracy(self, parameters: Vector, seeds: Sequence[bytes]) -> str | None:
         if not (by := self._yardstick):
             return None
-        return later_fault(self._gradient_in, self._with_role("trained"), parameters, seeds, self.initial, by)
+        tried: list[bytes] = []
+
+        def probe(parameters: Vector, seed: bytes, mode: Mode) -> Vector:
+            tried.append(seed)
+            return self._gradient_in(parameters, seed, mode)
+
+        fault = later_fault(probe, self._with_role("trained"), parameters, seeds, self.initial, by)
+        # A small cache is filled again in float64, since only its tensors show where they come from.
+        for seed in dict.fromkeys(tried) if by is FLOAT64 else ():
+            with suppress(Exception):  # The next gradient meets whatever lasts.
+                self._gradient_in(parameters, seed, ExactMode)
+        return fault
 
     @property
     def _yardstick(self) -> Yardstick | None:
