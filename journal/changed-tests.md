@@ -646,5 +646,10 @@ The loads that ran between the two commits had the weaker verdict.
 |---|---|---|
 | `test_cases.py`: the author that is always acquitted, and whoever cannot be confirmed | The verdict is `UNSURE` in place of `INNOCENT`. The terms are the same | Less strict at first, since nothing showed that a liar gets that verdict, and [it could get the other](bugs/acquittal-undoes-a-liars-term.md). Accepted together with that bug's two tests |
 | `test_attacks_on_checks.py`: voters do not take a leader's word | The harm is any block that refutes the honest author, and no longer a term at the end | Accepted: as strict, and trusting voters still show the harm |
+
+## Storage
+
+| Test | Change | A second reader |
+|---|---|---|
 | `test_database_header.py`: the best step from a long log | Its second half, that any loss on new data replaces the best step, is gone | Accepted. That half asserted a bug, and `test_ruinous_data.py` recovers the step from the log in six cases, one of them on the new data |
 | `test_joining_late.py`: 31 days away | It dates the bookmark back too | Accepted. No assertion changed |
