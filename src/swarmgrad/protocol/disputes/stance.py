@@ -58,8 +58,9 @@ class Stance:
 
     @property
     def complaint(self) -> str:
-        """They may all lie, so this only explains a wait."""
-        if self._ahead and 2 * len(self._ahead & self._ctx.links) > len(self._ctx.links):
+        """They may all lie, so this only explains a wait. A caller's key is free, so only members' count."""
+        witnesses = {peer for peer in self._ctx.links if peer >= 0} | self._ctx.dialled
+        if 2 * len(self._ahead & witnesses) > len(witnesses):
             return "other peers say that the run has new rules: install the latest swarmgrad, and join again"
         return ""
 

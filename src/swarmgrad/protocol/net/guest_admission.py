@@ -26,22 +26,28 @@ class GuestAdmission:
         self._checked = self.withdrawals.version
         self._errands: set[PeerId] = set()
         """Callers whom a member has sent for the run file."""
-        self._dialled: set[PeerId] = set()
+        self._refusers: set[PeerId] = set()
+        """Who has ever refused me over its present link. A refusal overtakes blocks that were queued."""
+        self._patrons: set[bytes] = set()
+        """The keys of those that I have dialled, and that have served me and not refused me since."""
+        self._callees: dict[PeerId, bytes] = {}
         self._refusals: dict[PeerId, tuple[str, float]] = {}
         """Why each peer that I have dialled last refused me, and since when."""
-        self._told = ""
+        self._told = "", False
 
     def link_up(self, link: LinkUp) -> None:
         if link.peer < 0:
             self._keys[link.peer] = link.key
         if not link.incoming:
-            self._dialled.add(link.peer)
+            self._ctx.dialled.add(link.peer)
+            self._callees[link.peer] = link.key
         self._show([link.peer])
 
     def link_down(self, peer: PeerId) -> None:
-        for known in self._keys, self._shown, self._refusals:
+        for known in self._keys, self._shown, self._refusals, self._callees:
             known.pop(peer, None)
-        self._dialled.discard(peer)
+        self._ctx.dialled.discard(peer)
+        self._refusers.discard(peer)
         self._errands.discard(peer)
         self.withdrawals.link_down(peer)
         self._ctx.admitted.discard(peer)
@@ -102,25 +108,37 @@ class GuestAdmission:
                 self._check(guest)
 
     def on_refusal(self, peer: PeerId, refusal: Refusal) -> None:
-        if peer in self._dialled:
+        if peer in self._callees:
+            self._refusers.add(peer)
+            self._patrons.discard(self._callees[peer])
             self._refusals[peer] = refusal.reason, self._refusals.get(peer, ("", self._ctx.now))[1]
 
     def on_welcome(self, peer: PeerId) -> None:
         """It has sent me blocks."""
         self._refusals.pop(peer, None)
+        if peer in self._callees:
+            self._patrons.add(self._callees[peer])
+
+    def _is_last_word(self) -> bool:
+        """A pass that has worked is given up only if the organizer refuses it, or nobody is out of reach."""
+        view, reached = self._ctx.view, set(self._callees.values())
+        absent = view.dialable - view.state.membership.banned - self._ctx.links
+        return view.run.inviter in reached or not (self._patrons - reached or (view.state.height and absent))
 
     def review(self) -> None:
         """Call on each heartbeat. I cannot check a refusal, so I believe only one that nobody contradicts."""
         ctx = self._ctx
         self.on_commit()
-        if ctx.me != NOBODY or not self._refusals:
+        if ctx.me != NOBODY:
             return
-        self._show(sorted(self._refusals))
+        self._show(sorted(self._refusers))
+        if not self._refusals or not ctx.dialled <= self._refusals.keys():
+            return
         reason, since = max(self._refusals.values(), key=lambda refusal: refusal[1])
-        if (
-            self._dialled <= self._refusals.keys()
-            and ctx.now >= since + REFUSED_SECONDS
-            and reason != self._told
-        ):
-            self._told = reason
-            ctx.refused(reason)
+        final = self._is_last_word()
+        if ctx.now >= since + REFUSED_SECONDS and (reason, final) != self._told:
+            self._told = reason, final
+            if final:
+                ctx.refused(reason)
+            else:
+                ctx.note("refused", reason=f"{reason}, say those in reach; still trying the other members")
