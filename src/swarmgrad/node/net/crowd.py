@@ -59,10 +59,16 @@ class Crowd:
             if room < 0:
                 other.dismiss(Farewell.CROWDED)
 
-    def make_room_for_visitor(self, sockets: int) -> None:
+    def make_room_for_visitor(self, sockets: int, is_applicant: Callable[[bytes], bool]) -> None:
+        """The oldest goes, but applicants keep up to half of the places.
+
+        The other half gives a new visitor the time to show its pass.
+        """
         if len(self._links) >= (most := min(MAX_VISITORS, sockets)):
             visitors = [link for key, link in self._links.items() if self.is_visitor(key)]
-            for link in visitors[: max(0, len(visitors) + 1 - most)]:
+            kept = set([link for link in visitors if is_applicant(link.key)][: most // 2])
+            others = [link for link in visitors if link not in kept]
+            for link in others[: max(0, len(visitors) + 1 - most)]:
                 link.dismiss(Farewell.CROWDED)
 
     def shed_answers(self, largest_blob_bytes: int) -> None:
