@@ -150,6 +150,18 @@ def test_a_peer_that_stays_after_the_last_step_still_takes_its_breaks(collective
     peer.leave()
 
 
+def test_a_peer_that_waits_for_an_absent_member_after_the_last_step_stops_for_a_break(collective, cli):
+    collective.found(steps=60, min_peers=2)
+    peer = collective.join("organizer")
+    collective.join("absent", *collective.invite(), "--steps", "2").wait()
+    peer.until(lambda: peer.events("expecting"))
+    cli("pause", peer.home)
+    peer.wait()
+    assert "Serving the model no longer: you paused it" in peer.output
+    (wait,), (end,) = peer.events("expecting"), peer.events("left_behind")
+    assert end["time"] < wait["time"] + wait["seconds"] / 2
+
+
 def test_the_tasks_own_workers_are_not_other_programs(monkeypatch):
     frozen = breaks.psutil.cpu_times()
     monkeypatch.setattr(breaks.psutil, "cpu_times", lambda: frozen)

@@ -7,7 +7,6 @@ from itertools import combinations
 
 import pytest
 
-from swarmgrad.errors import UserError
 from swarmgrad.lab.internet import Line, inside, internet, is_available
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
@@ -110,6 +109,22 @@ def test_a_port_comes_back_after_its_router_has_restarted(collective, taken):
             volunteer.takes_part().until(lambda: is_listed_at(USUAL_PORT))
         with upnp_router(house, taken=taken) as router:
             volunteer.until(lambda: any(map(is_listed_at, list(router.mappings))))
+            for_invitations = Home(volunteer.home).settings().address
+            assert [for_invitations] == [f"{house.address}:{port}" for port in router.mappings]
+            volunteer.leave()
+            assert not router.mappings
+        collective.close()
+
+
+def test_a_port_is_opened_by_a_router_that_comes_up_after_the_peer(collective):
+    with internet([Line(), Line("drop")]) as houses:
+        organizer, volunteer = start(collective, houses)
+        volunteer.leave()
+        prefix = [*(house := houses[1]).prefix, sys.executable, "-c", EAGER]
+        volunteer = collective.join(house.address, "--temporary", "--open-port", prefix=prefix).takes_part()
+        with upnp_router(house) as router:
+            address = f"{house.address}:{USUAL_PORT}"
+            volunteer.until(lambda: latest(organizer)[0].state.membership.members[1].address == address)
             volunteer.leave()
             assert not router.mappings
         collective.close()
@@ -147,6 +162,6 @@ def test_a_router_that_cannot_help_is_left_as_it_was(quirk):
     with ExitStack() as stack:
         (house,) = stack.enter_context(internet([Line("drop")]))
         router = stack.enter_context(upnp_router(house, **quirk))
-        with inside(house.machine), pytest.raises(UserError):
-            Forwarding()
-        assert not router.mappings
+        with inside(house.machine), closing(Forwarding()) as forwarding:
+            assert forwarding.failure and not forwarding.address
+            assert not router.mappings

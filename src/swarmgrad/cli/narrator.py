@@ -52,6 +52,7 @@ _SENTENCES = {
     "closed": "Nobody can reach this peer at {address}: forward that port on your router. "
     "Meanwhile it takes part from behind NAT.",
     "reached": "Others can reach this peer at {address}.",
+    "retiring": "Serving the model no longer: {reason}.",
     "leaving": "Leaving. Press Ctrl-C to stop at once.",
 }
 _SOURCE_GOES = (

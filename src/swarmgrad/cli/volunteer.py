@@ -185,14 +185,17 @@ def _open_port(home: Home) -> Iterator[Callable[[], str] | None]:
 
             # A second start in this folder must leave the first one's port alone.
             with home.locked():
-                address = listen = ""
-                try:
-                    last_port = split_address(settings.address)[1] if settings.address else None
-                    forwarding = opened.enter_context(closing(Forwarding(last_port)))
-                    address, listen = forwarding.address, f"0.0.0.0:{forwarding.port}"
+                last = settings.address or settings.listen
+                last_port = split_address(last)[1] if last else None
+                forwarding = opened.enter_context(closing(Forwarding(last_port)))
+                address, listen = forwarding.address, f"0.0.0.0:{forwarding.port}"
+                if address:
                     _tell(f"The router forwards {address} to this machine until the peer stops.")
-                except UserError as error:
-                    _tell(f"No port was opened: {error}. This peer takes part from behind NAT.")
+                else:
+                    _tell(
+                        f"No port was opened: {forwarding.failure}. "
+                        "This peer takes part from behind NAT, and asks again every minute."
+                    )
                 _once_there_is_room(
                     lambda: home.save_settings(replace(settings, address=address, listen=listen))
                 )

@@ -3,8 +3,11 @@
 import asyncio
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
-from swarmgrad.errors import UserError
+from msgspec.structs import replace
+
+from swarmgrad.errors import DiskError, UserError
 from swarmgrad.node.amending.consent import reason_to_sit_out
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.events import Event, numbers, recent_events
@@ -92,12 +95,18 @@ class Steward:
                 if course is Course.STAYING:
                     self._report_data()
                 if self._address and (address := self._address()) != self._ctx.options.address:
-                    self.shell.feed(fx.Readdressed(address))
-                if course is Course.STAYING or (course is Course.SERVING and self._ctx.options.stay):
+                    self._move_to(address)
+                if course in (Course.STAYING, Course.SERVING):
                     self._consider_a_break()
                 await asyncio.sleep(POLL_SECONDS)
         except Exception as error:
             self.shell.crash(error)
+
+    def _move_to(self, address: str) -> None:
+        """Invitations take the address from the settings."""
+        self.shell.feed(fx.Readdressed(address))
+        with suppress(DiskError):
+            self._home.save_settings(replace(self._home.settings(), address=address))
 
     async def _look_for_the_others(self) -> None:
         """While a migrated run has no block. Only a new start can move the folder to another."""
@@ -122,6 +131,8 @@ class Steward:
                 self._breaks.reason(self.shell.transport.sent_bytes) or self._reason_in_amendments()
             )
             if self._break_reason:
+                if not self.left_for_a_break:
+                    self.shell.note("retiring", reason=self._break_reason)
                 self.shell.feed(fx.Leave(reason=self._break_reason))
 
     def _pass_on_invitations(self) -> None:

@@ -26,27 +26,24 @@ _ONLY_PERMANENT = "OnlyPermanentLeasesSupported"
 
 
 class Forwarding:
-    """An open port, until `close`. Raises `UserError` with the reason if there can be none.
+    """Keeps asking for an open port, until `close`.
 
     The library reports every failure as a bare `Exception`.
     """
 
     def __init__(self, last_port: int | None = None) -> None:
         self._lease_s, self._closed, self._lock = LEASE_S, threading.Event(), threading.Lock()
-        self._router = _find_router()
-        outside = _outside_of(self._router)
-        self.port = next(
-            (
-                port
-                for port in _ports(last_port or USUAL_PORT)
-                if _is_free(port) and self._request(port, port)
-            ),
-            0,
-        )
-        """On this machine. The router's is the same, unless another machine takes that after a restart."""
+        self._router: Any = None
+        self.port = self._outer_port = next(filter(_is_free, _ports(last_port or USUAL_PORT)), 0)
+        """On this machine. The router's is the same, unless another machine has that."""
         if not self.port:
-            raise UserError("the router refuses to forward a port")
-        self._outer_port, self.address = self.port, f"{outside}:{self.port}"
+            raise UserError("--open-port finds no port on this machine that it may listen at")
+        self.address = self.failure = ""
+        """There is no address until the router has agreed. `failure` is why it did not at the start."""
+        try:
+            self._renew()
+        except UserError as error:
+            self.failure = str(error)
         threading.Thread(target=self._keep_open, daemon=True).start()
 
     def _request(self, outer: int, inner: int) -> bool:
@@ -68,10 +65,13 @@ class Forwarding:
                     self._renew()
 
     def _renew(self) -> None:
-        if not self._request(self._outer_port, self.port) and not self._is_forwarded():
+        if not (self.address and (self._request(self._outer_port, self.port) or self._is_forwarded())):
             self._router = _find_router()
-            granted = (port for port in _ports(self._outer_port) if self._request(port, self.port))
-            self._outer_port = next(granted, self._outer_port)
+            _outside_of(self._router)  # A router behind NAT is left as it is.
+            granted = next((port for port in _ports(self._outer_port) if self._request(port, self.port)), 0)
+            if not granted:
+                raise UserError("the router refuses to forward a port")
+            self._outer_port = granted
         self.address = f"{_outside_of(self._router)}:{self._outer_port}"
 
     def _is_forwarded(self) -> bool:
@@ -84,7 +84,8 @@ class Forwarding:
     def close(self) -> None:
         self._closed.set()
         with self._lock, suppress(Exception):
-            self._router.deleteportmapping(self._outer_port, "TCP")
+            if self.address:  # Otherwise the port may be another machine's.
+                self._router.deleteportmapping(self._outer_port, "TCP")
 
 
 def _find_router() -> Any:
