@@ -21,6 +21,8 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Where few train, attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
 - [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
+- [A flipped bit in a record's length can deafen a link for minutes](flipped-length-deafens-a-link.md)
+- [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
 - [Where few train, members that come and go restart a slow exchange](leavers-restart-a-slow-exchange.md)
 - [Hurried beats leave no room for a step](hurried-beats-starve-steps.md)

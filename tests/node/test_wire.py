@@ -130,6 +130,29 @@ def test_a_changed_byte_stops_the_stream_and_delivers_nothing_wrong(bad_turn, of
     assert len(delivered) < (len(MESSAGES) if bad_turn == 4 else 1)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a length is checked only with its whole record"
+)
+def test_a_link_closes_soon_after_a_flipped_bit_has_lengthened_a_record():
+    alice, bob = End(ALICE, BOB.key), End(BOB)
+
+    def carry(speaker, hearer):
+        hearer.hear(memoryview(bytes(speaker.sent)), 1448)
+        speaker.sent.clear()
+
+    for pair in [(alice, bob), (bob, alice)] * 2:
+        carry(*pair)
+    for end in alice, bob:
+        end.link.set_wanted(True)
+    alice.sent[1] ^= 4
+    for _ in range(60):
+        carry(alice, bob)
+        carry(bob, alice)
+        alice.link.tick()
+        bob.link.tick()
+    assert bob.link.reason
+
+
 @given(st.binary(min_size=54, max_size=300), st.sampled_from([b"", b"SWGR\x00\x01"]))
 def test_garbage_gets_no_answer(garbage, start):
     bob = End(BOB)

@@ -77,6 +77,21 @@ def test_no_batch_is_used_twice_in_an_epoch_and_little_more_is_fetched(streaming
     assert not events(swarm, "awaiting_data")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each checker fetches the batch again")
+def test_twenty_peers_fetch_under_twice_what_they_train_on(streaming):
+    swarm = streaming([Profile() for _ in range(20)], 4000, 60)
+
+    def totals(step):
+        if not reaches(swarm, step):
+            pytest.fail("the swarm does not train")
+        fetched = sum(host.shelf.fetched_bytes for host in swarm.hosts)
+        return np.array([fetched, BATCH_BYTES * len(used_batches(swarm))])
+
+    stocked = totals(10)
+    fetched, used = totals(30) - stocked
+    assert fetched < 2 * used
+
+
 def test_a_batch_is_lacking_only_until_it_has_come(streaming):
     swarm = streaming([Profile() for _ in range(4)], 4000, 100)
     assert reaches(swarm, 5)
