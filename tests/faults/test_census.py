@@ -106,3 +106,57 @@ def test_a_sleeper_returns_by_a_snapshot_while_the_roll_is_too_large_for_the_lay
     prune_past(swarm, sleeper)
     swarm.start(sleeper)
     assert swarm.run_until(lambda: 1 in swarm.checker.view.grid.voters, 30)
+
+
+def upgraded(monkeypatch, *, leavers, sleepers=0):
+    """So many of seven members have left for good at revision 1, and then as many others were invited."""
+
+    def old(*arguments, **options):
+        return Profile(*arguments, revision=1, **options)
+
+    monkeypatch.setattr(watched, "Profile", old)
+    swarm = WatchedSwarm(7, rules={"checkpoint_steps": 4})
+    for host in swarm.hosts[7 - leavers :]:
+        swarm.advance(2)
+        swarm.leave([host], 30, for_good=True)
+    swarm.advance(5)
+    swarm.feed(swarm.hosts[0], fx.Issued(leavers))
+    swarm.leave(swarm.hosts[7 - leavers - sleepers : 7 - leavers], 30)
+    for host in swarm.hosts:
+        host.profile.revision = 2
+    swarm.advance(5)
+    swarm.restart([host for host in swarm.hosts if host.peer])
+    assert swarm.run_until(lambda: swarm.checker.view.state.follows(2), 120)
+    swarm.advance(10)
+    return swarm
+
+
+def test_a_sleeper_returns_by_a_snapshot_while_too_few_are_awake_for_an_upgrades_floor(
+    monkeypatch, short_memories
+):
+    swarm = upgraded(monkeypatch, leavers=1, sleepers=4)
+    swarm.start(sleeper := swarm.hosts[2])
+    swarm.advance(10, [sleeper])
+    swarm.leave([sleeper], 30)
+    prune_past(swarm, sleeper)
+    swarm.start(sleeper)
+    swarm.advance(5, [sleeper], 30)
+
+
+def test_the_seats_pass_on_until_enough_are_awake_for_an_upgrades_floor(monkeypatch):
+    swarm = upgraded(monkeypatch, leavers=1, sleepers=4)
+    swarm.start(heir := swarm.hosts[2])
+    assert swarm.run_until(lambda: 2 in swarm.checker.view.grid.voters, 30)
+    swarm.leave([swarm.hosts[1]], 30)
+    swarm.advance(5, [heir])
+    for host in swarm.hosts[3:6]:
+        swarm.start(host)
+    assert swarm.run_until(lambda: swarm.checker.view.hostile == 1, 30)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/upgrade-seats-the-departed.md")
+def test_five_members_outlast_a_crash_after_an_upgrade_as_they_did_before(monkeypatch):
+    swarm = upgraded(monkeypatch, leavers=2)
+    swarm.crash(swarm.hosts[4])
+    goal = swarm.step + 5
+    assert swarm.run_until(lambda: swarm.step >= goal, 300)

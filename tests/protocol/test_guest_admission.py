@@ -85,3 +85,14 @@ def test_an_open_run_serves_those_that_wait_for_room_on_probation():
     hosts.append(swarm.join(Profile(), invited=False))
     swarm.advance(5, hosts)
     assert not refusals
+
+
+def test_a_guest_is_served_until_its_invitation_expires():
+    swarm, guest = WatchedSwarm(3, gradient=2, rules={"expiry_days": 0.001}), FakeIdentity(b"guest")
+    swarm.feed(swarm.hosts[0], fx.Issued(1))
+    swarm.advance(3)
+    domain, ticket = swarm.checker.view.domain, FakeIdentity(b"ticket")
+    shown = domain.apply(guest, "", (ticket, swarm.hosts[0].identity.sign(domain.grant(ticket.key, 1))), 1)
+    assert wire.Give in answers(swarm, guest.key, [shown])
+    swarm.wait(150)
+    assert answers(swarm, guest.key, [shown]) == {wire.Refusal}

@@ -4,6 +4,7 @@ import os
 import random
 import subprocess
 import sys
+from contextlib import nullcontext
 from pathlib import Path
 
 import msgspec
@@ -28,7 +29,7 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Certificate, Phase, decode_block, encode
 from swarmgrad.protocol.types.canonical import canonical
-from swarmgrad.protocol.types.run import Origin
+from swarmgrad.protocol.types.run import Origin, Passes
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.protocol.types.statements import Proposal, Vote
 
@@ -223,3 +224,29 @@ def test_a_peer_whose_state_changes_in_its_memory_stops_and_a_restart_mends_it()
         swarm.advance(10)
     swarm.restart([host])
     swarm.advance(3, swarm.hosts)
+
+
+@pytest.mark.parametrize(
+    ("signers", "sound"),
+    [((0, 1, 2, 3, 5), True), ((0, 1, 2, 3, 7), True), ((0, 1, 5, 7), False), ((0, 1, 2, 3, 4, 6), False)],
+)
+def test_the_checker_allows_for_the_seats_that_an_inherited_census_keeps(swarm, signers, sound):
+    """Of eight founders one is asleep and two have left, one of them since the census."""
+    census = {"size": 7, "members": bitmap.pack([*range(6), 7])}
+    passes = (Passes(bytes(32), (), 0, 1, 1),)
+    origin = Origin(bytes(32), 0, (), (5,), (6, 7), passes=passes, state={"census": census})
+    run = replace(swarm.run, founders=swarm.run.founders[:8], origin=origin)
+    view = ledger.genesis(run, digest(run.encode()), FakeVerifier())
+    assert view.grid.voters == {*range(6), 7}
+    first = decode_block(swarm.commits[0].block)
+    block = encode(replace(first, parent=view.state.tip, seal=seal_of(view.state)))
+
+    def signed(phase):
+        vote = view.domain.vote(1, 0, phase, digest(block))
+        shares = [swarm.hosts[peer].identity.bls_sign(vote) for peer in signers]
+        return Certificate(0, bitmap.pack(signers), FakeVerifier().bls_combine(shares))
+
+    proofs = {"audit": signed(Phase.AUDITED), "certificate": signed(Phase.PRECOMMIT)}
+    record = encode(replace(swarm.commits[0], block=block, **proofs))
+    with nullcontext() if sound else pytest.raises(Invalid, match="lacks a quorum"):
+        assert len(list(links(run.encode(), [record], FakeVerifier()))) == 2

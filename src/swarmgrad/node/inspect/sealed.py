@@ -28,11 +28,20 @@ class _Member(_Row, frozen=True):
     bls_proof: bytes
 
 
+class _Census(Struct, frozen=True):
+    members: bytes = b""
+
+
+class _Inherited(Struct, frozen=True):
+    census: _Census = _Census()
+
+
 class _Origin(Struct, frozen=True):
     step: int = 0
     banned: tuple[int, ...] = ()
     absent: tuple[int, ...] = ()
     former: tuple[int, ...] = ()
+    state: _Inherited = _Inherited()
 
 
 class _Rules(Struct, frozen=True):
@@ -97,6 +106,13 @@ class Link(NamedTuple):
     voters: frozenset[int]
     banned: frozenset[int]
     state: bytes
+    reserves: tuple[int, ...] = ()
+    """Absent founders who fill, in this order, any further seats that an inherited census keeps."""
+
+    def seats(self, signers: frozenset[int]) -> frozenset[int]:
+        """The fewest voters that the next block can have had, if these have signed it."""
+        taken = max((place for place, peer in enumerate(self.reserves, 1) if peer in signers), default=0)
+        return self.voters.union(self.reserves[:taken])
 
     def names(self, snapshot: bytes) -> bool:
         """Whether these bytes are the state after the block."""
@@ -157,7 +173,7 @@ def _follow(
         proofs = [(PRECOMMIT, commit.certificate), *[(AUDITED, commit.audit)] * (block.step != link.step)]
         for phase, proof in proofs:
             signers = _marked(proof.signers if proof else b"")
-            enough = signers <= link.voters and 3 * len(signers) > 2 * len(link.voters)
+            enough = signers <= (seats := link.seats(signers)) and 3 * len(signers) > 2 * len(seats)
             if proof is None or not enough:
                 raise Invalid(f"block {height} lacks a quorum of its voters")
             vote = derive("vote", run_id, height, proof.round, phase, tip)
@@ -177,7 +193,10 @@ def _first_link(run: _Run, run_id: bytes) -> Link:
     present, hostile = roll.difference(origin.absent), len(roll) * run.rules.hostile_percent // 100
     lacking = max(0, 3 * (hostile + (hostile + 5) // 6) + 1 - len(present))
     voters = present.union([peer for peer in origin.absent if peer in roll][:lacking])
-    return Link(0, run_id, origin.step, voters, frozenset(origin.banned), b"")
+    counted = _marked(origin.state.census.members) & frozenset(range(len(run.founders)))
+    counted = counted.difference(origin.banned)
+    reserves = tuple(peer for peer in (*origin.absent, *sorted(origin.former)) if peer in counted)
+    return Link(0, run_id, origin.step, voters, frozenset(origin.banned), b"", reserves)
 
 
 def _voting_key(member: _Member, verifier: Verifier) -> bytes:

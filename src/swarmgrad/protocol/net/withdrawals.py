@@ -31,7 +31,7 @@ class Withdrawals:
     def version(self) -> object:
         """Changes whenever a guest may have lost its right."""
         roll = self._ctx.view.state.membership
-        spent = len(roll.invitations), len(roll.withdrawn), roll.void_below
+        spent = len(roll.invitations), len(roll.withdrawn), roll.void_below, roll.expired_invitations
         return spent, self._ctx.membership.issued, len(self._notices)
 
     def applied(self) -> State:

@@ -507,7 +507,8 @@ def _seating(rules: Rules, state: State) -> _Seating:
     """
     hostile, seated = roll.hostile(rules, state), set(state.membership.layout.seats)
     voters = _fill_floor(state, hostile, set())
-    if state.membership.uncounted and not _has_quorum(state, voters, state.membership.away):
+    raised = state.follows(2) and seated and hostile > state.membership.layout.hostile  # By an upgrade too.
+    if (state.membership.uncounted or raised) and not _has_quorum(state, voters, state.membership.away):
         former, bound = (
             state.membership.away - state.membership.away_since.keys(),
             min(hostile, state.membership.layout.hostile),

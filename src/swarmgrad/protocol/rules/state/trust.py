@@ -47,7 +47,7 @@ def _roll_of(rules: Rules, state: State) -> Roll:
     members, layout, banned = state.membership.members, state.membership.layout, state.membership.banned
     voters = set(layout.seats) - banned
     known, hostile = roll.members(state), max(roll.hostile(rules, state), layout.hostile)
-    if hostile > layout.hostile and state.membership.uncounted:
+    if hostile > layout.hostile:
         # Until the new floor is awake, only those whom the layout has counted can sign, and they may be few.
         known, hostile = known - state.membership.uncounted, layout.hostile
     signers, faulty = bitmap.pack(known | voters), tolerated(hostile)
