@@ -132,7 +132,7 @@ MUTANTS = {
         {"no-honest-ban", "ban-evidence", "verify"},
     ),
     "gaps_left_open": Mutant(
-        [*FORCED_JUMP, Edit(REPLICA, "self._backfill.begin(step)", "pass")],
+        [*FORCED_JUMP, Edit(REPLICA, "self.backfill.begin(step)", "pass")],
         trials.absent_archive,
         {"archive"},
     ),

@@ -24,7 +24,7 @@ from swarmgrad.protocol.types.blocks import (
     Verdict,
     encode,
 )
-from swarmgrad.protocol.types.messages import Routed, Submit, Want
+from swarmgrad.protocol.types.messages import Routed, Submit
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     Accusation,
@@ -84,7 +84,6 @@ class CryWolf(_Petitioner):
     def start(self) -> None:
         super().start()
         self._hoard: deque[tuple[int, Signed]] = deque(maxlen=self.age + 1)
-        self._wanted: dict[bytes, Signed] = {}
 
     def on_height(self) -> None:
         """An accusation that no leader takes up leaves no proof."""
@@ -92,22 +91,13 @@ class CryWolf(_Petitioner):
             case.gross and case.accuser == self.ctx.me for case in self.ctx.view.state.trials.cases.values()
         )
 
-    def hears(self, received: Received) -> bool:
-        if received.blob and (signed := self._wanted.pop(received.blob.digest, None)):
-            self._choose(signed, received.blob)
-        return super().hears(received)
-
     def witnessed(self, signed: Signed, statement: AnyStatement, blob: Blob | None) -> None:
         if self.exhibits and isinstance(statement, Input):
             self._choose(signed, blob)
         elif isinstance(statement, Tile):
             honest = [given for given in statement.inputs if given.signer not in self.allies]
-            if honest and not self.exhibits:
+            if honest and not (self.exhibits and self.ctx.view.grid.tiles_owned(self.ctx.me)):
                 self._choose(self.ctx.random.choice(honest), None)
-            elif honest and not self.ctx.view.grid.tiles_owned(self.ctx.me):
-                digest = read_as(honest[0], Input).digest
-                self._wanted = {digest: honest[0]}
-                self.send([signed.signer], Want(digest))
 
     def _choose(self, signed: Signed, blob: Blob | None) -> None:
         height = self.ctx.view.height
