@@ -300,3 +300,12 @@ def test_the_last_step_before_a_hole_can_be_exported_although_its_hash_is_in_the
         store.prune(120, range(publisher.height))
     with closing(Reader(home)) as reader:
         assert reader.model_at(60).state_hash() == publisher.state_hash
+
+
+def test_a_reader_follows_a_ledger_whose_start_has_moved_since_it_was_opened(tmp_path, monkeypatch):
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 8)
+    swarm = OnDisk(home := Home(tmp_path), [Profile() for _ in range(7)])
+    with closing(swarm.hosts[0].store) as store, closing(Reader(home)) as reader:
+        assert swarm.run_until(lambda: store.first() > 1, 120)
+        store.put(SNAPSHOT, b"")  # A peer that has just taken a snapshot has cached no later state.
+        assert reader.view().state.height == store.height()

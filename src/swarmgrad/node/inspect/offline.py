@@ -99,7 +99,14 @@ class Reader:
         return ledger.genesis(self.run, self.run_id, Verifier())
 
     def view(self) -> View:
-        return self.follow(latest_view(self.store, self.genesis()))
+        try:
+            return self.follow(latest_view(self.store, self.genesis()))
+        except Invalid:
+            if self.store.gaps or self.store.first() <= 1:
+                raise
+        # Its peer may have gone on from a snapshot since the packs were listed.
+        with closing(Store(self.home.path, readonly=True)) as store:
+            return self.follow(latest_view(store, self.genesis()))
 
     def saved_step(self) -> int:
         """That of the last block that can be read."""
