@@ -91,3 +91,19 @@ def test_an_amendment_that_a_member_never_accepted_is_shown_with_the_successor(c
     member = collective.join("a", line)
     member.until(lambda: member.events("started"))
     assert re.search(r"optimizer.learning_rate: \S+ becomes 0.0007", member.output)
+
+
+def test_a_watcher_goes_on_with_its_run_if_it_cannot_follow_the_organizers_successor(collective):
+    collective.found(min_peers=2)
+    organizer = collective.join("organizer")
+    member = collective.join("a", *collective.invite(), "--address", collective.address())
+    member.advances()
+    line = collective.succeed("invite", "--watch", "--home", organizer.home).strip()
+    (watcher := collective.start("watch", "w", line)).advances()
+    organizer.leave()
+    continued(collective, "steps = 200_000")
+    (organizer := collective.join("organizer")).until(lambda: organizer.events("paused"))
+    watcher.until(lambda: watcher.step > Home(organizer.home).run().start)
+    watcher.leave()
+    (watcher := collective.start("watch", "w")).advances()
+    assert "does not follow" in watcher.output and not Home(watcher.home).run().origin

@@ -48,14 +48,16 @@ _PLACES = {"machine": "this machine", "private": "a private network", "internet"
 def enrol(arguments: Namespace) -> None:
     home: Home = arguments.home
     invite = read_invite(" ".join(arguments.invite)) if arguments.invite else None
+    successor = None
     if home.run_file.exists() and home.settings_file.exists():
         resuming = not invite or invite.run_id == home.run_blob().digest or continues(home, invite.run_id)
         if resuming:
             migrate_if_safe(home)
-            invite = _successor_to_watch(home, invite) or invite
+            successor = _successor_to_watch(home, invite)
     with exclusive(home) if home.run_file.exists() else vacant(home):
         try:
-            _prepare(home, arguments, invite)
+            if not (successor and _moves_on(home, arguments, successor)):
+                _prepare(home, arguments, invite)
         except Superseded as news:
             say("That run has a successor, to which its organizer has sent this peer.")
             _prepare(
@@ -75,6 +77,16 @@ def _successor_to_watch(home: Home, invite: Invite | None) -> Invite | None:
     with addresses.runner(network := addresses.run_network(settings, run)) as runner:
         told = runner.run(ask_for_directions(home.run_blob().digest, organizer)).get(run.inviter)
     return replace(told.invite, secret=invite and invite.secret, network=network) if told else None
+
+
+def _moves_on(home: Home, arguments: Namespace, successor: Invite) -> bool:
+    """The members may have trained on without their organizer, so the watcher's own run stays open to it."""
+    try:
+        _prepare(home, arguments, successor)
+    except UserError as error:
+        say(f"The organizer has founded a successor, which this watcher does not follow: {error}.")
+        return False
+    return True
 
 
 def _has_too_small_a_share(home: Home, run: Run, settings: Settings) -> bool:
