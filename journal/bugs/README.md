@@ -7,6 +7,8 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 
 - [Catching up from an archive can fill a small disk limit](catching-up-outgrows-the-disk.md)
 - [A successor stopped counting the invited, and a migration still does at first](successor-uncounts-the-invited.md)
+- [A follower of a migration from format 3 is not shown its clipping radius](format-3-migration-hides-settings.md)
+- [At revision 1, an amendment from a pause can pause the run again](amendment-outlasts-a-lifted-pause.md)
 - [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)
 - [Floods delayed restarts and trials, and a neighbour can still take much of a processor](floods-delay-restarts.md)
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from swarmgrad.node.home import Home
+from swarmgrad.node.succession.continuation import follow
 
 CENTRED = """
 import numpy as np, torch
@@ -57,3 +58,17 @@ def test_it_keeps_a_buffer_that_was_made_from_data_which_an_amendment_has_replac
     task = Home(organizer.home).run().task
     assert task.tensors == first.tensors and task.data_shards != first.data_shards
     collective.join("organizer").advances()
+
+
+def test_its_founder_and_its_followers_are_told_of_the_pending_amendment_that_it_drops(collective):
+    collective.found(min_peers=2)
+    organizer, member = collective.join("organizer"), collective.join("a", *collective.invite(1))
+    member.advances()
+    collective.succeed("amend", "--end", "--at-step", 50_000, "--home", organizer.home)
+    member.until(lambda: member.events("proposed"))
+    member.leave()
+    organizer.leave()
+    told = collective.succeed("init", collective.folder / "run.toml", "--from", organizer.home)
+    follow(Home(member.home), Home(organizer.home).run_file.read_bytes(), (shown := []).extend)
+    line = "it drops amendment 1, which was pending: the run ends"
+    assert line in told and line in shown

@@ -248,8 +248,12 @@ def test_long_steps_take_an_amendment_in_their_beats():
     assert [edition.after for edition in record(swarm).editions] == [3]
 
 
-def test_what_was_proposed_in_a_pause_lapses_when_the_members_end_that():
-    swarm = WatchedSwarm(4)
+OUTLASTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="revision 1 keeps the motion")
+
+
+@pytest.mark.parametrize("revision", [pytest.param(1, marks=OUTLASTS), revisions.KNOWN])
+def test_what_was_proposed_in_a_pause_lapses_when_the_members_end_that(revision):
+    swarm = WatchedSwarm(4, revision=revision)
     paused(swarm)
     for host in swarm.hosts:
         host.profile.consents = False
@@ -285,6 +289,22 @@ def test_a_peer_that_catches_up_logs_each_amendment_at_its_own_step():
     swarm.advance(2, swarm.hosts)
     logs = [swarm.noted("amended", host) for host in (absent, swarm.hosts[0])]
     assert logs[0] == logs[1] and len(logs[0]) == 3
+
+
+@pytest.mark.parametrize("event", ["amended", "lapsed"])
+def test_a_peer_logs_no_step_that_a_snapshot_does_not_tell(monkeypatch, event):
+    monkeypatch.setattr(upkeep, "HISTORY_STEPS", 8)
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 8)
+    swarm = WatchedSwarm(7, rules={"checkpoint_steps": 8})
+    swarm.propose(then="pause", at=20)
+    swarm.advance(2, swarm.hosts)
+    swarm.crash(absent := swarm.hosts[3])
+    assert event == "lapsed" or swarm.run_until(lambda: record(swarm).paused_at, 300)
+    swarm.propose()
+    swarm.advance(80)
+    swarm.start(absent)
+    assert swarm.run_until(lambda: swarm.noted("snapshot", absent), 300)
+    assert swarm.noted(event, absent) == [{"number": 2, "step": None}]
 
 
 @pytest.fixture

@@ -29,7 +29,13 @@ from swarmgrad.node.migration.format3 import records as format3_records
 from swarmgrad.node.migration.format3 import successor as format3_successor
 from swarmgrad.node.migration.format3.folder import Folder
 from swarmgrad.node.migration.format4 import folder as format4_folder
-from swarmgrad.node.migration.procedure import check_old_ledgers, migrate, migrate_together, needs_migration
+from swarmgrad.node.migration.procedure import (
+    check_old_ledgers,
+    migrate,
+    migrate_together,
+    needs_migration,
+    open_old,
+)
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import data_limit, data_needed, least_disk
 from swarmgrad.node.setup.invitations import read_invite
@@ -37,6 +43,7 @@ from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession import swap
 from swarmgrad.node.succession.checks import continues
 from swarmgrad.node.succession.swap import earlier
+from swarmgrad.numeric.specs import Span
 from swarmgrad.protocol.types.run import MAX_SHARD_BYTES
 
 LAST_STEP = {"synthetic": 21, "text": 5, "hf": 3, "custom": 4}
@@ -181,11 +188,38 @@ def test_a_follower_is_shown_what_a_migration_should_not_have_changed(released):
     assert told(run) == "it starts from step 21"
     assert "another organizer" in told(replace(run, inviter=bytes(32)))
     assert "becomes 'other:task'" in told(replace(run, task=replace(run.task, name="other:task")))
+    for shown, change in {
+        "becomes 77.25": {"optimizer": replace(run.optimizer, learning_rate=77.25)},
+        "optimizer.flags": {"optimizer": replace(run.optimizer, flags=((0, 1),))},
+        "spans": {"optimizer": replace(run.optimizer, spans=(Span(1, decays=False), Span(1 << 20)))},
+        "rules.hostile_percent": {"rules": replace(run.rules, hostile_percent=0)},
+        "precision.tile_bits": {"precision": replace(run.precision, tile_bits=7)},
+        "task.noise": {"task": replace(run.task, options=run.task.options | {"noise": 9.0})},
+    }.items():
+        assert shown in told(replace(run, **change))
     assert "1 members whom" in told(replace(run, founders=(*run.founders, run.founders[0])))
     assert "does not wait for peer 2" in told(
         replace(run, origin=replace(run.origin, state={"probation": {2: 3}}))
     )
     assert contents(home.path) == before
+
+
+@pytest.mark.parametrize(("release", "name"), [*((3, name) for name in LAST_STEP), ("3_rounds", "custom")])
+def test_an_honest_migration_of_format_3_changes_no_setting(released, name):
+    migrate(founder := peer(released, 0, name))
+    with open_old(home := peer(released, 1, name), home) as old:
+        assert not list(old.changes(founder.run()))
+        for shard in home.shards.glob("*"):
+            shard.unlink()
+        assert not list(old.changes(founder.run()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a follower does not measure the radius again")
+def test_a_follower_of_format_3_is_shown_a_radius_that_clips_nothing(released):
+    migrate(founder := peer(released, 0))
+    loose = replace(founder.run().calibration, radius=1e12, radius_floor=1e12, radius_cap=1e12)
+    with open_old(home := peer(released, 1), home) as old:
+        assert list(old.changes(replace(founder.run(), calibration=loose)))
 
 
 @every_format

@@ -135,6 +135,24 @@ def test_a_radius_that_would_freeze_the_model_is_shown(runs, name):
     assert "radius falls" in line
 
 
+@pytest.mark.parametrize(
+    ("path", "was", "becomes"),
+    [
+        ("task.variables", (), None),
+        ("task.variables", (b"a",), (b"a", b"b")),
+        ("task.needed_files", ("a.toml",), ()),
+        ("calibration.references", (b"a",), ()),
+        ("calibration.small_references", (b"a",), ()),
+        ("calibration.examples", (8, b"a"), (0, b"")),
+    ],
+)
+def test_a_weaker_test_of_machines_is_shown(runs, path, was, becomes):
+    old, state = edited(runs[0], path, was), ledger.first_state(runs[0], b"")
+    assert not list(changed_records(old, edited(runs[1], path, was), state))
+    (line,) = changed_records(old, edited(runs[1], path, becomes), state)
+    assert path in line
+
+
 def test_no_setting_covers_another():
     old = Simulation([Profile()]).run
     new = edited(edited(old, "task.local_optimizer", old.optimizer), "optimizer.learning_rate", 77.25)

@@ -13,12 +13,13 @@ from swarmgrad.cli.signals import exit_on_sigterm
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.amending.answers import offering, read_answers, save_answers
 from swarmgrad.node.amending.drafting import drafts, read_change
-from swarmgrad.node.amending.notices import changes_by, notices
+from swarmgrad.node.amending.notices import notices
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.overview.watcher import find_process
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.storage.files import lock_directory
+from swarmgrad.node.succession.changes import changes_by
 from swarmgrad.node.succession.swap import share_shards
 from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.state.view import View

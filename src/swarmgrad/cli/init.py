@@ -24,7 +24,7 @@ from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.founding import Charter, found, settle
 from swarmgrad.node.setup.invitations import Invite, terms
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
-from swarmgrad.node.succession.changes import changed_roll, changed_settings
+from swarmgrad.node.succession.changes import changed_roll, changed_settings, dropped_amendment
 from swarmgrad.node.succession.continuation import copy_peer, found_successor
 from swarmgrad.node.succession.swap import exclusive, vacant
 from swarmgrad.node.succession.undoing import undo, undo_target
@@ -97,11 +97,11 @@ def run(arguments: Namespace) -> None:
 
 def _continue(old: Home, home: Home, settings: Settings, arguments: Namespace) -> tuple[Run, Charter]:
     with closing(Reader(old)) as reader:
-        earlier, taken = reader.despite_damage(reader.view).run, reader.saved_step()
+        view, taken = reader.despite_damage(reader.view), reader.saved_step()
     if home != old:
         copy_peer(old, home)
     taken = taken if arguments.at_step is None else arguments.at_step
-    charter_after = cache(partial(_charter, arguments.file.absolute(), home, settings, earlier))
+    charter_after = cache(partial(_charter, arguments.file.absolute(), home, settings, view.run))
     charter_after(taken)  # A mistake in the file shows before the model is loaded.
     with stages() as tell:
         founded = found_successor(
@@ -109,7 +109,8 @@ def _continue(old: Home, home: Home, settings: Settings, arguments: Namespace) -
         )
     say("Compared with the earlier run:")
     everybody = len(founded.founders)
-    for change in (*changed_settings(earlier, founded), *changed_roll(founded, everybody, everybody)):
+    changes = *changed_settings(view.run, founded), *changed_roll(founded, everybody, everybody)
+    for change in (*changes, *dropped_amendment(view, founded.start)):
         say(f"  {change}")
     return founded, charter_after(founded.start)
 

@@ -31,12 +31,14 @@ class WatchedSwarm(Simulation):
         gradient: float = Profile.gradient_seconds,
         seed: int = 0,
         invited: int = 0,
+        revision: int = Profile.revision,
         rules: dict[str, Any] | None = None,
         **options: Any,
     ) -> None:
         """The `hidden` are behind NAT. Host 0 has `invited` so many others before it starts."""
         profiles = [
-            Profile(gradient, delay_seconds=delay, dialable=number not in hidden) for number in range(peers)
+            Profile(gradient, delay_seconds=delay, dialable=number not in hidden, revision=revision)
+            for number in range(peers)
         ]
         for number in hostile:
             profiles[number].parts = parts_for(attack, first_step=1, settings={}, allies=hostile)

@@ -2,10 +2,10 @@
 
 from msgspec import Struct
 
-from swarmgrad.node.succession.changes import changed_settings
-from swarmgrad.protocol.rules import amending, revisions
+from swarmgrad.node.succession.changes import changed_settings, changes_by
+from swarmgrad.protocol.rules import revisions
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.amendments import Amended, Motion
+from swarmgrad.protocol.types.amendments import Amended
 
 PAUSED = "the organizer has paused the run, and `swarmgrad amend --resume` asks to go on"
 
@@ -29,17 +29,6 @@ class Notice(Struct, frozen=True, kw_only=True):
 
     def __str__(self) -> str:
         return f"{self.heading}: {'; '.join(self.changes)}"
-
-
-def changes_by(view: View, motion: Motion) -> list[str]:
-    paused = bool(view.state.amendments.paused_at)
-    course = {
-        "train": "the run resumes" * paused,
-        "pause": "the run pauses" * (not paused),
-        "end": "the run ends",
-    }
-    changes = [*changed_settings(view.run, amending.proposed(view, motion)), course[motion.then]]
-    return list(filter(None, changes)) or ["nothing changes"]
 
 
 def notices(view: View) -> list[Notice]:

@@ -1,4 +1,4 @@
-"""What a successor changes, in words, for a volunteer who must decide whether to follow it."""
+"""What a successor or an amendment changes, in words, for a volunteer who must decide on it."""
 
 import re
 from collections.abc import Iterator
@@ -13,11 +13,13 @@ from msgspec.structs import asdict, replace
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.plugins import helpers_in
-from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules import amending, ledger
 from swarmgrad.protocol.rules.membership.inheritance import bequest, inherited
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import State, Suspension
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import credit
+from swarmgrad.protocol.types.amendments import Motion
 from swarmgrad.protocol.types.run import Calibration, Run, TaskSpec, name_peers
 
 _LOOSENESS = {
@@ -49,7 +51,7 @@ _EXEMPT = {
     "advice": "libraries step_seconds nonce expected_peers task.obstacle",
     "room on the disk": "task.folder_bytes task.data_bytes task.plain_bytes",
     "for reading later files, whose changes are shown": "task.script_optimizer task.counts_gradients",
-    "tests of a machine": """
+    "tests of a machine, of which `changed_records` names the weakened": """
         task.variables task.names_read task.needed_files
         calibration.references calibration.examples calibration.small_references
     """,
@@ -147,6 +149,25 @@ def changed_settings(old: Run, new: Run) -> Iterator[str]:
         yield "it has another organizer"
 
 
+def changes_by(view: View, motion: Motion) -> list[str]:
+    paused = bool(view.state.amendments.paused_at)
+    course = {
+        "train": "the run resumes" * paused,
+        "pause": "the run pauses" * (not paused),
+        "end": "the run ends",
+    }
+    changes = [*changed_settings(view.run, amending.proposed(view, motion)), course[motion.then]]
+    return list(filter(None, changes)) or ["nothing changes"]
+
+
+def dropped_amendment(view: View, last_step: int) -> Iterator[str]:
+    """The pending one, unless it may have taken effect after this view and by the run's `last_step`."""
+    pending = view.state.amendments.pending
+    if pending and (last_step <= view.state.training.step or last_step < (pending.at or 0)):
+        changes = "; ".join(changes_by(view, pending.motion))
+        yield f"it drops amendment {pending.motion.number}, which was pending: {changes}"
+
+
 def _first_state(run: Run) -> State:
     try:
         return ledger.first_state(run, b"")
@@ -164,6 +185,20 @@ def _entries(record: dict[Any, Any]) -> set[tuple[Any, ...]]:
     }
 
 
+def _weaker_tests(old: Run, new: Run) -> list[str]:
+    """They keep out a machine that would compute other gradients, and be banned for that."""
+    was, now = old.calibration, new.calibration
+    used, allowed = old.task.variables, new.task.variables
+    weaker = {
+        "task.variables": used is not None and (allowed is None or not set(allowed) <= set(used)),
+        "task.needed_files": not set(old.task.needed_files) <= set(new.task.needed_files),
+        "calibration.references": len(now.references) < len(was.references),
+        "calibration.small_references": was.small_references and not now.small_references,
+        "calibration.examples": was.examples[0] and not now.examples[0],
+    }
+    return [name for name, is_weaker in weaker.items() if is_weaker]
+
+
 def changed_records(old: Run, new: Run, own: State) -> Iterator[str]:
     """How the successor differs from one that this peer would have founded. It refuses one with flaws."""
     if not new.origin:
@@ -175,6 +210,8 @@ def changed_records(old: Run, new: Run, own: State) -> Iterator[str]:
     was, becomes = old.calibration.radius, min(new.calibration.radius, new.calibration.radius_cap)
     if SHRUNK * becomes < was:
         yield f"the first clipping radius falls from {was:.3g} to {becomes:.3g}"
+    if weaker := _weaker_tests(old, new):
+        yield f"it tests machines less strictly, by its {' and '.join(weaker)}"
     left = bequest(old, own, new.task, new.seed, new.start)
     mine, given = _first_state(replace(new, origin=replace(new.origin, state=left))), _first_state(new)
     bounds = mine.membership.layout.hostile, roll.hostile(new.rules, own) if roll.expected(own) else 0

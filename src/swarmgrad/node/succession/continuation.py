@@ -19,7 +19,13 @@ from swarmgrad.node.storage.files import write_durably
 from swarmgrad.node.storage.rescue import rescue_if_damaged
 from swarmgrad.node.storage.shelf import Shelf, is_right
 from swarmgrad.node.storage.store import DATABASE
-from swarmgrad.node.succession.changes import changed_records, changed_roll, changed_settings, starting_point
+from swarmgrad.node.succession.changes import (
+    changed_records,
+    changed_roll,
+    changed_settings,
+    dropped_amendment,
+    starting_point,
+)
 from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, predecessor
 from swarmgrad.node.succession.last_steps import catch_up
 from swarmgrad.node.succession.outset import rules_to_go_on, view_after, with_shipped_tensors
@@ -255,6 +261,7 @@ def follow(
     told = [starting_point(run, checked=bool(model)), *changed_settings(accepted(view), run)]
     told += changed_roll(run, len(state.membership.members), len(state.membership.banned))
     told += changed_records(view.run, run, state)
+    told += dropped_amendment(view, left_at)
     told += given_up(left_at, saved)
     if is_source := home.run().is_source(home.identity().key):
         told.append("this peer's copy of all the earlier data may be pruned once the new run has trained")

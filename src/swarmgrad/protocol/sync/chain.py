@@ -95,7 +95,7 @@ class Chain:
         ctx.view, self.last, state = base.view, base.commits[-1], base.view.state
         self._find_myself(known)
         ctx.note("snapshot", height=state.height, step=state.training.step)
-        self._report_amendments(before)
+        self._report_amendments(before, None)
         ctx.forever.run(base, saved)
 
     def extend(self, commits: Sequence[Commit]) -> bool:
@@ -126,7 +126,7 @@ class Chain:
             self.last = commit
             self._find_myself(known)
             self._report(block, commit.certificate.round, self._on_block(block))
-            self._report_amendments(before)
+            self._report_amendments(before, view.state.training.step)
         state = ctx.view.state
         if accepted:
             ctx.forever.run(
@@ -159,14 +159,13 @@ class Chain:
             jury = len(news.case.panels[-1]) if news.case and news.case.panels else 0
             ctx.note(news.event, peer=news.peer, reason=news.reason, **place, jury=jury)
 
-    def _report_amendments(self, before: Amendments) -> None:
+    def _report_amendments(self, before: Amendments, step: int | None) -> None:
         """After a snapshot, only changes of settings still show their own steps."""
-        ctx, record, step = self._ctx, self._ctx.view.state.amendments, self._ctx.view.state.training.step
+        ctx, record = self._ctx, self._ctx.view.state.amendments
         if record.enacted != before.enacted:
             steps = {each.number: each.after for each in record.editions if each.number > before.enacted}
-            steps.setdefault(record.enacted, step)
-            for number, after in steps.items():
-                ctx.note("amended", number=number, step=after)
+            for number in sorted({*steps, record.enacted}):
+                ctx.note("amended", number=number, step=steps.get(number, step))
         elif before.pending and not record.pending:
             ctx.note("lapsed", number=record.count, step=step)
 

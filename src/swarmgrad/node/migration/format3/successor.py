@@ -26,11 +26,12 @@ from swarmgrad.node.migration.format3.ledger import Ledger
 from swarmgrad.node.migration.format3.records import FORMAT
 from swarmgrad.node.migration.old_runs import OldRun, check_reached, measure_first_loss, rules_after
 from swarmgrad.node.migration.single_steps import single_steps
-from swarmgrad.node.setup.founding import Charter, Inheritance, found
+from swarmgrad.node.setup.founding import Charter, Inheritance, found, precision_for
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.succession.changes import changed_settings
 from swarmgrad.node.succession.checks import Knowledge
 from swarmgrad.node.succession.room import prune_to
+from swarmgrad.numeric.braking import with_brakes
 from swarmgrad.numeric.rates import learning_rate
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules.state.roll import latest_first
@@ -94,15 +95,36 @@ class Format3(OldRun):
             prune_to(self._home, {"checkpoint": behind, "aggregate": behind - spread}, {})
 
     def changes(self, successor: Run) -> Iterator[str]:
-        """Founding works out the task's and the optimizer's settings afresh, so those are not compared."""
-        run = self._old.run
+        """What founding finds out about the model is taken from the successor."""
+        its = successor.task
+        try:
+            charter = _charter(self._old, self._shards)
+            shards = charter.task.data_shards
+        except UserError:  # It has yet to fetch a pretrained model, and cannot name the converted shards.
+            charter, shards = _charter(self._old, None), its.data_shards
+        if self.has_rounds and not its.has_rounds:
+            charter = _in_single_steps(charter, successor.start)
+        task = replace(
+            charter.task,
+            shards=shards + its.shards[len(its.data_shards) :],
+            fixed_shards=its.fixed_shards,
+            tensors=its.tensors,
+            portable_initial=its.portable_initial,
+            arithmetic=its.arithmetic,
+            local_optimizer=charter.optimizer if charter.task.has_rounds else None,
+        )
+        rules = rules_after(charter.rules, successor.start)
         kept = replace(
             successor,
-            name=run.name,
-            seed=run.seed,
-            steps=run.steps,
-            inviter=run.inviter,
-            task=replace(successor.task, name=run.task["name"]),
+            name=charter.name,
+            seed=charter.seed,
+            steps=charter.steps,
+            task=task,
+            optimizer=with_brakes(charter.swarms_optimizer),
+            precision=precision_for(charter.precision, task, successor.calibration),
+            rules=replace(rules, aggregation_digest=successor.rules.aggregation_digest),
+            inviter=self._old.run.inviter,
+            origin=None,
         )
         yield from changed_settings(kept, successor)
 
@@ -142,13 +164,13 @@ def _carried(kind: type[S], fields: dict[str, Any]) -> S:
     return msgspec.convert({key: fields[key] for key in kind.__struct_fields__ if key in fields}, kind)
 
 
-def _charter(old: Folder, shards: Path) -> Charter:
+def _charter(old: Folder, shards: Path | None) -> Charter:
     run = old.run
     # A level now also says how large its value is, which takes about one bit more.
     bits = {stage: min(8, max(3, count + 1)) for stage, count in run.precision.items()}
     precision = Precision() if run.precision == DEFAULT_BITS else _carried(Precision, bits)
     task, optimizer = _carried(TaskSpec, run.task | {"lenient": True}), _carried(OptimizerSpec, run.optimizer)
-    if task.name == "hf":
+    if task.name == "hf" and shards:
         task = hf_shards.converted(task, shards)
     rules = rules_after(_carried(Rules, run.rules), len(old.ledger.steps))
     charter = Charter(run.name, run.seed, run.steps, task, optimizer, precision, rules)

@@ -1,0 +1,13 @@
+# At revision 1, an amendment from a pause can pause the run again
+
+**Found by** an independent test of the operator's tools, as a lead.
+
+**How it showed.** In the simulator, the organizer proposes a rate during a pause, and the members end the pause before they agree. The amendment stays pending, and says to pause.
+
+**Cause.** A motion names the course after it, and one that is drafted in a pause keeps the pause.
+
+**Fix.** From revision 2 such a motion lapses.
+
+**Open.** The rules of revision 1 cannot change. A peer could withhold its consent only if it had seen the pause end and not restarted since, so that was not tried. `status` lists "the run pauses" for the amendment, and `amend --withdraw` takes it back.
+
+**Test.** `test_what_was_proposed_in_a_pause_lapses_when_the_members_end_that` in `tests/faults/test_amendments.py` is expected to fail at revision 1.
