@@ -10,4 +10,4 @@
 
 **Cost.** Installing may upgrade libraries that would have worked.
 
-**Test.** No new one. The adapter tests of tests/tasks failed with transformers 5.0 in that review, and it can no longer be installed.
+**Test.** `tests/test_requirements.py` holds each bound to the pinned series. The adapter tests of tests/tasks failed with transformers 5.0 in that review, and it can no longer be installed.
