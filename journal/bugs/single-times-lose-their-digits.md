@@ -6,6 +6,8 @@
 
 **Cause.** A tensor without axes never had a say in a call's type. In torch it has one where no array of floats takes part.
 
-**Fix.** The rule is now torch's. Values that a batch itself makes in float64, with `.double()` or a `dtype`, are still compared in float32, since `x.dtype` also gives float64 in a widened script. `init`'s comparison is what catches those.
+**Fix.** The rule is now torch's.
 
-**Test.** `test_masks_and_labels_are_those_of_pytorch`.
+**Open.** Values that a batch itself makes in float64, with `.double()` or a `dtype`, are still compared in float32, since `x.dtype` also gives float64 in a widened script. `init` makes such a run plain, unless only rare batches differ.
+
+**Test.** `test_masks_and_labels_are_those_of_pytorch`, with an expected failure.

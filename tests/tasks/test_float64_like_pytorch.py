@@ -108,6 +108,10 @@ def gradients(task):
         "out * (TIMES[5] - 1 > 1.7e9 + 3)",
         "out * (TIMES.max() > TIMES[2])",
         "out * (y[0, 0] * 0 + TENTHS[0, 7] == 0.7)",
+        pytest.param(
+            "out * (torch.arange(8, dtype=torch.float64) + 1.7e9 > 1.7e9 + 3)",
+            marks=pytest.mark.xfail(strict=True, reason="journal/bugs/single-times-lose-their-digits.md"),
+        ),
         "out + torch.tensor(0.0, requires_grad=True)",
     ],
 )

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from functools import partial
 
 import msgspec
 import pytest
@@ -105,6 +106,15 @@ def test_init_gives_a_factory_as_many_threads_as_a_peer_does(tmp_path):
     command.append("--address=127.0.0.1:23999")
     said = subprocess.run(command, cwd=tmp_path, env=variables, capture_output=True, text=True).stderr
     assert "threads: 1" in said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/factory-adds-on-all-threads.md")
+def test_a_factory_has_one_thread_in_a_peer_with_several(founder, install, request):
+    install("counted.py", FACTORY)
+    request.addfinalizer(partial(torch.set_num_threads, torch.get_num_threads()))
+    torch.set_num_threads(2)
+    with pytest.raises(ValueError, match="threads: 1"):
+        founder.load(msgspec.structs.replace(founder.prepare("counted:make"), revised=True))
 
 
 def test_a_schedule_whose_peak_is_not_among_its_recorded_points_is_taken(spec_of):
