@@ -653,3 +653,10 @@ The loads that ran between the two commits had the weaker verdict.
 |---|---|---|
 | `test_database_header.py`: the best step from a long log | Its second half, that any loss on new data replaces the best step, is gone | Accepted. That half asserted a bug, and `test_ruinous_data.py` recovers the step from the log in six cases, one of them on the new data |
 | `test_joining_late.py`: 31 days away | It dates the bookmark back too | Accepted. No assertion changed |
+
+## The roll
+
+| Test | Change | A second reader |
+|---|---|---|
+| `test_roll.py`: unused invitations and leavers | The second leaver of seven is refused, where the third was | Accepted. The rule is stricter, and the test still asserts the refusal, later steps and a roll of four after the withdrawal |
+| `test_comings_and_goings.py`: withdrawn invitations | It sets a census, and ends a block between the two statements | Accepted, with the same assertions. It no longer covers both in one block, which now keeps the higher bound |

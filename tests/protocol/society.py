@@ -209,6 +209,7 @@ class Society:
 
     def _pass(self, before, seconds):
         expired = {news.peer for news in self.view.news if news.event == "expired"}
+        expired.update(peer for peer in before.state.membership.awaited or () if self._is_given_up(peer))
         self.belong -= expired
         if not before.state.amendments.paused_at:
             self.time += seconds
@@ -219,6 +220,9 @@ class Society:
         if seconds:
             old = [ticket for ticket in self.tickets if self.time - ticket.printed > EXPIRY]
             self._end([ticket for ticket in old if self.refusal(ticket)])
+
+    def _is_given_up(self, peer):
+        return self.state.clock > EXPIRY and roll.has_left(self.state, peer)
 
     def _check_tickets(self):
         self._note(REFUSED, any(map(self.refusal, self.tickets[:1] + self.tickets[-1:])))
@@ -336,26 +340,29 @@ class Society:
         self.block()
         self.state.amendments.paused_at = 0 if self.state.amendments.paused_at else self.state.height
 
-    def found_successor(self, revision=2):
+    def found_successor(self, revision=2, without=()):
         self.block()
         if ORGANIZER not in self.awake & roll.members(self.state) or len(self.view.run.passes) > 1:
             raise Impossible
         run = replace(self.view.run, revision=revision)
         earlier = SimpleNamespace(run=run, run_id=self.view.domain.run_id)
-        origin = replace(_origin(earlier, self.state, 0, run, ORGANIZER, ()), passes=passes_of(self.view))
+        passes = passes_of(self.view)
+        self.belong.difference_update(without)
+        origin = replace(_origin(earlier, self.state, 0, run, ORGANIZER, without), passes=passes)
         waiting = self.belong & self.state.membership.waiting
         self._found(
             replace(run, origin=origin, founders=tuple(self.state.membership.members)), self.state.tip
         )
-        # A successor does not list those who were waiting, until they call.
-        self.belong -= waiting - self.awake
+        if revision == 1:  # It does not count those who were waiting, until they call.
+            self.belong -= waiting - self.awake
         self.block()
         self._check_tickets()
 
     def recover(self):
         """The hostile fall silent, and all honest members wake."""
         self._check_tickets()
-        honest = self.belong - self.hostile - self.state.membership.waiting
+        known = self.state.membership
+        honest = self.belong.difference(self.hostile, known.waiting, known.awaited or ())
         self.crash(self.hostile)
         self.wake(self.belong - self.hostile)
         for _ in range(2 * membership.ROLL_CALL_BLOCKS):

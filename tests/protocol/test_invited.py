@@ -1,5 +1,7 @@
 """Whatever can admit somebody is counted, and whatever is no longer counted admits nobody."""
 
+from contextlib import suppress
+
 import pytest
 from msgspec.structs import replace
 
@@ -167,6 +169,49 @@ def test_a_successor_allows_for_as_many_hostile_as_its_earlier_run(revision):
     people = ten_of_nineteen(revision)
     people.found_successor()
     assert people.view.hostile == 2
+
+
+def five_who_wait_and_sleep(revision):
+    """The first of them is the one liar of seven."""
+    people = Society(1, revision)
+    for ticket in people.invite(6, hostile=1)[:5]:
+        people.join(ticket)
+    people.crash(range(1, 6))
+    return people
+
+
+@pytest.mark.parametrize("successors", [1, 2])
+@pytest.mark.parametrize("revision", [1, 2])
+def test_a_waiting_member_gains_no_vote_by_following_a_successor_first(revision, successors):
+    people = five_who_wait_and_sleep(revision)
+    for _ in range(successors):
+        people.found_successor()
+    people.come_back([1])
+    people.wait(8)
+    assert people.voters == {0} and roll.planned_size(people.state) == 7
+    people.come_back([2, 3, 4, 5])
+    people.join(*people.tickets)
+    people.wait(8)
+    assert len(people.voters) == roll.planned_size(people.state) == 7
+
+
+def test_a_successor_awaits_nobody_whom_it_leaves_out_or_who_stays_away_too_long():
+    people = five_who_wait_and_sleep(2)
+    people.found_successor(without=[1, 2])
+    assert roll.planned_size(people.state) == 5
+    people.wait(8, HOUR)
+    assert roll.planned_size(people.state) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/key-takes-the-room-of-invitations.md")
+def test_a_sign_up_in_the_block_before_the_organizers_word_takes_no_printed_invitations_place():
+    people = Society(4, 2, max_invitations=1)
+    people.delegate(1)
+    (ticket,) = people.invite(1)
+    people.crash([0])
+    with suppress(Impossible):
+        people.sign_up(hostile=False)
+    assert not people.refusal(ticket)
 
 
 def test_a_follower_is_told_if_a_successor_forgets_the_census_or_the_invitations():

@@ -179,7 +179,7 @@ def _origin(
         data_since=_data_since(run, charter, step),
         ancestors=tuple(run.origin.lineage.items()) if run.origin else (),
         admitted=run.admitted + len(state.membership.invitations),
-        state=bequest(run, state, charter.task, charter.seed, step),
+        state=bequest(run, state, charter.task, charter.seed, step, without),
     )
 
 

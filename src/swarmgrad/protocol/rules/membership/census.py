@@ -22,7 +22,7 @@ def begin(run: Run, state: State) -> None:
     membership.voted = roll.last_votes(state)
     membership.expired_invitations = roll.expired_numbers(run, state)
     membership.places = Places(run.rules.planned_peers * founding, run.invitations)
-    membership.enrolled_at, membership.counted_next = {}, set()
+    membership.enrolled_at, membership.counted_next, membership.awaited = {}, set(), set()
     if founding:
         membership.issued_invitations = 0
         membership.unused_invitations = sum(min(old.unused, run.invitations) for old in run.passes[:1])
@@ -54,6 +54,8 @@ def _is_bearable(rules: Rules, size: int, counted: int, gone: int) -> bool:
 def adopt(rules: Rules, state: State) -> None:
     """A successor keeps the inherited census, unless it has left out too many members to begin with that."""
     if (census := state.membership.census) is not UNSET:
+        off_roll = _gone(state) - state.membership.banned
+        state.membership.awaited = off_roll.intersection(state.membership.awaited or ())
         size, gone = roll.size(state), bitmap.among(census.members, _gone(state))
         counted = max(size, census.size)
         kept = roll.expected(state) and _is_bearable(rules, size, counted, len(gone))

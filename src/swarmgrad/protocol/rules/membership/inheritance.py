@@ -3,7 +3,7 @@
 Each member keeps its record, but no term runs on, or a founder could keep anybody out of any role.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Any
 
 import msgspec
@@ -69,12 +69,15 @@ def _bounded(entry: Any) -> Any:
     return min(max(entry, 0), _LARGEST) if isinstance(entry, int) else entry
 
 
-def bequest(run: Run, state: State, task: TaskSpec, seed: int, step: int) -> dict[str, Any]:
+def bequest(
+    run: Run, state: State, task: TaskSpec, seed: int, step: int, without: Collection[int] = ()
+) -> dict[str, Any]:
     """The `Origin.state` of a successor with this task and seed, which starts after `step`."""
     left, same = state.draft(), run.keeps_data(task, seed)
     training, members = left.training, len(state.membership.members)
     if not left.follows(2):
         census.begin(run, left)
+    left.membership.awaited = left.membership.waiting.union(left.membership.awaited or ()).difference(without)
     expired = roll.expired_numbers(run, left)
     left.membership.expired_invitations = expired and (0, *expired[:HONOURED_RUNS])
     training.dealt, training.returned = (training.dealt, batches.unused(state)) if same else (0, b"")

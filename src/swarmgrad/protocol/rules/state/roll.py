@@ -74,13 +74,13 @@ def sign_ups_left(state: State) -> int:
 
 
 def expected(state: State) -> int:
-    """How many may still come: one for each unused invitation, and what is left of the sign-up keys' days."""
+    """How many may still come: by unused invitations, in the sign-up keys' days, and from an earlier run."""
     membership = state.membership
     invited = membership.unused_invitations + sign_ups_left(state)
     if (places := membership.places) is UNSET:
         return invited
     room = places.most - len(membership.invitations)
-    return max(min(invited, room), places.planned - len(membership.members))
+    return max(min(invited, room), places.planned - len(membership.members)) + len(membership.awaited or ())
 
 
 def planned_size(state: State) -> int:
@@ -170,6 +170,8 @@ def mark_away(state: State, peer: PeerId, *, for_good: bool = False) -> None:
 
 def mark_back(state: State, peer: PeerId) -> None:
     state.membership.away.remove(peer)
+    if state.membership.awaited:
+        state.membership.awaited.discard(peer)
     state.membership.returned_at[peer] = state.training.step
     if state.membership.away_since.pop(peer, None) is None and peer not in state.membership.probation:
         if state.follows(2) and not state.membership.gathered_at:  # No return puts off the end of a lull.
@@ -271,6 +273,8 @@ def expire(run: Run, state: State) -> list[LedgerEvent]:
             membership.expired_invitations = tuple(map(max, numbers))
         stop_expecting(state)
         end_days(state, ())
+    if membership.awaited and oldest > 0:
+        membership.awaited = set()
     expired = [peer for peer, since in state.membership.away_since.items() if since < oldest]
     for peer in expired:
         _strike_off(state, peer)

@@ -219,6 +219,8 @@ class Membership(_Part, kw_only=True):
     census: Census | UnsetType = UNSET
     """The smallest since the roll last grew, of those whose members filled their floor of seats."""
     places: Places | UnsetType = UNSET
+    awaited: set[PeerId] | UnsetType = UNSET
+    """Members that were waiting for votes in an earlier run, and have not called in this one."""
     expired_invitations: tuple[Count, ...] | UnsetType = UNSET
     """The last number that has expired, of this run and then of each that its `passes` name."""
     delegates: dict[bytes, Allowance] = {}
