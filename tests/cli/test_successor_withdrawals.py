@@ -1,6 +1,7 @@
 """What an organizer has withdrawn stays so, whichever way its folder moves between runs."""
 
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.node.home import Home
 from swarmgrad.node.net.addresses import runner
@@ -52,6 +53,18 @@ def test_a_successor_that_is_entered_again_knows_what_was_withdrawn_meanwhile(co
     follow(home, successor, print)
     collective.join("organizer", "--moved").advances()
     assert is_refused(collective.join("a", line))
+
+
+@pytest.mark.parametrize("singly", [True, False])
+def test_a_withdrawal_outlasts_a_detour_through_another_organizers_successor(collective, cli, home, singly):
+    (line,) = collective.invite()
+    found_successor(cli, home)
+    cli("invite", "--home", home.path, *(["--withdraw", line] if singly else ["--withdraw-unused"]))
+    follow(home, replace(home.run(), inviter=bytes(32)).encode(), print)
+    cli("init", "--undo", "--home", home.path)
+    collective.join("organizer").advances()
+    assert is_refused(collective.join("a", line))
+    collective.join("b", *collective.invite()).takes_part()
 
 
 @pytest.mark.parametrize("singly", [True, False])

@@ -93,7 +93,7 @@ def install(home: Home, source: Home) -> None:
     if (place := earlier(home, home.run_blob().digest)).run_file.exists():
         # An older release could hold a run twice.
         place.path.rename(f"{place.path}.{secrets.token_hex(4)}")
-    inherit_register(home, source, source.run())
+    _carry_withdrawals(home, source)
     share_shards(source, home)
     if (database := home.path / DATABASE).exists():
         # Closing a database folds its log into it, which frees most of its room.
@@ -102,6 +102,15 @@ def install(home: Home, source: Home) -> None:
     source.path.rename(home.path / READY)
     sync_directory(home.path)
     _finish(home)
+
+
+def _carry_withdrawals(home: Home, source: Home) -> None:
+    """Another organizer's run takes none, so they go to the runs that an undo from it can lead to."""
+    inherit_register(home, source, run := source.run())
+    if run.origin and (home.path / register.FILE).exists() and run.inviter != home.identity().key:
+        for held in (earlier(home, run_id) for run_id in run.origin.lineage):
+            if held.run_file.exists() and format_of(bytes(held.run_blob().data)) == FORMAT:
+                inherit_register(home, held, held.run())
 
 
 def _move_store(source: Home, target: Home) -> None:
