@@ -660,3 +660,10 @@ The loads that ran between the two commits had the weaker verdict.
 |---|---|---|
 | `test_roll.py`: unused invitations and leavers | The second leaver of seven is refused, where the third was | Accepted. The rule is stricter, and the test still asserts the refusal, later steps and a roll of four after the withdrawal |
 | `test_comings_and_goings.py`: withdrawn invitations | It sets a census, and ends a block between the two statements | Accepted, with the same assertions. It no longer covers both in one block, which now keeps the higher bound |
+
+## Amendments and upgrades
+
+| Test | Change | A second reader |
+|---|---|---|
+| `test_amendments.py`: a stale word on a voter's rules | It names the revision after the known one, and no longer 2 | Accepted. A 2 is now refused as no news, before its age is looked at |
+| `test_amendments.py` and `test_rolling_upgrade.py`: upgrades | They go from the known revision to the next | Accepted: the same assertions |
