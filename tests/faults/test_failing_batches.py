@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from swarmgrad.lab import watched
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import calculator
@@ -100,3 +101,33 @@ def test_redraws_waive_no_sound_batch(streaming, steps, redraws):
     swarm.advance(400, swarm.hosts, seconds=600)
     training = swarm.checker.view.state.training
     assert not (waived(swarm) or training.postponed or training.setbacks)
+
+
+@pytest.fixture
+def one_epoch(streaming, monkeypatch):
+    """Forty steps, of which the 28th fails more often than there are steps left."""
+    monkeypatch.setattr(watched, "ENDLESS", 40)
+
+    def train(peers, bad=()):
+        swarm = streaming(peers, 40 * peers, few_train=False)
+        ctx = swarm.hosts[0].peer.ctx
+        fail(swarm, lambda spec: spec.step == 28 and ctx.view.state.membership.redraws < 20)
+        fail(swarm, lambda spec: set(bad).intersection(numbers_of(swarm, spec)))
+        swarm.advance(40, swarm.hosts, seconds=100_000)
+        return uses(swarm)
+
+    return train
+
+
+@pytest.mark.parametrize("peers", [1, 4])
+def test_an_outage_near_the_end_costs_only_one_steps_batches(one_epoch, peers):
+    assert len(one_epoch(peers)) >= 39 * peers
+
+
+def test_bad_batches_that_are_drawn_first_after_an_outage_do_not_stop_the_run(one_epoch):
+    assert one_epoch(1, bad=range(0, 40, 3)).total() == 40
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/outage-costs-the-last-batches.md")
+def test_an_outage_near_the_end_costs_no_batch(one_epoch):
+    assert len(one_epoch(1)) == 40

@@ -66,7 +66,7 @@ def test_a_kept_batch_takes_none_from_the_hand_and_is_dealt_again_after_a_redraw
     assert [peer for peer in MEMBERS if after.training.hands[peer] == view.state.training.hands[peer]] == [3]
     batches.take_back(after)
     after.training.step += 1
-    batches.bring_back(after, Lane(), {})
+    batches.bring_back(view.run, after, Lane(), {})
     assert numbers_in(after.training.returned) == [777]
 
 

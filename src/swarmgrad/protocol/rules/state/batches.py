@@ -209,16 +209,30 @@ def _deal_again(state: State, ends: Iterable[bytes]) -> None:
         training.postponed[until] = training.postponed.get(until, b"") + number
 
 
-def bring_back(state: State, before: Lane, picks: Picks) -> None:
+def bring_back(run: Run, state: State, before: Lane, picks: Picks) -> None:
     """After a step, deal what has waited for it, and forget the setbacks of what it has used or waived."""
     training = state.training
     if training.setbacks is UNSET or training.postponed is UNSET:
         return
-    training.returned += training.postponed.pop(training.step, b"")
     if training.setbacks:
         drawn = {pick.number for each in picks.values() for pick in each}
         for end in (drawn | _waiting_in(before)) - _waiting_in(training.lanes[-1]):
             training.setbacks.pop(end[-_NUMBER.itemsize :], None)
+    back, each = training.postponed.pop(training.step, b""), sum(map(len, picks.values()))
+    if 0 < (run.steps - training.step) * each * _NUMBER.itemsize <= len(back):
+        _put_first(state, back, each)
+    else:
+        training.returned += back
+
+
+def _put_first(state: State, packed: bytes, each: int) -> None:
+    """As leftovers, so many for `each` step. Behind a new epoch's hands, the run would end without them."""
+    numbers = enumerate(np.frombuffer(packed, _NUMBER).tolist())
+    turns = [(at // each % LANES, number.to_bytes(BATCH_NUMBER_BYTES)) for at, number in numbers]
+    state.training.lanes = tuple(
+        replace(lane, left=(*lane.left, *((end, 1) for turn, end in turns if turn == at)))
+        for at, lane in enumerate(state.training.lanes)
+    )
 
 
 def _waiting_in(lane: Lane) -> set[bytes]:
