@@ -667,3 +667,16 @@ The loads that ran between the two commits had the weaker verdict.
 |---|---|---|
 | `test_amendments.py`: a stale word on a voter's rules | It names the revision after the known one, and no longer 2 | Accepted. A 2 is now refused as no news, before its age is looked at |
 | `test_amendments.py` and `test_rolling_upgrade.py`: upgrades | They go from the known revision to the next | Accepted: the same assertions |
+
+## Batches, routers and the checker
+
+| Test | Change | A second reader |
+|---|---|---|
+| `test_batches.py`: a kept batch after a redraw | It takes one step first | Accepted. The assertion is the same |
+| `test_failing_batches.py`: epochs end | It counts batches that wait, and not two uses of each | Less strict: it misses a batch that comes too late, and [some did](bugs/outage-costs-the-last-batches.md). Accepted together with that bug's tests. Lateness in mid-run still has no bound |
+| `test_routers.py`: a router that cannot help | A failure and no address, in place of an error | Accepted: as strict. It looks for mappings before closing |
+| The verdict `two-thirds` | A recent leaver counts where its own log has the vote | Accepted. It allows more, but only on a logged vote, and a case without one still fails |
+| The verdict `upgrade`, and `test_shared_uploads.py` | The rules must begin without the liars, and only attackers may be left out | Accepted: both are stricter |
+| `test_amendments.py` and `test_rolling_upgrade.py` | The next revision is `KNOWN + 1`, not 2 | Accepted: as strict |
+| The attack `cry-wolf` | It accuses even if it owns no tile | Accepted: it attacks in more draws, and no assertion changed |
+| `test_broken_builds.py`: `gaps_left_open` | Its edit follows a new name | Accepted. It removes the same call |

@@ -10,7 +10,7 @@
 
 To waive a batch after so many redraws was weighed and dropped: the ledger cannot tell its fault from an outage or a liar. A whole outage now counts once, and only steps end a wait. From its fourth postponement a batch waits just once, however many epochs deal it, so the state does not grow with the run's age.
 
-**Cost.** After a redraw, the next epoch can begin before a few sound batches have been used. They come later, unless the run ends first. Among seven peers with a tenth of the batches bad, one sound batch of 45 waited for three epochs, and had caught up after six. A test that wanted each one used twice by then was wrong, and now counts those that wait.
+**Cost.** After a redraw, the next epoch can begin before a few sound batches have been used. They come later, unless [the run ends first](outage-costs-the-last-batches.md). Among seven peers with a tenth of the batches bad, one sound batch of 45 waited for three epochs, and had caught up after six. A test that wanted each one used twice by then was wrong, and now counts those that wait.
 The state has an entry for each batch that fails alone. Runs at revision 1 still stop, and one that has stopped needs a successor.
 
 **Tests.** `tests/faults/test_failing_batches.py`.
