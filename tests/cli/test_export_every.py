@@ -118,7 +118,7 @@ def test_a_successor_exports_the_steps_that_it_takes_again_and_keeps_those_given
     home = Home(shutil.copytree(tmp_path / "organizer", tmp_path / "heir"))
     assert collective.join("organizer", *options).wait() == 0
     old = home.run_blob().digest.hex()
-    reports = [folder / f"step-00000020.{ending}" for ending in ("json", "log", "txt")]
+    reports = [folder / f"step-00000020.{ending}" for ending in ("json", "log", "txt", "safetensors.gz")]
     for report in reports:
         report.write_text("as from --then")
     collective.succeed("init", tmp_path / "run.toml", "--from", home.path)

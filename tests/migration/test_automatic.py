@@ -176,6 +176,13 @@ def test_a_voter_whose_vote_may_have_committed_a_step_neither_founds_nor_follows
     assert voter.run() == later
 
 
+def test_a_voter_that_follows_nobody_at_its_own_step_tells_its_owner_to_migrate_too(homes, answers, capsys):
+    precommit(homes[2])
+    with pytest.raises(Waits):
+        automatic.migrate_if_safe(homes[2])
+    assert "every member with the latest step" in "".join(capsys.readouterr())
+
+
 def test_members_with_different_compressors_found_the_same_run(released, monkeypatch):
     one, other = (Home(released / "text" / "peers" / str(number)) for number in range(2))
     migrate(one)

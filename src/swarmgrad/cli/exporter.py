@@ -82,10 +82,10 @@ class Exporter:
     def _take_over(self) -> None:
         """The folder may have served this run or an ancestor, whose given-up steps then move aside."""
         progress, run_id = self._progress, self._home.run_blob().digest.hex()
-        exports = {
-            path: int(path.stem[5:]) for path in self._folder.glob("step-*") if path.stem[5:].isdecimal()
-        }
-        files = sorted((path for path in exports if path.suffix == ".safetensors"), key=exports.__getitem__)
+        named = {path: path.name[5:].partition(".")[0] for path in self._folder.glob("step-*")}
+        exports = {path: int(step) for path, step in named.items() if step.isdecimal()}
+        models = (path for path in exports if path.suffixes == [".safetensors"])
+        files = sorted(models, key=exports.__getitem__)
         earlier = progress.run or (facts_of(files[-1]).get("run") if files else None)
         kept = {name.hex(): step for name, step in lineage_of(self._home).items()}
         reached = max(last_logged_step(self._home), self._home.run().start)

@@ -190,5 +190,5 @@ def migrate_if_safe(home: Home) -> None:
             told = True
             say("This folder is of an earlier release, and other members may have later steps.")
             say(f"It has step {search.step:,}, and waits to follow them once they have upgraded.")
-            say("If all wait, whoever has the latest step runs `swarmgrad migrate`.")
+            say("If all wait, every member with the latest step runs `swarmgrad migrate`.")
         time.sleep(RETRY_SECONDS)
