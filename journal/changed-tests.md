@@ -680,3 +680,12 @@ The loads that ran between the two commits had the weaker verdict.
 | `test_amendments.py` and `test_rolling_upgrade.py` | The next revision is `KNOWN + 1`, not 2 | Accepted: as strict |
 | The attack `cry-wolf` | It accuses even if it owns no tile | Accepted: it attacks in more draws, and no assertion changed |
 | `test_broken_builds.py`: `gaps_left_open` | Its edit follows a new name | Accepted. It removes the same call |
+
+## Exports, keepers and the dashboard
+
+| Test | Change | A second reader |
+|---|---|---|
+| `test_export_every.py`: `runs_in` | It reads only safetensors files | Accepted. It skips only the reports that the test now adds, which have their own assertion |
+| The swarm of the keepers' tests | It takes the number and size of its shards | Accepted. The defaults give the old workload |
+| The dashboard's page without its server, and after the end | "no contact" for "stopped", and a notice where there was none | Accepted. Both assert exact texts, and the old ones [misled](bugs/dashboard-misleads.md) |
+| `test_automatic.py`: the stand-in for `fetch_run` | It takes a third argument | Accepted. No assertion changed |

@@ -1,0 +1,16 @@
+# Damage to the event log can still end a start, or hold back exports
+
+**Found by** an independent test of the fixes (c2-2).
+
+**How it showed.** One bit turned a logged step 10 into 90. `join --export-every 10` then trained from step 15 to 60, exported only the last, and exited with 0.
+With a read error in either file of the log, `join`, `join --repair` and `export` ended with "Input/output error", and named no file.
+
+**Cause.** A peer logged each step up to the highest in its log as `replayed`, and the exporter waits for `applied`. Most readers of the log outlast only a missing file.
+
+**Fix.** The peer goes by the log's latest `applied` line.
+
+**Cost.** None.
+
+**Open.** Damage to that one line still holds back exports, and a read error still ends those commands. No fix was tried. To skip an unreadable log is not plainly safe, since it also says whether a run was given up or undone.
+
+**Tests.** `test_a_step_that_damage_has_raised_in_the_log_hides_no_later_one` in `tests/cli/test_one_damaged_file.py`. Its second case and `test_an_unreadable_old_log_stops_no_start` are expected to fail.
