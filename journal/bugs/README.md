@@ -5,6 +5,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 
 ## Open
 
+- [A liar that is the only dialable voter can keep newcomers out](lone-dialable-voter-drops-newcomers.md)
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
 - [Catching up from an archive can fill a small disk limit](catching-up-outgrows-the-disk.md)
 - [A successor stopped counting the invited, and a migration still does at first](successor-uncounts-the-invited.md)

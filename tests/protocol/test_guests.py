@@ -109,3 +109,19 @@ def test_watchers_that_keep_asking_for_the_last_block_get_only_their_ration(monk
         swarm.feed(host, fx.Received(watcher, wire.Status("ask", ctx.view.height - 1)))
     sizes = [len(encode(commits)) for *_, commits in answers]
     assert ration < sum(sizes[:-1]) < serving.WATCHERS_RATIONS * ration
+
+
+DROPPED = pytest.mark.xfail(strict=True, reason="journal/bugs/lone-dialable-voter-drops-newcomers.md")
+
+
+@pytest.mark.parametrize("drops", [False, pytest.param(True, marks=DROPPED)])
+def test_an_honest_relay_lets_a_newcomer_past_the_only_dialable_voter(drops):
+    swarm = WatchedSwarm(7, hidden=range(1, 7), invited=16)
+    swarm.advance(3)
+    relay = swarm.join(Profile())
+    assert swarm.run_until(lambda: relay.peer.ctx.me in swarm.checker.view.dialable, 30)
+    if drops:
+        swarm.hosts[0].peer._mempool.submit = lambda _: None
+    newcomer = swarm.join(Profile(dialable=False))
+    assert swarm.run_until(lambda: newcomer.peer.ctx.me >= 0, 10)
+    assert relay.peer.ctx.me not in swarm.checker.view.grid.voters
