@@ -1,8 +1,9 @@
 """Simulated peers keep the bound on the hostile, and their sleepers, as the roll grows and shrinks."""
 
+from functools import partial
+
 import pytest
 
-from swarmgrad.lab import watched
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
@@ -12,15 +13,9 @@ from swarmgrad.protocol.lifecycle import Wait
 
 
 @pytest.fixture(params=[1, 2])
-def profile(request, monkeypatch):
+def profile(request):
     """That of a peer whose run stays at this revision."""
-
-    def profile(*arguments, **options):
-        return Profile(*arguments, revision=request.param, **options)
-
-    profile.gradient_seconds = Profile.gradient_seconds
-    monkeypatch.setattr(watched, "Profile", profile)
-    return profile
+    return partial(Profile, revision=request.param)
 
 
 @pytest.fixture
@@ -39,7 +34,7 @@ def prune_past(swarm, sleeper):
 
 
 def test_a_liar_that_leaves_and_returns_gets_no_seat_among_too_few(profile):
-    swarm = WatchedSwarm(6, gradient=0.5)
+    swarm = WatchedSwarm(6, gradient=0.5, revision=profile().revision)
     swarm.advance(2)
     swarm.leave(swarm.hosts[1:], 30)
     swarm.checker.hostile = frozenset({6})
@@ -52,7 +47,7 @@ def test_a_liar_that_leaves_and_returns_gets_no_seat_among_too_few(profile):
 
 
 def test_invitations_that_are_issued_late_keep_the_seats_of_a_leaver(profile):
-    swarm = WatchedSwarm(7)
+    swarm = WatchedSwarm(7, revision=profile().revision)
     swarm.advance(2)
     swarm.feed(swarm.hosts[0], fx.Issued(3))
     swarm.advance(3)
@@ -108,14 +103,9 @@ def test_a_sleeper_returns_by_a_snapshot_while_the_roll_is_too_large_for_the_lay
     assert swarm.run_until(lambda: 1 in swarm.checker.view.grid.voters, 30)
 
 
-def upgraded(monkeypatch, *, leavers, sleepers=0):
+def upgraded(*, leavers, sleepers=0):
     """So many of seven members have left for good at revision 1, and then as many others were invited."""
-
-    def old(*arguments, **options):
-        return Profile(*arguments, revision=1, **options)
-
-    monkeypatch.setattr(watched, "Profile", old)
-    swarm = WatchedSwarm(7, rules={"checkpoint_steps": 4})
+    swarm = WatchedSwarm(7, rules={"checkpoint_steps": 4}, revision=1)
     for host in swarm.hosts[7 - leavers :]:
         swarm.advance(2)
         swarm.leave([host], 30, for_good=True)
@@ -131,10 +121,8 @@ def upgraded(monkeypatch, *, leavers, sleepers=0):
     return swarm
 
 
-def test_a_sleeper_returns_by_a_snapshot_while_too_few_are_awake_for_an_upgrades_floor(
-    monkeypatch, short_memories
-):
-    swarm = upgraded(monkeypatch, leavers=1, sleepers=4)
+def test_a_sleeper_returns_by_a_snapshot_while_too_few_are_awake_for_an_upgrades_floor(short_memories):
+    swarm = upgraded(leavers=1, sleepers=4)
     swarm.start(sleeper := swarm.hosts[2])
     swarm.advance(10, [sleeper])
     swarm.leave([sleeper], 30)
@@ -143,8 +131,8 @@ def test_a_sleeper_returns_by_a_snapshot_while_too_few_are_awake_for_an_upgrades
     swarm.advance(5, [sleeper], 30)
 
 
-def test_the_seats_pass_on_until_enough_are_awake_for_an_upgrades_floor(monkeypatch):
-    swarm = upgraded(monkeypatch, leavers=1, sleepers=4)
+def test_the_seats_pass_on_until_enough_are_awake_for_an_upgrades_floor():
+    swarm = upgraded(leavers=1, sleepers=4)
     swarm.start(heir := swarm.hosts[2])
     assert swarm.run_until(lambda: 2 in swarm.checker.view.grid.voters, 30)
     swarm.leave([swarm.hosts[1]], 30)
@@ -155,8 +143,8 @@ def test_the_seats_pass_on_until_enough_are_awake_for_an_upgrades_floor(monkeypa
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/upgrade-seats-the-departed.md")
-def test_five_members_outlast_a_crash_after_an_upgrade_as_they_did_before(monkeypatch):
-    swarm = upgraded(monkeypatch, leavers=2)
+def test_five_members_outlast_a_crash_after_an_upgrade_as_they_did_before():
+    swarm = upgraded(leavers=2)
     swarm.crash(swarm.hosts[4])
     goal = swarm.step + 5
     assert swarm.run_until(lambda: swarm.step >= goal, 300)

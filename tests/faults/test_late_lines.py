@@ -1,16 +1,14 @@
 """A pledge gets one draw, and only a wrong one costs the account, whatever befalls its step."""
 
 from collections import Counter
-from functools import partial
 
 import pytest
 
-from swarmgrad.lab import attacks, watched
+from swarmgrad.lab import attacks
 from swarmgrad.lab.attacks import coins
 from swarmgrad.lab.attacks.gradients import SignFlip
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.schedules import PledgingSchedule
-from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules.parts.keepers import DEALING_STEPS
 from swarmgrad.protocol.rules.training import pledging, silence
@@ -246,9 +244,9 @@ def test_a_swarm_with_late_lines_heals_after_random_faults(seed):
 
 
 @pytest.mark.parametrize("revision", [1, 2])
-def test_two_dealings_of_one_secret_give_a_coin_once_no_peer_would_call_it_forged(monkeypatch, revision):
-    monkeypatch.setattr(watched, "Profile", partial(Profile, revision=revision))
-    swarm = Swarm("swarmgrad.lab.attacks.coins:Twins", hostile=list(Swarm().training.key.dealings)[:2])
+def test_two_dealings_of_one_secret_give_a_coin_once_no_peer_would_call_it_forged(revision):
+    dealers = list(Swarm(revision=revision).training.key.dealings)
+    swarm = Swarm("swarmgrad.lab.attacks.coins:Twins", hostile=dealers[:2], revision=revision)
     dealings = swarm.training.key.dealings.values()
     assert len({dealing.commitments for dealing in dealings}) < len(dealings)
     swarm.advance(1)
