@@ -660,6 +660,7 @@ The loads that ran between the two commits had the weaker verdict.
 |---|---|---|
 | `test_roll.py`: unused invitations and leavers | The second leaver of seven is refused, where the third was | Accepted. The rule is stricter, and the test still asserts the refusal, later steps and a roll of four after the withdrawal |
 | `test_comings_and_goings.py`: withdrawn invitations | It sets a census, and ends a block between the two statements | Accepted, with the same assertions. It no longer covers both in one block, which now keeps the higher bound |
+| `society.py`: members who wait for votes | At revision 2 they belong through a successor until they expire, and a recovery owes them no seat before they call | Accepted. It is stricter: without the rule that counts them, the long histories fail. They were owed no seat before either |
 
 ## Amendments and upgrades
 

@@ -126,6 +126,36 @@ def test_at_the_first_revision_no_honest_peer_proposes_an_invitation_that_is_not
     assert roll.expected(people.state) == 21
 
 
+def admits_only_the_counted_after_an_upgrade(people):
+    """Two invitations expire, and a release that does not count them again then issues a third."""
+    old = people.invite(2)
+    people.wait(9, HOUR)
+    people.record.issued += 1
+    people.block()
+    upgrade(people)
+    return people.state.membership.unused_invitations == 1 + sum(not people.refusal(each) for each in old)
+
+
+@pytest.mark.parametrize("then", [Society.block, Society.revoke, lambda people: people.found_successor(1)])
+def test_an_upgrade_takes_no_sign_up_for_a_used_invitation(then):
+    people = Society(1, 1)
+    people.delegate(3)
+    for _ in range(3):
+        people.sign_up(hostile=False)
+    then(people)
+    assert admits_only_the_counted_after_an_upgrade(people)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/upgrade-misses-expired-lines.md")
+def test_an_upgrade_counts_the_invitations_that_have_expired_since_all_were_withdrawn():
+    people = Society(1, 1)
+    for ticket in people.invite(3):
+        people.join(ticket)
+    people.withdraw_all()
+    people.block()
+    assert admits_only_the_counted_after_an_upgrade(people)
+
+
 def test_the_first_comers_cannot_wait_out_the_invitations_of_the_others():
     people = Society(1, 2)
     for ticket in people.invite(20)[:3]:
@@ -193,6 +223,18 @@ def test_a_waiting_member_gains_no_vote_by_following_a_successor_first(revision,
     people.join(*people.tickets)
     people.wait(8)
     assert len(people.voters) == roll.planned_size(people.state) == 7
+
+
+@pytest.mark.parametrize("trained", [0, 10])
+def test_another_organizers_successor_begins_without_the_members_who_were_waiting(trained):
+    people = Society(2, 2, min_peers=2)
+    for ticket in people.invite(18)[:5]:
+        people.join(ticket)
+    people.crash(range(2, 7))
+    people.found_successor()
+    run = replace(people.view.run, origin=replace(people.view.run.origin, step=trained, passes=()))
+    view = ledger.genesis(run, bytes(32), people.view.verifier)
+    assert roll.planned_size(view.state) == 7 and view.voters_to_begin == len(view.grid.voters) == 2
 
 
 def test_a_successor_awaits_nobody_whom_it_leaves_out_or_who_stays_away_too_long():

@@ -28,14 +28,22 @@ def begin(run: Run, state: State) -> None:
         membership.unused_invitations = sum(min(old.unused, run.invitations) for old in run.passes[:1])
         return roll.take_census(state, size)
     if not membership.expired_invitations:  # Any that expired before the last were issued still admit.
-        spent = membership.void_below + len(membership.invitations) + len(membership.withdrawn)
-        unspent = membership.issued_invitations - spent
+        unspent = membership.issued_invitations - _most_spent(run, state)
         membership.unused_invitations = max(membership.unused_invitations, unspent)
     counted, membership.counted_invitations = size + membership.counted_invitations, 0
     gone, planned = _gone(state), roll.planned_size(state)
     most = min(counted + len(gone) + sum(membership.inherited_invitations.values()), planned)
     bearable = (each for each in range(most, counted, -1) if _is_bearable(run.rules, size, each, len(gone)))
     return roll.take_census(state, next(bearable, min(counted, planned)), gone)
+
+
+def _most_spent(run: Run, state: State) -> int:
+    """Of the organizer's numbered invitations. Sign-up keys and their members take no number."""
+    membership = state.membership
+    signed_up = sum(allowance.used for allowance in membership.delegates.values())
+    signed_up -= sum(used for passes in run.passes[:1] for used in dict(passes.signed_up).values())
+    withdrawn = membership.withdrawn - membership.delegates.keys()
+    return membership.void_below + len(membership.invitations) - signed_up + len(withdrawn)
 
 
 def _gone(state: State) -> set[PeerId]:

@@ -208,7 +208,8 @@ class View:
         if run.start and inherited and run.rules.planned_peers <= len(run.founders):
             voteless = len(membership.waiting) if self.state.follows(2) else 0
             return max(1, run.rules.min_peers - voteless * (self.joined >= run.rules.min_peers))
-        return max(run.rules.min_peers, roll.planned_voters(run.rules, self.state))
+        planned = roll.planned_size(self.state) - len(membership.awaited or ())
+        return max(run.rules.min_peers, roll.floor_of(run.rules, planned))
 
     @property
     def meshed(self) -> bool:
