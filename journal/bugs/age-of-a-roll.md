@@ -1,6 +1,6 @@
 # A roll's 30 days ignored suspends and corrections of the clock, and a watcher aged while it ran
 
-**Found by** an independent test under recorded load (t1-3), and one of storage (F7).
+**Found by** an independent test under recorded load, and one of storage (F7).
 
 **How it showed.** A peer that was suspended for 40 days took a snapshot on its old roll. One that started with its clock 40 days ahead refused snapshots until a restart. A watcher with an old line refused them although it had followed the run a minute ago.
 

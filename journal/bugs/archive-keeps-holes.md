@@ -1,6 +1,6 @@
 # An archive that took a break kept holes, beside peers that held what it lacked
 
-**Found by** an independent test under recorded load (t1-4).
+**Found by** an independent test under recorded load.
 
 **How it showed.** An archive woke while the only other one was down, and took a snapshot. It never fetched the 1,135 steps between. Another slept through two amendments, and never fetched the data of the first.
 

@@ -1,6 +1,6 @@
 # A successor overwrote the exports of given-up steps if `--then` had compressed them
 
-**Found by** an independent test of the fixes (c2-1).
+**Found by** an independent test of the fixes.
 
 **How it showed.** With `--then "gzip -f"`, a successor that took steps 20 to 60 again replaced all five of their exports.
 

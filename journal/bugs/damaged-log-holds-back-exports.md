@@ -1,6 +1,6 @@
 # Damage to the event log can still end a start, or hold back exports
 
-**Found by** an independent test of the fixes (c2-2).
+**Found by** an independent test of the fixes.
 
 **How it showed.** One bit turned a logged step 10 into 90. `join --export-every 10` then trained from step 15 to 60, exported only the last, and exited with 0.
 With a read error in either file of the log, `join`, `join --repair` and `export` ended with "Input/output error", and named no file.

@@ -1,6 +1,6 @@
 # After a divergence, one epoch of new data lasted over two
 
-**Found by** an independent test of successors (t2-8).
+**Found by** an independent test of successors.
 
 **How it showed.** `init --from` said that an epoch takes 273 steps, and founded a run of 602.
 

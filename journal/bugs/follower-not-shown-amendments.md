@@ -1,6 +1,6 @@
 # A member followed a successor onto amendments that it was never shown
 
-**Found by** an independent test of successors (t2-6).
+**Found by** an independent test of successors.
 
 **How it showed.** A member with `--ask` stopped before the data and the rate were amended. It followed the successor, and was told only of its first step.
 

@@ -1,6 +1,6 @@
 # A successor with a made-up ancestry discarded saved steps, or swapped the model
 
-**Found by** an independent test of successors (t2-2).
+**Found by** an independent test of successors.
 
 **How it showed.** Six members at step 200 followed a liar's successor that began at step 1, or at step 200 with other weights. They were told only that they could not check it.
 

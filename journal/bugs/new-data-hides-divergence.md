@@ -1,6 +1,6 @@
 # New data during a blow-up made a diverged run a success
 
-**Found by** an independent test under recorded load (t1-1).
+**Found by** an independent test under recorded load.
 
 **How it showed.** Bad data took the loss from 0.026 to 60, and the organizer tried other data that was no better. The run went on to its end at 64 times its first loss, both peers exited with 0, and `export` wrote the ruined model.
 

@@ -1,6 +1,6 @@
 # When new data made a run diverge, every peer had pruned its good steps
 
-**Found by** an independent test under recorded load (t1-2).
+**Found by** an independent test under recorded load.
 
 **How it showed.** Two peers with small disks reached a loss of 0.03, got bad data by an amendment, and stopped as diverged. Each had spared a step with a loss of 64, and neither could export a good one.
 

@@ -1,6 +1,6 @@
 # After new data, a model with a buffer made from its data could have no successor
 
-**Found by** an independent test of successors (t2-7).
+**Found by** an independent test of successors.
 
 **How it showed.** A script kept its data's mean in a buffer. Once the data had been amended, `init --from` refused the run's own settings as another model.
 

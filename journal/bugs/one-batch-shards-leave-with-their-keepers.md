@@ -1,6 +1,6 @@
 # Shards of one batch still left with their keepers
 
-**Found by** an independent test of the fixes (b1-1).
+**Found by** an independent test of the fixes.
 
 **How it showed.** Batches had 2 MB, so each was a shard. Seven keepers had room for half of the data each. The source and four of them left politely, one by one, and 3 of 64 shards were then on no running peer.
 

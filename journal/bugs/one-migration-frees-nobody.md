@@ -1,6 +1,6 @@
 # After a crash in a vote, members waited on although one had migrated as advised
 
-**Found by** an independent test of the fixes (c2-3).
+**Found by** an independent test of the fixes.
 
 **How it showed.** Four peers of format 5 were killed together, nine times. Three times all had one step, and all waited. One ran `migrate`, as the manual said. The others neither followed it nor named it.
 

@@ -1,6 +1,6 @@
 # A successor overwrote the exports of given-up steps if other files lay beside them
 
-**Found by** an independent test of the fixes (b1-3).
+**Found by** an independent test of the fixes.
 
 **How it showed.** `--then` wrote `step-00000020.json` beside each export. A successor moved those reports to `given-up-ID/`, and wrote over the models.
 

@@ -1,6 +1,6 @@
 # A source did not stop while members merely trained on its data
 
-**Found by** an independent test of the fixes (b1-2). [The wait for an archive](organizer-leaves-before-its-archive.md) had caused it.
+**Found by** an independent test of the fixes. [The wait for an archive](organizer-leaves-before-its-archive.md) had caused it.
 
 **How it showed.** Members with small disks streamed shards of one batch, or a task's whole files. The organizer's peer still ran 90 s after Ctrl-C. With 0.3.0 and such shards it had stopped in 2 s.
 

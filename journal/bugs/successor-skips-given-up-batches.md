@@ -1,6 +1,6 @@
 # After a divergence, a successor skipped the data of the steps that it gave up
 
-**Found by** an independent test of successors (t2-4).
+**Found by** an independent test of successors.
 
 **How it showed.** A run of one epoch diverged at step 420, and went on from step 101. Its final model never saw 330 of 1,375 batches, and saw as many twice.
 

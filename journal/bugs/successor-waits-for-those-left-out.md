@@ -1,6 +1,6 @@
 # A successor waited for members who were left out with `--without`
 
-**Found by** an independent test of successors (t2-9).
+**Found by** an independent test of successors.
 
 **How it showed.** Two of four members were lost and left out. The successor took no step, and said that 2 of the 4 peers that it needs had joined.
 

@@ -1,6 +1,6 @@
 # `init --undo` brought withdrawn invitations and revoked keys back
 
-**Found by** independent tests of admission (S6) and of successors (t2-5).
+**Found by** independent tests of admission (S6) and of successors.
 
 **How it showed.** A line or sign-up key that was withdrawn in a successor admitted a member once the organizer had gone back.
 

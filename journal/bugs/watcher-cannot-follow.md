@@ -1,6 +1,6 @@
 # A watcher's folder could not follow a successor
 
-**Found by** an independent test of successors (t2-10).
+**Found by** an independent test of successors.
 
 **How it showed.** With its own line the watcher waited for ever. The members' line and a new watchers' line were both refused.
 
