@@ -8,6 +8,6 @@
 
 **Fix.** Every command starts torch with one thread, as it does NumPy, so a factory prepares its data more slowly.
 
-**Open.** A peer with `--threads` still runs a factory on those, which stored runs may need. If that changes the data, it is turned away until it joins with `--threads 1`.
+**With `--threads`,** a peer still ran a factory on those, and was turned away. In a run founded at revision 2 torch now has one thread until the factory returns. A run of 0.3.0 builds as it did, so there such a peer needs `--threads 1`.
 
-**Test.** `test_init_gives_a_factory_as_many_threads_as_a_peer_does`, and the expected failure after it.
+**Test.** `test_init_gives_a_factory_as_many_threads_as_a_peer_does`, and the one after it.

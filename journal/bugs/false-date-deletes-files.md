@@ -10,6 +10,8 @@
 
 **Cost.** A build that only asks whether some coming date has passed is no longer found out.
 
-**Limits of the fix.** The repeat of a gradient that has read a clock still runs ahead, since only that finds a schedule by elapsed time. A gradient that itself deletes files by age would be misled.
+**In a gradient (Z54),** found by a review of the known bugs. The repeat of a gradient that has read a clock still runs ahead, since only that finds a schedule by elapsed time. So a gradient that deleted files by age deleted new ones. Such a repeat may now remove, rename or cut only what it got from `tempfile`, and start no command. If it fails, it is made again with the clock set back.
 
-**Test.** `test_a_build_that_deletes_its_old_files_keeps_the_new_ones` in `tests/tasks/test_surroundings.py`.
+**Limits of the fix.** Python's audit hooks do not see native code that deletes by a date which the task has handed it. A file that the task itself rewrites when it is old is rewritten early.
+
+**Tests.** `test_a_build_that_deletes_its_old_files_keeps_the_new_ones` and the next two in `tests/tasks/test_surroundings.py`.

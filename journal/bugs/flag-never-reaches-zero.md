@@ -12,7 +12,9 @@
 
 **Cost.** A model with flags is hashed twice in a step.
 
-**Limits of the fix.** A flag that the first batches leave alone, or that takes other values, is still an average that only nears its value. docs/tasks.md says so.
+**A flag that the first batches leave alone (Z12)** stayed an average, as a review of the known bugs noted. The search now goes on through the 65 batches that decide which buffers are averaged. A write to any other buffer stops the peer by name.
+
+**Limits of the fix.** A buffer that takes other values is an average that only nears its value. docs/tasks.md says so.
 
 **Tests.** `test_a_flag_that_a_batch_clears_is_zero_afterwards` in `tests/tasks/test_whole_runs.py`, and `test_flags_reach_zero_or_one_with_any_share_of_their_step_and_in_a_preview` in `tests/numeric/test_model.py`.
 

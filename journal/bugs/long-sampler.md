@@ -6,6 +6,8 @@ Found by an independent test of the clients. After [bugs/endless-sampler.md](end
 
 **Fix.** The first is refused by name if it has a scheduler. A listing now stops after at least 64 passes' worth of examples and 32,768, once its first half has held every row. If that has not happened after about 4 million examples, `init` refuses the sampler by name.
 
-**Limits of the fix.** A sampler that changes its weights only after so many passes trains with its first ones. A migrated run lists as it did.
+**Weights that change late (Z12).** A sampler that changed its weights only after so many passes trained with its first ones, as a review of the known bugs noted. That cannot be known without reading it all, so `init` now refuses any sampler that it would cut short, and says to raise `epochs` instead. A stored run and its successors list as they did, while the code stays the same.
 
-**Tests.** `test_a_huge_random_sampler_is_refused_only_with_a_scheduler` and the three named `test_a_long_sampler_*` in `tests/tasks/test_script_like_pytorch.py`.
+One that favours rows by its `set_epoch` had the like fault, since peers name epochs up to a million. `init` now counts the rows of twelve of the script's epochs and of thirteen far ones, and refuses a difference beyond chance. A slight shift, or one in an epoch between those, can pass.
+
+**Tests.** Those of samplers in `tests/tasks/test_script_over_time.py`, `test_a_huge_random_sampler_is_refused_only_with_a_scheduler` and the three named `test_a_long_sampler_*` in `tests/tasks/test_script_like_pytorch.py`.

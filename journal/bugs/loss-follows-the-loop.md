@@ -6,6 +6,10 @@ An independent test of the clients suspected these, and tests confirmed that `in
 
 **Fix.** `init` takes two trial batches, and repeats them with the scheduler at its end, with the buffers as they were built, and with the data set at its last epoch. It refuses by name if the loss or the lengths of the gradients change, by 0.01%, or for rounding by 1%. Refusing every read would have turned away scripts that only log the rate, and diffusion models with tables from NumPy.
 
-**Limits of the fix.** It misses a dependence that shows in neither batch, or only between the first step and the last. It looks for `set_epoch` through `Subset` and `ConcatDataset` alone, and tries buffers only in scripts.
+**What two batches missed (Z12),** by a review of the known bugs: a dependence in rare batches, or only in the middle of the run, and a `set_epoch` inside a wrapper of the script's own.
 
-**Tests.** `test_a_batch_that_depends_on_what_a_swarm_lacks_is_refused` and `test_the_same_things_are_accepted_where_they_make_no_difference` in `tests/tasks/test_script_like_pytorch.py`.
+In a run founded at revision 2 the scheduler now counts like a clock. Any batch that reads its step or rate is repeated with other readings, at founding and in the run. If the gradient differs, the peer signs nothing and says why. So a script that logs its rate in the loss computes each gradient twice. `init` also finds `set_epoch` in any attribute, and compares up to 512 batches of examples over all epochs.
+
+**Limits of the fix.** A data set that changes none of those batches passes. Buffers are tried only in scripts.
+
+**Tests.** `tests/tasks/test_script_over_time.py`, `tests/tasks/test_generated_scripts.py`, and `test_a_batch_that_depends_on_what_a_swarm_lacks_is_refused` and `test_the_same_things_are_accepted_where_they_make_no_difference` in `tests/tasks/test_script_like_pytorch.py`.

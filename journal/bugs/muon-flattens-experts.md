@@ -8,6 +8,8 @@
 
 **Fix.** The table marks it as a `"stack"`, and both optimizers take each of its matrices alone. The experts' biases go to AdamW.
 
-**Cost.** Muon takes longer on such a model. A stack is known by `expert` or `moe` in its name or its module's class, so one under other names is still flattened. A run that 0.3.0 founded keeps the fault, since its bytes must not change. Its successor is mended.
+**Other names.** At first a stack was known only by `expert` or `moe` in its name or its module's class. Founding now also watches one batch, and takes a tensor for a stack if that picks matrices from it, or multiplies by each. `test_experts_are_known_under_any_name` shows that.
+
+**Cost.** Muon takes longer on such a model. A run that 0.3.0 founded keeps the fault, since its bytes must not change. Its successor is mended.
 
 **Test.** `test_muon_moves_each_expert_as_a_matrix_of_its_own` in `tests/tasks/test_revised_tasks.py`. Its tests of stored runs pass on 0.3.0 too.

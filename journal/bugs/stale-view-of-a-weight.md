@@ -4,7 +4,7 @@
 
 **Cause.** PyTorch's optimizers write in place, so a view follows them. A peer points each weight at its own vector instead, and earlier views keep the old memory. Founding looked only at views that are attributes of a module.
 
-**Fix.** If anything still holds a weight's old memory, founding fills that with NaN, repeats its rehearsal batches and an evaluation, and restores it. If a result changes, it refuses the task and finds the weight by bisection. A clone, or a view that nothing reads, passes. Making the views follow would take a second copy of the model on every peer.
+**Fix.** If anything still holds a weight's old memory, founding fills that with NaN, repeats its rehearsal batches and an evaluation, and restores it. If a result changes, it refuses the task and finds the weight by bisection. A clone, or a view that nothing reads, passes.
 
 **Failed attempts.** The first fix used NaN too. An independent test of it found that this crashed on weights that are mapped from a file, or wrote to the file. Its extra batches, in plain arithmetic, also filled [caches](cache-from-held-out-loss.md). Now only private, writable memory is filled, and the batches have all run before in the run's arithmetic. Looking only for NaN in the loss would miss an `argmax`, so any change counts.
 
@@ -16,6 +16,8 @@ The second (44d9136) watched the tensors that went into PyTorch's functions duri
 
 **Cost.** Founding a script takes up to 96 more small batches, three evaluations and a copy of the weights. A factory that keeps no view takes none.
 
-**Limits of the fix.** A view that none of the 48 batches reads is missed. So is one of a weight in a file's shared or read-only mapping, and outside Linux one whose memory NumPy or a file shares.
+**A view that founding never reads (Z12)** stayed stale, as a review of the known bugs noted. We had been wrong about the second copy: memory that a view holds is there anyway. In a run founded at revision 2, each call now writes the weights into such memory, and puts the first values back afterwards. That costs three copies of each held tensor in a call, and nothing for others. The refusal stays, since a view of a buffer, or one on another device, would still lag.
 
-**Tests.** `tests/tasks/test_script_surroundings.py` and `tests/tasks/test_stale_views.py`.
+**Limits of the fix.** In float64, a batch that takes a gradient through such a view stops its peer, which says so. Memory in a file's shared or read-only mapping is never written, nor outside Linux any that NumPy or a file shares.
+
+**Tests.** `test_a_view_that_only_a_rare_batch_reads_follows_training`, `tests/tasks/test_generated_scripts.py`, `tests/tasks/test_script_surroundings.py` and `tests/tasks/test_stale_views.py`.

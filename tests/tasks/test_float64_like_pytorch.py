@@ -28,6 +28,7 @@ from swarmgrad.tasks import training_script
 from swarmgrad.tasks.script import ScriptTask
 
 TENTHS = torch.tensor([[(3 * row + column) % 10 / 10 for column in range(8)] for row in range(40)])
+WIDE = torch.float64
 TIMES = torch.tensor([1.7e9 + second for second in range(8)], dtype=torch.float64)
 
 def waves(count):
@@ -108,10 +109,16 @@ def gradients(task):
         "out * (TIMES[5] - 1 > 1.7e9 + 3)",
         "out * (TIMES.max() > TIMES[2])",
         "out * (y[0, 0] * 0 + TENTHS[0, 7] == 0.7)",
-        pytest.param(
-            "out * (torch.arange(8, dtype=torch.float64) + 1.7e9 > 1.7e9 + 3)",
-            marks=pytest.mark.xfail(strict=True, reason="journal/bugs/single-times-lose-their-digits.md"),
-        ),
+        "out * (torch.arange(8, dtype=torch.float64) + 1.7e9 > 1.7e9 + 3)",
+        "out * ((y * 10).double() + 1.7e9 > 1.7e9 + 3)",
+        "out * (y.to(torch.double) + 1.7e9 > 1.7e9 + 0.35)",
+        "out * (y.cumsum(1, dtype=WIDE) + 1.7e9 > 1.7e9 + 1.05)",
+        "out * (y * 10).double().floor()",
+        "out * (y.to(torch.float64).to(y.dtype) == 0.7)",
+        "out * (y.double().float() == 0.7)",
+        "out * (y.double().type_as(out) == 0.7)",
+        "out * (TIMES.to(TIMES.dtype) > 1.7e9 + 3)",
+        "out * (torch.full([8], 0.7, dtype=out.dtype) == y)",
         "out + torch.tensor(0.0, requires_grad=True)",
     ],
 )

@@ -8,6 +8,7 @@ from swarmgrad.crypto.keys import Identity
 from swarmgrad.node.setup.founding import Charter, found
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.types.signing import member_of
+from swarmgrad.tasks.base import HiddenState
 
 torch = pytest.importorskip("torch")
 
@@ -21,17 +22,22 @@ from swarmgrad.tasks.script import ScriptTask
 
 X, Y = torch.randint(10, (2, 12, 4, 10), generator=torch.Generator().manual_seed(1)) / 10
 model = nn.ModuleList([{layer}, {then}, nn.Linear(10, 10)])
+model.clock, view = nn.Parameter(torch.zeros(())), model[2].weight.detach().t()
+optimizer = torch.optim.SGD(model.parameters(), 0.1)
+scheduler = torch.optim.lr_scheduler.LinearLR(optimizer, 1, 0.5, 30)
 
 def loss(batch):
     x, y = batch
     hidden = model[0]({given})
     out = model[2](model[1](hidden[0] if isinstance(hidden, tuple) else hidden))
-    return {loss}
+    if model.clock > 0.95:
+        out = {later}
+    return {loss} - model.clock
 
 @training_script
 def main(setup):
     loader = DataLoader(TensorDataset(X, Y), 12)
-    return ScriptTask(setup, model, loss, loader, loader, torch.optim.SGD(model.parameters(), 0.1))
+    return ScriptTask(setup, model, loss, loader, loader, optimizer, scheduler, epochs=30)
 """
 CHOICES = {
     "layer": ["nn.Conv1d(4, 4, 3, padding=1)", "nn.ConvTranspose1d(4, 4, 1)", "nn.LSTM(10, 10)"],
@@ -45,12 +51,20 @@ CHOICES = {
     ],
 }
 STEPS = 30
+LATER = [
+    "out + (x @ view)",
+    "out * (x.double() + 1.7e9 > 1.7e9 + 0.35)",
+    "out * (1 + scheduler.last_epoch / 30)",
+    "out * 10 * optimizer.param_groups[0]['lr']",
+]
+"""What a script begins to do once it has trained for a while, so that founding cannot see it."""
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(14))
 def test_a_generated_script_ends_at_the_weights_of_its_own_loop(founder, install, seed):
     chance = random.Random(seed)
-    source = SCRIPT.format(**{part: chance.choice(kinds) for part, kinds in CHOICES.items()})
+    later = LATER[seed % len(LATER)] if seed >= 8 else "out"
+    source = SCRIPT.format(later=later, **{part: chance.choice(kinds) for part, kinds in CHOICES.items()})
     install("generated.py", source)
     charter = Charter("test", 1, STEPS, founder.prepare("generated:main"), OptimizerSpec())
     run = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
@@ -58,14 +72,18 @@ def test_a_generated_script_ends_at_the_weights_of_its_own_loop(founder, install
     first = weights = task.initial().copy()
 
     exec(source, script := {})
-    model = script["model"]
+    model, optimizer, scheduler = script["model"], script["optimizer"], script["scheduler"]
     model.load_state_dict({name: torch.tensor(x) for name, x in task.tensors(first).items()})
-    optimizer = torch.optim.SGD(model.parameters(), 0.1)
     for step in range(STEPS):
         optimizer.zero_grad()
         script["loss"]((script["X"], script["Y"])).backward()
         optimizer.step()
-        weights = weights - 0.1 * task.gradient(weights, b"%32d" % step, 1)
+        try:
+            weights = weights - scheduler.get_last_lr()[0] * task.gradient(weights, b"%32d" % step, 1)
+        except HiddenState as refusal:
+            assert later in LATER[2:] and "scheduler" in str(refusal)
+            return
+        scheduler.step()
 
     def distance(point):
         parts = (model.state_dict()[name].numpy() - x for name, x in task.tensors(point).items())

@@ -108,7 +108,6 @@ def test_init_gives_a_factory_as_many_threads_as_a_peer_does(tmp_path):
     assert "threads: 1" in said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/factory-adds-on-all-threads.md")
 def test_a_factory_has_one_thread_in_a_peer_with_several(founder, install, request):
     install("counted.py", FACTORY)
     request.addfinalizer(partial(torch.set_num_threads, torch.get_num_threads()))

@@ -7,8 +7,9 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.numeric.rates import for_tensor, learning_rate, momentum
 from swarmgrad.numeric.specs import TensorSpec
-from swarmgrad.protocol.types.run import FULL_EFFORT
+from swarmgrad.protocol.types.run import FULL_EFFORT, TaskSpec
 from swarmgrad.tasks import Machine
+from swarmgrad.tasks.custom.custom import code_digest
 from swarmgrad.tasks.registry import load_task, prepare_task
 
 torch = pytest.importorskip("torch")
@@ -526,8 +527,12 @@ LONG = """class Long:
 loader = DataLoader(rows, 1000, sampler=Long())"""
 
 
-def test_a_long_sampler_is_read_only_for_some_passes_over_its_rows(task_of):
-    task = task_of(*LONG.replace("MOST", "5000").replace("ROWS", "12").splitlines())
+def test_a_long_sampler_is_refused_but_a_stored_run_reads_some_of_its_passes(task_of, tmp_path):
+    with pytest.raises(UserError, match=r"Long goes over its rows many times.* raise `epochs`"):
+        task_of(*LONG.replace("MOST", "5000").replace("ROWS", "12").splitlines())
+    stored = TaskSpec("ported:main", code_digest=code_digest("ported:main"))
+    spec = prepare_task("ported:main", {}, [], tmp_path / "shards", 0, earlier=stored)
+    task = load_task(spec, Machine(lambda x: tmp_path / "shards" / x.hex()))
     assert set(rows_of(task, 3)) == {tuple(range(12))}
 
 

@@ -194,6 +194,34 @@ def test_a_build_that_deletes_its_old_files_keeps_the_new_ones(run_of, tmp_path,
     assert checkpoint.exists()
 
 
+@pytest.mark.parametrize(
+    "deletion",
+    [
+        "os.remove(at)",
+        "at.unlink()",
+        "__import__('shutil').rmtree(at.parent)",
+        "at.rename(at.with_suffix('.old'))",
+        "os.system(f'rm {at}')",
+    ],
+)
+def test_a_gradient_that_deletes_its_old_files_keeps_the_new_ones(founder, run_of, tmp_path, deletion):
+    (tmp_path / "saved").mkdir()
+    (checkpoint := tmp_path / "saved" / "best.pt").touch()
+    old = "at.exists() and time.time() - at.stat().st_mtime > 86400"
+    tidying = f"at = pathlib.Path({str(checkpoint)!r}); {old} and {deletion}"
+    task = joined(founder, run_of(f"{tidying}; scale *= time.gmtime().tm_year**hardly_ever"))
+    with pytest.raises(HiddenState, match="through `"):
+        task.gradient(task.initial(), HARDLY_EVER, 1)
+    assert checkpoint.exists()
+
+
+def test_a_repeated_gradient_leaves_no_temporary_file(run_of, tmp_path):
+    (scratch := tmp_path / "scratch").mkdir()
+    folder = f"at = __import__('tempfile').mkdtemp(dir={str(scratch)!r})"
+    run_of(f"time.time(); {folder}; pathlib.Path(at, 'part').touch(); __import__('shutil').rmtree(at)")
+    assert not os.listdir(scratch)
+
+
 def test_other_code_gets_the_truth_and_a_kept_clock_can_be_pickled():
     pid = os.getpid()
     with outside.watched(outside.Call(frozenset({"placed"}), None, bool).afresh(shifted=True)):

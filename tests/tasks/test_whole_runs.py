@@ -34,6 +34,12 @@ class Flagged(nn.Linear):
             self.fresh.zero_()
         return super().forward(x)
 
+class Late(Flagged):
+    def forward(self, x):
+        if self.training and x[0, 0] > 1.8:
+            self.fresh.zero_()
+        return nn.Linear.forward(self, x)
+
 class Counting(nn.Linear):
     def __init__(self):
         super().__init__(8, 2)
@@ -80,9 +86,10 @@ def test_a_lagging_average_does_not_end_a_healthy_run(swarm_of):
         assert not has_blown_up(swarm.run, swarm.task.loss(exported))
 
 
-def test_a_flag_that_a_batch_clears_is_zero_afterwards(swarm_of):
-    swarm = swarm_of("Flagged")
-    swarm.advance(8, swarm.hosts)
+@pytest.mark.parametrize(("model", "steps"), [("Flagged", 8), ("Late", 80)])
+def test_a_flag_that_a_batch_clears_is_zero_afterwards(swarm_of, model, steps):
+    swarm = swarm_of(model)
+    swarm.advance(steps, swarm.hosts)
     assert swarm.task.tensors(swarm.hosts[0].engine.model.parameters)["fresh"] == 0
 
 

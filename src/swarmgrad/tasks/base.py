@@ -152,6 +152,9 @@ class Task(ABC):
         """What a training script asks for, with its own length in `decay_steps`."""
         return None
 
+    def refuse_changes_over_time(self) -> None:  # noqa: B027
+        """Raise if a training script's examples, or their odds, would change as its own loop went on."""
+
     def remarks(self) -> list[str]:
         """Sentences for the founder, on what a training script leaves out."""
         return []

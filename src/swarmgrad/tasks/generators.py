@@ -35,7 +35,7 @@ def seeded_build(seed: bytes, *, one_thread: bool = False) -> Iterator[None]:
     """The same for code that may be the first to import torch.
 
     It is not imported here, since a task may do without it, or set its variables first.
-    With `one_thread`, torch adds up the data in one order everywhere, until a `TorchTask` sets its threads.
+    With `one_thread`, torch adds up the data in one order everywhere, until the task is given its threads.
     """
     finder = _TorchSeeder(seed, one_thread)
     if one_thread and (torch := sys.modules.get("torch")):

@@ -10,12 +10,15 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from swarmgrad.crypto.hashing import digest
+from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import TensorSpec
-from swarmgrad.protocol.types.run import TaskSpec
+from swarmgrad.protocol.types.run import FULL_EFFORT, TaskSpec
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, even_pieces, write_shards
+
+TRIAL_BATCHES = (b"probe", 1.0), *((derive("probe", number), 1 / FULL_EFFORT) for number in range(64))
+"""The seeds and shares that show what changes. They find a write by one batch in ten 999 times in 1,000."""
 
 
 def with_table(spec: TaskSpec, task: Task, shard_dir: Path) -> TaskSpec:

@@ -34,6 +34,7 @@ class Sizes(Protocol):
 
 class LanguageModelTask(TorchTask[Model]):
     _compared_share = 1 / 8
+    _is_built_in = True
 
     def __init__(self, setup: Setup, build: Callable[[], Model], corpus: Corpus, sizes: Sizes) -> None:
         self._corpus, self._sizes = corpus, sizes

@@ -81,11 +81,15 @@ class _Watch:
         if not (changed or call.drawn):
             return result
         first = np.array(result)
-        try:
-            result = compute(call.afresh(shifted=True))
-        except Exception as error:
-            if isinstance(error, UserError) or not call.drawn:
-                raise
+        # The first fails where the task would delete a file.
+        for elsewhere in call.afresh(shifted=True), call.in_the_past():
+            try:
+                result = compute(elsewhere)
+                break
+            except Exception as error:
+                if isinstance(error, UserError) or not call.drawn:
+                    raise
+        else:
             result = compute(call.afresh(shifted=False))  # It may need a real name, such as its user's.
         moving = changes(after, snapshot(self._task, packages, result))
         if moving and call.drawn and same(first, result, exactly=not is_wide(self._task)):
@@ -95,7 +99,7 @@ class _Watch:
             self._caches.update(changed)
             return result
         if not moving and call.drawn:
-            kinds = "unseeded randomness, a clock, the local date or its machine"
+            kinds = "unseeded randomness, a schedule, a clock, the local date or its machine"
             cause = f"its gradient uses {kinds}, through `{min(call.drawn)}`"
         elif not moving and not same(np.array(result), compute(call.afresh(shifted=False))):
             cause = "its gradient uses unseeded randomness or earlier calls"

@@ -1,15 +1,18 @@
 """Finds the buffers that a task uses as flags, whose values no rounding may blur."""
 
+from contextlib import suppress
 from itertools import accumulate, pairwise
 
 import numpy as np
 
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.founding.calibrate import proven_batches
+from swarmgrad.tasks.rounds.rounds import Rounds
+from swarmgrad.tasks.table import TRIAL_BATCHES
 
 
 def find_flags(task: Task, seed: int, start: Vector) -> tuple[tuple[int, int], ...]:
-    """The start and stop of each buffer that the first batches change, and leave all zeros and ones.
+    """The start and stop of each buffer that founding's batches change, and leave all zeros and ones.
 
     Each batch comes twice, which takes a sparse count to two. `start` holds any inherited values.
     """
@@ -19,15 +22,23 @@ def find_flags(task: Task, seed: int, start: Vector) -> tuple[tuple[int, int], .
     trainable = len(point) - task.buffer_floats
     sizes = [tensor.size for tensor in task.table() if tensor.role == "averaged"]
     ends = list(accumulate(sizes, initial=trainable))
-    spans, changed = {span for span in pairwise(ends) if _is_binary(point, span)}, set()
+    spans, changed = {span for span in pairwise(ends) if _is_binary(point, span)}, set[tuple[int, int]]()
     spans = {span for span in spans if (np.abs(start[slice(*span)] - 0.5) < 1).all()}
-    for batch in (batch for batch in proven_batches(seed) for _ in range(2)):
-        if not spans:
-            break
-        step = task.gradient(point, batch, 1.0)
-        point[trainable:] -= step[trainable:]
-        spans = {span for span in spans if _is_binary(point, span)}
-        changed |= {span for span in spans if step[slice(*span)].any()}
+
+    def take(task: Task, batch: bytes, share: float) -> None:
+        for _ in range(2):
+            if spans and np.isfinite(step := task.gradient(point, batch, share))[trainable:].all():
+                point[trainable:] -= step[trainable:]
+                spans.intersection_update([span for span in spans if _is_binary(point, span)])
+                changed.update(span for span in spans if step[slice(*span)].any())
+
+    for batch in proven_batches(seed):
+        take(task, batch, 1.0)
+    # A buffer is averaged only if one of these changes it. Any later write to another stops the peer.
+    for batch, share in TRIAL_BATCHES:
+        if spans - changed:
+            with suppress(Exception):  # A run skips a bad record.
+                take(task.inner if isinstance(task, Rounds) else task, batch, share)
     return tuple(sorted(spans & changed))
 
 

@@ -24,6 +24,9 @@ class Leftovers:
         if made := set(self._memory_of(result)):
             self._memory.update(made.difference(self._memory_of(arguments)))
 
+    def forget(self, result: object) -> None:
+        self._memory.difference_update(list(self._memory_of(result)))
+
     def __contains__(self, values: object) -> bool:
         return bool(self._memory) and any(each in self._memory for each in self._memory_of(values))
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sized
 from itertools import islice
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch.utils.data import (
@@ -51,8 +51,14 @@ def refuse_if_huge(loader: DataLoader[Any], work: str) -> None:
         )
 
 
-def some_passes(loader: DataLoader[Any]) -> tuple[list[list[int]], bool]:
-    """An epoch, or of a very long one enough to stand for it. It comes with whether that was found."""
+class Listing(NamedTuple):
+    batches: list[list[int]]
+    has_all_rows: bool
+    is_cut: bool
+
+
+def some_passes(loader: DataLoader[Any]) -> Listing:
+    """An epoch, or the beginning of a very long one."""
     size = _size(loader)
     enough, listed, count, tallied = max(FEW_ROWS, MOST_LISTED_EPOCHS * size), list[list[int]](), 0, 0
     seen: set[str] = set()
@@ -66,9 +72,9 @@ def some_passes(loader: DataLoader[Any]) -> tuple[list[list[int]], bool]:
             # More keys than rows, such as windows of recordings, show that the length does not count them.
             covered = len(seen) == size and all(str(row) in seen for rows in listed[half:] for row in rows)
             if covered or count > MOST_LISTED_ROWS:
-                return listed, covered
+                return Listing(listed, covered, is_cut=True)
             enough, tallied = count, half
-    return listed, True
+    return Listing(listed, has_all_rows=True, is_cut=False)
 
 
 def one_epoch(loader: DataLoader[Any]) -> list[list[int]]:
@@ -96,7 +102,7 @@ def first_batch_is_fair(loader: DataLoader[Any]) -> bool:
     return type(sampler) in (RandomSampler, SubsetRandomSampler)
 
 
-def _parts(loader: DataLoader[Any]) -> list[Any]:
+def samplers_in(loader: DataLoader[Any]) -> list[Any]:
     """Its batch sampler, and every sampler within that, the outermost first."""
     parts: list[Any] = [loader.batch_sampler, getattr(loader.batch_sampler, "sampler", None)]
     for part in parts:
@@ -123,7 +129,7 @@ def _shares(sampler: Any) -> Iterator[tuple[str, int]]:
 def begin_any_epoch(loader: DataLoader[Any]) -> None:
     """Do what the script's loop and its launcher would, with numbers that follow from the batch's seed."""
     ranks: dict[int, int] = {}
-    for sampler in _parts(loader):
+    for sampler in samplers_in(loader):
         if isinstance(generator := getattr(sampler, "generator", None), torch.Generator):
             # With the global generator's own seed, the same bits would choose a row and its augmentation.
             generator.manual_seed(int(torch.randint(1 << 62, ())))
@@ -135,7 +141,7 @@ def begin_any_epoch(loader: DataLoader[Any]) -> None:
 
 def on_all_devices(loader: DataLoader[Any]) -> list[list[int]]:
     """The batches of one whole epoch, whatever length the sampler claims."""
-    shares = [(part, rank, devices) for part in _parts(loader) for rank, devices in _shares(part)]
+    shares = [(part, rank, devices) for part in samplers_in(loader) for rank, devices in _shares(part)]
     before, batches = [getattr(part, rank) for part, rank, _ in shares], list[list[int]]()
     for device in range(max((devices for *_, devices in shares), default=1)):
         for part, rank, devices in shares:
@@ -184,7 +190,7 @@ def reach_of(loader: DataLoader[Any], epoch: list[list[int]], steps: int) -> int
 def loses_last_rows(loader: DataLoader[Any], steps: int) -> bool:
     """Whether the sampler ends, but has rows only beyond the batches that a draw reads."""
     batches = loader.batch_sampler or ()
-    if len(epoch := some_passes(loader)[0]) < 2 * len(loader):
+    if len(epoch := some_passes(loader).batches) < 2 * len(loader):
         return False
     alike = all(always_lacks_rows(loader, epoch) for _ in range(TRIAL_EPOCHS))  # Once may be chance.
     reach = reach_of(loader, epoch, steps) if alike else len(epoch)

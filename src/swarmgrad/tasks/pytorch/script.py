@@ -26,6 +26,7 @@ from swarmgrad.tasks.draws import draw_integers
 from swarmgrad.tasks.exact import ExactMode
 from swarmgrad.tasks.exact.device_test import fingerprint
 from swarmgrad.tasks.factory import Setup
+from swarmgrad.tasks.pytorch.curricula import check_examples, check_sampler, parts_with_epochs
 from swarmgrad.tasks.pytorch.examples import values_in
 from swarmgrad.tasks.pytorch.samplers import (
     ONE_PASS,
@@ -41,8 +42,9 @@ from swarmgrad.tasks.pytorch.samplers import (
     sampler_of,
     some_passes,
 )
+from swarmgrad.tasks.pytorch.schedule_readings import watching_schedule
 from swarmgrad.tasks.pytorch.script_optimizer import describe
-from swarmgrad.tasks.pytorch.script_probes import Probe, parts_with_epochs
+from swarmgrad.tasks.pytorch.script_probes import Probe
 from swarmgrad.tasks.pytorch.script_schedule import check_planned_length, check_recorded_length
 from swarmgrad.tasks.pytorch.torch_random import seeded
 from swarmgrad.tasks.pytorch.torch_roles import missed_shares
@@ -95,7 +97,8 @@ class ScriptTask(TorchTask[nn.Module]):
         self._doubles = {name: x for name, x in model.named_buffers() if x.dtype == torch.float64}
         self._was_double = any(weight.dtype == torch.float64 for weight in model.parameters())
         super().__init__(setup, lambda: model, self._loss_on_batch, self._loss_on_validation)
-        self._first = {name: slot.tensor.detach().cpu() for name, slot in self._slots.items()}
+        weights = {name: slot.tensor for name, slot in self._slots.items() if slot.trainable}
+        self._first = {name: weight.detach().to("cpu", copy=True) for name, weight in weights.items()}
 
     def optimizer(self) -> OptimizerSpec:
         for kind in type(self._loader), type(self._validation):
@@ -108,7 +111,7 @@ class ScriptTask(TorchTask[nn.Module]):
         self._check_precision()
         decays = any(group.get("weight_decay") for group in self._optimizer.param_groups)
         missed = missed_shares(self._slots, self._trial_batch) if decays else {}
-        doubtful = self._scheduler or self._doubles or list(parts_with_epochs(self._loader.dataset))
+        doubtful = self._scheduler or self._doubles or parts_with_epochs(self._loader.dataset)
         probe = Probe(self._slots, self._trial_batch) if doubtful else None
         spec = describe(self._model, self._optimizer, self._scheduler, self._steps, self._period, missed)
         if self._doubtful_scheduler:
@@ -119,6 +122,11 @@ class ScriptTask(TorchTask[nn.Module]):
             probe.check_rounding(self._doubles)
             probe.check_epochs(self._loader.dataset, self._epochs - 1)
         return replace(spec, **self._extras)
+
+    def refuse_changes_over_time(self) -> None:
+        with seeded(b"sampler", self.device):
+            check_sampler(self._loader, self._epochs)
+        check_examples(self._loader.dataset, self._epochs, self.examples_digest)
 
     def remarks(self) -> list[str]:
         with seeded(b"sampler", self.device):
@@ -137,7 +145,7 @@ class ScriptTask(TorchTask[nn.Module]):
             refuse_if_huge(self._loader, "records its scheduler for each")
         if self._doubtful_scheduler:
             check_planned_length(self._doubtful_scheduler, self._steps)
-        if not first_batch_is_fair(self._loader) and not some_passes(self._loader)[1]:
+        if not first_batch_is_fair(self._loader) and not some_passes(self._loader).has_all_rows:
             raise UserError(
                 f"{type(sampler_of(self._loader)).__name__} yields millions of examples and has yet to name "
                 "every row, or names more than the data set's length, "
@@ -158,10 +166,8 @@ class ScriptTask(TorchTask[nn.Module]):
             raise UserError("the loss fails in float32, in which a swarm trains: do without model.double()")
 
     def initial(self) -> Vector:
-        rows = self._with_role("trained", "averaged")
-        return torch.cat(
-            [self._built.get(row.name, self._first[row.name]).cpu().flatten() for row in rows]
-        ).numpy()
+        rows, first = self._with_role("trained", "averaged"), self._first | self._built
+        return torch.cat([first[row.name].cpu().flatten() for row in rows]).numpy()
 
     def examples_digest(self, seed: bytes) -> bytes:
         try:
@@ -176,7 +182,10 @@ class ScriptTask(TorchTask[nn.Module]):
         return fingerprint(values_in(examples)).encode()
 
     def _loss_on_batch(self, model: nn.Module, batch: Batch) -> Tensor:
-        return self._loss(self._examples(batch))
+        if not (self.revised and self._scheduler):
+            return self._loss(self._examples(batch))
+        with watching_schedule(self._scheduler, self._optimizer, -(-self._steps // self._period)):
+            return self._loss(self._examples(batch))
 
     def _examples(self, batch: Batch) -> Any:
         with _disable_current_modes():  # Choosing examples is no arithmetic, and may need `multinomial`.
@@ -201,7 +210,7 @@ class ScriptTask(TorchTask[nn.Module]):
         begin_any_epoch(loader)
         if first_batch_is_fair(loader):
             return list(next(iter(batches)))
-        epoch = some_passes(loader)[0] if self.keeps_modes else one_epoch(loader)
+        epoch = some_passes(loader).batches if self.keeps_modes else one_epoch(loader)
         if always_lacks_rows(loader, epoch):
             reach = reach_of(loader, epoch, self._steps)
             if (found := next(islice(batches, int(torch.randint(reach, ())), None), None)) is not None:

@@ -1,13 +1,13 @@
 """Finds what a script's batches depend on in its own loop, and would silently lack in a swarm."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 
 import torch
 from torch import Tensor
-from torch.utils.data import ConcatDataset, Subset
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
+from swarmgrad.tasks.pytorch.curricula import changes_examples, parts_with_epochs
 from swarmgrad.tasks.pytorch.torch_roles import RunBatch
 from swarmgrad.tasks.pytorch.torch_state import Slot
 
@@ -36,10 +36,7 @@ class Probe:
         for part in parts_with_epochs(dataset):
             part.set_epoch(last)  # type: ignore[attr-defined]
             if self._differs({}, SAME):
-                raise UserError(
-                    f"a swarm would not call {type(part).__name__}.set_epoch, which changes the examples: "
-                    "remove it, and draw any randomness from torch's own generator"
-                )
+                raise changes_examples(part)
 
     def check_rounding(self, doubles: Mapping[str, Tensor]) -> None:
         """`doubles` are buffers as the script built them."""
@@ -80,13 +77,3 @@ class Probe:
 def _apart(ones: list[Tensor | None], others: list[Tensor | None], share: float) -> bool:
     pairs = ((a, b) for a, b in zip(ones, others, strict=True) if a is not None and b is not None)
     return any(torch.dist(a, b) > share * torch.linalg.vector_norm(a) for a, b in pairs)
-
-
-def parts_with_epochs(dataset: object) -> Iterator[object]:
-    if hasattr(dataset, "set_epoch"):
-        yield dataset
-    elif isinstance(dataset, Subset):
-        yield from parts_with_epochs(dataset.dataset)
-    elif isinstance(dataset, ConcatDataset):
-        for part in dataset.datasets:
-            yield from parts_with_epochs(part)

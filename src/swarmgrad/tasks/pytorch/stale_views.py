@@ -1,19 +1,22 @@
 """The memory in which a model's tensors were built, for finding a task that still reads it.
 
 PyTorch's optimizers write in place, so there a view of a weight follows training. A peer points each weight
-at other memory instead, and the view stays behind.
+at other memory instead. Founding refuses a view that it sees read. For any other, the first memory is
+given the weight's values during each call.
 """
 
 import sys
 import weakref
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from functools import cached_property
 from typing import Any
 from unittest.mock import patch
 
 import psutil
 import torch
 from torch import Tensor
+from torch.utils._python_dispatch import _disable_current_modes
 from torch.utils._pytree import tree_leaves
 
 from swarmgrad.tasks.base import HiddenState
@@ -31,18 +34,35 @@ class FirstMemory:
         storage = self._storage()
         return None if storage is None else self._empty.clone().set_(storage, *self._form)
 
+    @cached_property
+    def is_private(self) -> bool:
+        """Not if it is a file's own pages, or read-only."""
+        if (tensor := self.tensor()) is None:
+            return False
+        return tensor.untyped_storage().resizable() or any(tensor.data_ptr() in x for x in _private_memory())
+
+
+@contextmanager
+def filled(memories: Iterable[tuple[FirstMemory, Tensor]]) -> Iterator[list[Tensor]]:
+    """Gives these values for a while to the private memories that something still holds, and yields those."""
+    kept: list[tuple[Tensor, Tensor]] = []
+    try:
+        with _disable_current_modes():
+            for memory, values in memories:
+                if (tensor := memory.tensor()) is not None and memory.is_private:
+                    kept.append((tensor, tensor.clone()))
+                    tensor.copy_(values.detach())
+        yield [tensor for tensor, _ in kept]
+    finally:
+        with _disable_current_modes():
+            for tensor, first in reversed(kept):
+                tensor.copy_(first)
+
 
 @contextmanager
 def spoiled(memories: Iterable[FirstMemory]) -> Iterator[None]:
-    """Fills them with NaN for a while, but never a file's own pages or memory that is read-only."""
-    private = _private_memory()
-
-    def is_private(tensor: Tensor) -> bool:
-        return tensor.untyped_storage().resizable() or any(tensor.data_ptr() in span for span in private)
-
-    held = (memory.tensor() for memory in memories)
-    kept = [(tensor, tensor.clone()) for tensor in held if tensor is not None and is_private(tensor)]
-    places, save = {tensor.untyped_storage().data_ptr() for tensor, _ in kept}, torch.save
+    """Fills them with NaN for a while."""
+    save = torch.save
 
     def save_unless_stale(obj: object, *args: Any, **kwargs: Any) -> None:
         """Each such checkpoint of a run would hold the first weights."""
@@ -51,14 +71,10 @@ def spoiled(memories: Iterable[FirstMemory]) -> Iterator[None]:
             raise HiddenState("the task saves a view of its first weights")
         save(obj, *args, **kwargs)
 
-    try:
-        for tensor, _ in kept:
-            tensor.fill_(torch.nan)
+    with filled((memory, torch.tensor(torch.nan)) for memory in memories) as tensors:
+        places = {tensor.untyped_storage().data_ptr() for tensor in tensors}
         with patch.object(torch, "save", save_unless_stale):
             yield
-    finally:
-        for tensor, values in kept:
-            tensor.copy_(values)
 
 
 def _private_memory() -> list[range]:

@@ -13,9 +13,8 @@ from swarmgrad.numeric.specs import Role
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.base import HiddenState
 from swarmgrad.tasks.pytorch.torch_state import Slot, overlapping
+from swarmgrad.tasks.table import TRIAL_BATCHES
 
-TRIAL_BATCHES = 64
-"""Small and without a backward pass. They find a write that one batch in ten makes 999 times in 1,000."""
 NUDGE = 1e-3
 """How far the weights are moved for the trial. At the start, a moving average of them would stand still."""
 SAME_LOSS = 1e-5
@@ -78,7 +77,7 @@ def missed_shares(slots: dict[str, Slot], run: RunBatch) -> dict[Tensor, float]:
         return {weight: sum(weight in each for each in missed) / (len(missed) or 1) for weight in weights}
 
     if any((shares := measure(FULL_EFFORT, 1 / FULL_EFFORT)).values()):
-        shares = measure(TRIAL_BATCHES // 2, 1.0)
+        shares = measure(len(TRIAL_BATCHES) // 2, 1.0)
     for name, tensor in built.items():
         slots[name].put(tensor)
     return shares
@@ -105,10 +104,9 @@ class _Trial:
         roles: dict[str, Role] = {name: "averaged" for name in self._slots if self._is_statistic(name)}
         roles |= {name: "scratch" for name in self._slots if self._is_unread_count(name)}
         known = set(roles)
-        self._run(b"probe", 1.0).backward()  # type: ignore[no-untyped-call]
-        writers = dict.fromkeys(self._note_writes(roles), (b"probe", 1.0))
-        for number in range(TRIAL_BATCHES):
-            batch = derive("probe", number), 1 / FULL_EFFORT
+        self._run(*TRIAL_BATCHES[0]).backward()  # type: ignore[no-untyped-call]
+        writers = dict.fromkeys(self._note_writes(roles), TRIAL_BATCHES[0])
+        for batch in TRIAL_BATCHES[1:]:
             with suppress(Exception):  # A bad record is no reason to refuse the model.
                 self._run(*batch)
             writers |= dict.fromkeys(self._note_writes(roles), batch)

@@ -1,18 +1,14 @@
 """Finds every tensor of a PyTorch model, and notices which of them a call has written to."""
 
 import itertools
-import re
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from typing import Literal
 
 import torch
 from torch import Tensor, nn
-from torch.nn.modules.conv import _ConvNd
 from torch.utils._python_dispatch import _disable_current_modes
 
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.numeric.specs import MOST_EXPERTS
 
 
 @dataclass
@@ -123,19 +119,6 @@ def hidden_matrices(model: nn.Module, slots: dict[str, Slot]) -> set[str]:
         and slot.tensor is not weights[-1]
         and not is_embedding(slot)
     }
-
-
-def kind_of_hidden(slot: Slot) -> bool | Literal["stack"]:
-    """A mixture's tensor may hold a matrix for each expert, or a bias, which is no matrix.
-
-    Only names tell, since a convolution's weight has three axes too.
-    """
-    name, (module, attribute) = next(iter(slot.places.items()))
-    if isinstance(module, _ConvNd) or not re.search("expert|moe", f"{name} {type(module).__name__}".lower()):
-        return True
-    if slot.tensor.ndim == 3 and len(slot.tensor) <= MOST_EXPERTS:
-        return "stack" if min(slot.tensor.shape) > 1 else False
-    return "bias" not in attribute
 
 
 def raw_bytes(tensor: Tensor) -> Tensor:

@@ -33,9 +33,10 @@ from swarmgrad.tasks.pytorch.accuracy import (
     require_own_failure,
 )
 from swarmgrad.tasks.pytorch.device_memory import Footprint
+from swarmgrad.tasks.pytorch.experts import kinds_of_hidden
 from swarmgrad.tasks.pytorch.float64 import is_widening, widening
 from swarmgrad.tasks.pytorch.half_precision import autocast_to_float32, refuse_half_precision
-from swarmgrad.tasks.pytorch.stale_views import FirstMemory, spoiled
+from swarmgrad.tasks.pytorch.stale_views import FirstMemory, filled, spoiled
 from swarmgrad.tasks.pytorch.torch_random import seeded
 from swarmgrad.tasks.pytorch.torch_roles import find_roles, is_fused_zero_point
 from swarmgrad.tasks.pytorch.torch_state import (
@@ -43,7 +44,6 @@ from swarmgrad.tasks.pytorch.torch_state import (
     find_slots,
     hidden_matrices,
     kept_in_evaluation,
-    kind_of_hidden,
     raw_bytes,
     tensor_digest,
 )
@@ -83,6 +83,7 @@ class TorchTask(Task, Generic[Model]):
     _compared_share = 1.0
     """Of a batch, for comparing arithmetics. With BatchNorm a smaller one would be badly conditioned."""
     _exact_mode = ExactMode
+    _is_built_in = False
 
     def __init__(
         self,
@@ -91,7 +92,8 @@ class TorchTask(Task, Generic[Model]):
         batch_loss: Callable[[Model, Batch], Tensor | Iterator[Tensor]],
         held_out_loss: Callable[[Model], SupportsFloat | Mapping[str, SupportsFloat]],
     ) -> None:
-        torch.set_num_threads(setup.machine.threads)
+        if self._is_built_in or not setup.revised:  # Others get theirs once their factory has returned.
+            torch.set_num_threads(setup.machine.threads)
         self.device = open_device(setup.machine.device)
         # Not from the registry, which sees only the outer task if this one is wrapped.
         self.decides_in_float32, self.revised = setup.decides_in_float32, setup.revised
@@ -114,6 +116,7 @@ class TorchTask(Task, Generic[Model]):
             for name, slot in dense.items()
             if not nn.parameter.is_lazy(slot.tensor)
         }
+        self._views_follow = self.revised and not self._is_built_in
         self._table: tuple[TensorSpec, ...] = ()
         self._built: dict[str, Tensor] = {}
         """The first values of the tensors that batches write to."""
@@ -224,8 +227,14 @@ class TorchTask(Task, Generic[Model]):
             name for name, old in self._first_memory.items() if name in moved and old.tensor() is not None
         ]
 
-    def spoiling(self, names: Sequence[str]) -> AbstractContextManager[object]:
-        return spoiled(self._first_memory[name] for name in names)
+    @contextmanager
+    def spoiling(self, names: Sequence[str]) -> Iterator[None]:
+        follow, self._views_follow = self._views_follow, False
+        try:
+            with spoiled(self._first_memory[name] for name in names):
+                yield
+        finally:
+            self._views_follow = follow
 
     def recompute_activations(self, wanted: bool) -> None:
         """Save memory by activation checkpointing, or stop that, if the task can without changing a bit."""
@@ -348,8 +357,13 @@ class TorchTask(Task, Generic[Model]):
             slot.put(values[name])
         expected = {name: slot.fingerprint() for name, slot in weights.items()} | self._fixed
         versions = {name: slot.tensor._version for name, slot in weights.items()}
+        followers = ((old, values[name]) for name, old in self._first_memory.items() if name in values)
         try:
-            with torch.no_grad(), _unfused_attention() if self._exact else nullcontext():
+            with (
+                filled(followers) if self._views_follow else nullcontext(),
+                torch.no_grad(),
+                _unfused_attention() if self._exact else nullcontext(),
+            ):
                 yield self._model.eval()
         finally:
             written = [name for name in expected if self._slots[name].fingerprint() != expected[name]]
@@ -367,6 +381,7 @@ class TorchTask(Task, Generic[Model]):
 
     def _describe(self, roles: dict[str, Role]) -> tuple[TensorSpec, ...]:
         hidden = hidden_matrices(self._model, self._slots)
+        kinds = kinds_of_hidden(self._slots, hidden, self._trial_batch) if self.revised else {}
 
         def place(name: str) -> tuple[int, bool]:
             return get_args(Role).index(roles[name]), isinstance(self._slots[name].tensor, nn.Parameter)
@@ -378,7 +393,7 @@ class TorchTask(Task, Generic[Model]):
             hashed = role == "fixed" or (role == "scratch" and slot.saved)
             digest = tensor_digest(slot.tensor) if hashed else b""
             shipped = slot.tensor.nbytes if hashed and self._ships(name) else 0
-            kind = name in hidden and (kind_of_hidden(slot) if self.revised else True)
+            kind = name in hidden and kinds.get(name, True)
             return TensorSpec(name, shape, role, dtype, aliases, digest, shipped, slot.saved, kind)
 
         return tuple(map(describe, sorted(roles, key=place)))
