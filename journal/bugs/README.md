@@ -39,8 +39,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A careful checker can copy roots for credit](copied-checks-go-unseen.md)
 - [Even a small model in float64 can acquit gross lies](small-float64-model-acquits.md)
 - [`status` does not say that a peer drops a certified block, or that its work raises errors](status-hides-errors.md)
-- [A factory that standardizes its data can still turn away a peer with several threads](factory-adds-on-all-threads.md)
-- [Values that a widened batch itself makes in float64 are compared in float32](single-times-lose-their-digits.md)
 - [Damage to the event log can still end a start, or hold back exports](damaged-log-holds-back-exports.md)
 
 ## Limits of the design

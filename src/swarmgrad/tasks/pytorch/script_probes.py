@@ -34,7 +34,7 @@ class Probe:
 
     def check_epochs(self, dataset: object, last: int) -> None:
         for part in parts_with_epochs(dataset):
-            part.set_epoch(last)  # type: ignore[attr-defined]
+            part.set_epoch(last)
             if self._differs({}, SAME):
                 raise changes_examples(part)
 
