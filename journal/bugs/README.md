@@ -38,7 +38,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A redraw forgives every debt](redraw-forgives-debts.md)
 - [A careful checker can copy roots for credit](copied-checks-go-unseen.md)
 - [Even a small model in float64 can acquit gross lies](small-float64-model-acquits.md)
-- [`status` does not say that a peer drops a certified block, or that its work raises errors](status-hides-errors.md)
 - [Damage to the event log can still end a start, or hold back exports](damaged-log-holds-back-exports.md)
 
 ## Limits of the design

@@ -10,6 +10,9 @@
 
 **Cost.** Copies of one run take turns on a machine. Two simultaneous runs of the suite can therefore still fail in that test, now with the reason.
 
-**Limits of the fix.** Only Linux has such names. A copied peer that is started with `join` is not covered.
+**A copied peer that was started with `join` escaped that (Z5).** Now every peer also locks one byte of a file in the machine's memory, chosen by its run and key (`Marks.claim`), and a second process is refused before it reads its votes.
+`test_a_copied_folder_is_refused_beside_its_original_and_draws_a_warning_elsewhere` shows it.
+
+**Limits of the fix.** A copy on another machine, in another container or under another user draws only a warning.
 
 **Test.** `test_a_copy_of_a_running_swarm_starts_only_once_that_has_ended` in `tests/lab/test_local.py`. Without the fix, a copy that was to stop at step 6 followed the original to step 38.

@@ -7,8 +7,14 @@
 **Fix.** Such a block now starts a bisection of the two ledgers (`sync/rivals`). Each side is shown the other's second block after the last common one. A peer that finds its own precommit there stops, says why, and counts its folder as lost.
 Nobody else stops, since a hostile organizer can sign a second block 1 at any time. The first differing block would not do: an honest peer may have precommitted it in a round that failed, and a liar could show that vote alone.
 
-**Cost.** Two new messages. A liar can make a peer read up to twenty pages of its ledger a second.
+**Most forks still stayed silent (Z5),** since only a peer with a vote on both ledgers spoke. Now each side is also shown the first differing block. If a quorum of its own block's voters has certified that, it logs `rival` with their numbers, and goes on. `status` shows that for the rest of the run, through the log's rotations.
+Only a true second certificate raises it. A founder can make one for its time alone, and is then named. Each set of signers is reported once, so it cannot hide a later fork.
 
-**Limits of the fix.** The key must have voted on the other ledger after they parted, and the two must link while the longer one's holder serves the other.
+Three more ways lead there. A member that claims to be ahead and sends no block for 30 s is compared with, since its ledger may not list this peer. Peers of an ended or paused run compare their last blocks when they link. A proved snapshot that cannot follow from the peer's own state is reported too.
+A copy that meets a far later vote of its own now stops 3 s later. That lets the search end, from which the other side learns. Showing that vote also took the search's turn at the disk, and so ended it.
 
-**Tests.** tests/faults/test_rival_ledgers.py.
+**Cost.** Two messages. A liar can make a peer read up to forty pages of its ledger a second.
+
+**Limits of the fix.** The two sides must link. A peer that has pruned all the heights which the other holds cannot compare: a member that slept and one on a dead branch both show it a certified block of a height that it no longer has. The other side reports that fork.
+
+**Tests.** tests/faults/test_rival_ledgers.py and tests/monitoring/test_silent_trouble.py.

@@ -1,11 +1,12 @@
-# `status` does not say that a peer drops a certified block, or that its work raises errors
+# `status` did not say that a peer drops a certified block, or that its work raises errors
 
 **Found by** an independent review of the code.
 
 **How it showed.** With an error in a rule, a peer stood still. It said that it was taking part, or that no block had come.
 
-**Cause.** `Chain.extend` passes over a block that it finds invalid without a word. Other errors are logged as `mishandled`, which `status` does not show.
+**Cause.** `Chain.extend` passed over a block that it found invalid without a word. Other errors were logged as `mishandled`, which `status` did not show.
 
-**Open.** No fix was tried. One must tell a certified block from a forged one, or any neighbour could raise the alarm.
+**Fix.** A block that fails after its certificates have passed is logged as `unfollowed`, at most once a minute. No signature covers the proof of audit, so that must hold too, or any neighbour could raise the alarm by stripping it.
+`status` shows this until the next block, and the last `mishandled` error until a block comes ten minutes later (`node/overview/alarms`). `join` prints both.
 
-**Test.** `test_status_names_the_error_that_keeps_a_peer_from_going_on` in `tests/monitoring/test_silent_trouble.py` is expected to fail.
+**Tests.** `tests/monitoring/test_silent_trouble.py`, and `test_a_commit_with_a_spoilt_proof_is_dropped_without_an_alarm`.

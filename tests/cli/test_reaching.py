@@ -36,12 +36,22 @@ def test_a_spent_invitation_gets_no_block_no_model_and_no_address(collective):
     assert not any(address.encode() in path.read_bytes() for path in stranger.home.rglob("*.*"))
 
 
-def test_a_copied_folder_that_runs_beside_its_original_draws_a_warning(collective):
+def test_a_copied_folder_is_refused_beside_its_original_and_draws_a_warning_elsewhere(collective):
     collective.found()
     collective.join("organizer")
     original = collective.join("a", *collective.invite()).takes_part()
     original.process.kill()
     original.wait()
     shutil.copytree(original.home, collective.folder / "copy")
-    twins = collective.join("a"), collective.join("copy")
+    original = collective.join("a")
+    original.until(lambda: original.events("started"))
+    copy = collective.join("copy")
+    original.until(lambda: copy.events("started") or "must not vote twice" in copy.output)
+    assert not copy.events("started") and copy.wait() == 2
+    (elsewhere := collective.folder / "elsewhere").mkdir()
+    (elsewhere / "sitecustomize.py").write_text(
+        "from swarmgrad.node import marks\n"
+        "marks._MEMORY, marks._SPARE_MEMORIES = marks.Path(__file__).parent, ()"
+    )
+    twins = original, collective.join("copy", PYTHONPATH=str(elsewhere))
     twins[0].until(lambda: any("is using this peer's key" in twin.output for twin in twins))

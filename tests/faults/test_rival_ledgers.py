@@ -1,4 +1,4 @@
-"""A peer stops once it meets its own vote on another ledger, and for nothing else about one."""
+"""A peer reports every other ledger that is proved, and stops only once it meets its own vote there."""
 
 from dataclasses import replace
 
@@ -13,10 +13,11 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import commits, remember
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.lifecycle import Standing
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.sync.rivals import VOTED_ELSEWHERE
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Phase, decode_block, encode
-from swarmgrad.protocol.types.messages import Rival
+from swarmgrad.protocol.types.blocks import Certificate, Commit, Phase, decode_block, encode
+from swarmgrad.protocol.types.messages import Commits, Rival
 
 
 def stopped(swarm):
@@ -51,6 +52,100 @@ def test_a_copy_that_has_begun_a_second_ledger_stops_and_the_member_does_not(ste
     swarm.start(member)
     swarm.run_until(lambda: False, 20)
     assert stopped(swarm) == {0}
+    assert (1, [0]) in reports(swarm)
+
+
+def reports(swarm):
+    return [(who, note.fields["peers"]) for _, who, note in swarm.notes if note.event == "rival"]
+
+
+def go_on_from(swarm, host, backup):
+    host.store = backup
+    swarm.start(host, replace(remember(backup, swarm.run, swarm.run_id, FakeVerifier()), owners_word=True))
+
+
+def test_a_longer_ledger_that_does_not_list_a_member_is_found_out_too():
+    swarm = Simulation([Profile()], 0, steps=10**6)
+    (owner,) = swarm.hosts
+    train(swarm, owner, 5)
+    backup = owner.store.copy()
+    train(swarm, owner, 5)
+    train(swarm, friend := swarm.join(Profile()), 30)
+    for host in swarm.hosts:
+        swarm.crash(host)
+    go_on_from(swarm, owner, backup)
+    swarm.stop_running_peers_at(100)
+    assert swarm.run_until(lambda: swarm.step_of(owner) == 100, 120)
+    swarm.start(friend)
+    swarm.run_until(lambda: stopped(swarm), 60)
+    assert stopped(swarm) == {0}
+
+
+def test_two_ledgers_that_have_ended_at_one_height_are_reported():
+    swarm = WatchedSwarm(4)
+    swarm.stop_running_peers_at(5)
+    assert swarm.run_until(lambda: all(host.peer.finished for host in swarm.hosts), 60)
+    state, store = swarm.hosts[1].peer.ctx.view.state, swarm.hosts[1].store
+    rival = certify(swarm, next(commits(store, state.height)), [1, 2, 3], round=7)
+    read, view = store.records, swarm.hosts[1].peer.ctx.view
+    store.records = lambda start, *more: [encode(rival)] if start == state.height else read(start, *more)[:1]
+    (other := state.draft()).height, other.tip = state.height, digest(rival.block)
+    swarm.hosts[1].peer.ctx.view = View(view.run, view.domain, view.verifier, other)
+    swarm.restart(swarm.hosts[:1])
+    swarm.wait(10)
+    assert (0, [1, 2, 3]) in reports(swarm)
+
+
+def certify(swarm, real, signers, **changes):
+    """Another block in place of a real one."""
+    block, domain = (
+        encode(structs.replace(decode_block(real.block), **changes)),
+        swarm.hosts[0].peer.ctx.view.domain,
+    )
+
+    def proof(phase):
+        vote = domain.vote(decode_block(block).height, 0, phase, digest(block))
+        signature = FakeVerifier().bls_combine(
+            [swarm.hosts[peer].identity.bls_sign(vote) for peer in signers]
+        )
+        return Certificate(0, bitmap.pack(signers), signature)
+
+    return Commit(block, real.audit and proof(Phase.AUDITED), proof(Phase.PRECOMMIT))
+
+
+@pytest.mark.parametrize("height", [1, 3])
+def test_only_a_quorum_of_a_blocks_voters_can_have_a_rival_reported_and_only_once(height):
+    swarm = WatchedSwarm(4)
+    swarm.advance(6, swarm.hosts)
+    real = next(commits(swarm.hosts[0].store, height))
+
+    def show(commit):
+        swarm.feed(swarm.hosts[0], fx.Received(1, Rival(commit)))
+        swarm.wait(0.5)
+
+    rival = certify(swarm, real, [1, 2, 3], round=7)
+    for false in real, certify(swarm, real, [1, 2], round=7), structs.replace(real, block=rival.block):
+        show(false)
+    assert not reports(swarm)
+    show(rival)
+    show(certify(swarm, real, [1, 2, 3], round=8))
+    assert reports(swarm) == [(0, [1, 2, 3])]
+    swarm.advance(3, swarm.hosts)
+
+
+def test_a_commit_with_a_spoilt_proof_is_dropped_without_an_alarm():
+    swarm = WatchedSwarm(4)
+    swarm.advance(3, swarm.hosts)
+    swarm.partition([0], [1, 2, 3])
+    swarm.advance(3, swarm.hosts[1:])
+    height = swarm.hosts[0].peer.ctx.view.height
+    real = next(commits(swarm.hosts[1].store, height))
+    stripped = structs.replace(real, audit=None if real.audit else real.certificate)
+    for sender, commit in enumerate([stripped, certify(swarm, real, [1, 2], seal=None)], 1):
+        swarm.feed(swarm.hosts[0], fx.Received(sender, Commits(height, (commit,))))
+    assert not swarm.noted("unfollowed")
+    swarm.feed(swarm.hosts[0], fx.Received(3, Commits(height, (certify(swarm, real, range(4), seal=None),))))
+    assert [note["height"] for note in swarm.noted("unfollowed")] == [height]
 
 
 def test_nobody_stops_for_a_vote_in_a_failed_round_or_for_anothers_or_a_forged_one():

@@ -1,5 +1,6 @@
 """A peer that cannot follow the ledger or do its work should say why in `status`."""
 
+from contextlib import closing
 from dataclasses import replace
 
 import pytest
@@ -7,11 +8,11 @@ import pytest
 from swarmgrad.cli.main import main
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
 from swarmgrad.protocol.rules import ledger
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error reaches at most the log")
 @pytest.mark.parametrize(
     ("rule", "error"), [("accept", Invalid), ("sealed", TypeError)], ids=["a certified block", "its own work"]
 )
@@ -35,3 +36,14 @@ def test_status_names_the_error_that_keeps_a_peer_from_going_on(
         if not calls or main(["status", str(home.path)]):
             pytest.fail("the rule was not reached, or `status` failed")
     assert "a broken rule" in capsys.readouterr().out
+
+
+def test_status_shows_a_second_ledger_however_often_the_log_has_turned_over(recording, tmp_path, capsys):
+    home = recording.write(Home(tmp_path / "home"))
+    with closing(EventLog(home.events_file, room=4000)) as log:
+        log.write("rival", {"height": 9, "peers": [1, 2], "reason": "the later rival"})
+        for _ in range(200):
+            log.write("rival", {"height": 1, "peers": [0], "reason": "a founder's rival"})
+    assert not main(["status", str(home.path)])
+    shown = capsys.readouterr().out
+    assert shown.count("the later rival") == shown.count("a founder's rival") == 1

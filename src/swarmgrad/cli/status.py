@@ -67,6 +67,8 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
     yield "State", f"{who}: {overview.condition}{reason}{process}"
     if overview.advice:
         yield "", overview.advice
+    for warning in overview.warnings:
+        yield "Warning", warning
     progress = f"{overview.step:,} of {overview.steps:,}, block {overview.height:,}"
     if overview.last_commit_time:
         progress += f", {duration(max(0, overview.time - overview.last_commit_time))} ago"

@@ -12,7 +12,7 @@ import msgspec
 
 ROTATE_BYTES, VOLUNTEERS_BYTES = 64 << 20, 2 << 20
 SUMMARY_BYTES = 256 << 10
-_LASTING = re.compile(rb'^\{"event":"(?:loss|continued)".*', re.MULTILINE)
+_LASTING = re.compile(rb'^\{"event":"(?:loss|continued|rival)".*', re.MULTILINE)
 Event = dict[str, Any]
 
 
@@ -44,12 +44,12 @@ def older(path: Path) -> Path:
 
 
 def summary(path: Path) -> Path:
-    """What lasts of the lines before those of the `older` file: changes of run, and some losses."""
+    """What lasts of the lines before those of the `older` file: changes of run, rivals and some losses."""
     return path.with_name("losses.jsonl")
 
 
 def lasting_events(path: Path) -> Iterator[Event]:
-    """The changes of run and the losses in the summary and both files, oldest first."""
+    """The changes of run, rivals and losses in the summary and both files, oldest first."""
     for part in summary(path), older(path), path:
         with suppress(OSError):
             yield from parse_events(b"\n".join(_LASTING.findall(part.read_bytes())))
@@ -72,10 +72,13 @@ def summarize(path: Path, dropped: bytes) -> None:
 
 
 def _thinned(events: list[Event], stride: int) -> Iterator[Event]:
-    """The lowest loss stays, since it names the step that pruning spares."""
+    """The lowest loss stays, since it names the step that pruning spares. So do any signers' last rivals."""
     losses = (event for event in events if isinstance(event.get("loss"), float))
     last, lowest = None, min(losses, key=lambda event: event["loss"], default=None)
+    rivals = {str(event.get("peers")): event for event in events if event["event"] == "rival"}
     for event in events:
+        if event["event"] == "rival" and event is not rivals[str(event.get("peers"))]:
+            continue
         if event["event"] != "loss" or not isinstance(step := event.get("step"), int):
             yield event
         elif step // stride != last or event is lowest:

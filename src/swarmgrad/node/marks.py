@@ -7,12 +7,14 @@ the folder is unproven, and only other voters or its owner can speak for it.
 """
 
 import dataclasses
+import fcntl
 import os
 import stat
 import struct
 import tempfile
 import time
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -113,8 +115,22 @@ class Marks:
         vote = self.last_vote()
         return (self._home.path / INNER).stat().st_mtime if vote and vote.height else 0
 
+    def _claim(self) -> None:
+        """Keep every other process of this user from running this key in this run, until this one ends."""
+        for place in machines_place(), *spare_places():
+            try:
+                fcntl.lockf(_claims(place), fcntl.LOCK_EX | fcntl.LOCK_NB, 1, int.from_bytes(self._name[:7]))
+            except BlockingIOError:
+                raise UserError(
+                    "a copy of this folder is running on this machine, and its key must not vote twice: "
+                    "stop that peer, or go on with it"
+                ) from None
+            except OSError:
+                continue
+
     def recall(self, store: Store, run: Run, verifier: Verifier) -> RecoveredState:
         """What a starting peer knows, and how far it may trust that."""
+        self._claim()
         record = WalRecord(0)
         with suppress(Invalid):
             record = parse(_RECORD, store.get(WAL_RECORD) or encode(record))
@@ -177,6 +193,16 @@ class Marks:
         mark = _Outer(self._vote, self._folder, bytes(self._home.path.absolute()), self._unproven_through)
         for path in self.outers:
             _write_outer(path, mark)
+
+
+@cache
+def _claims(place: Path) -> int:
+    """An empty file, of which each running peer locks one byte. Closing it would release that."""
+    folder = place.with_name(f"{place.name}-running")
+    folder.mkdir(0o700, exist_ok=True)
+    if not _is_private(folder):
+        raise PermissionError(folder)
+    return os.open(folder / "keys", os.O_RDWR | os.O_CREAT, 0o600)
 
 
 def _write_outer(path: Path, mark: _Outer) -> None:

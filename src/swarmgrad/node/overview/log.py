@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from swarmgrad.node.events import Event, older, parse_events, summary
+from swarmgrad.node.overview.alarms import Alarms
 from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import Condition, Happening, Resources, Step
 from swarmgrad.node.overview.timing import Stopwatch
@@ -79,7 +80,7 @@ class Log:
         self._progress_time = 0.0
         self._catching_up = False
         self._missed = 0
-        self.own_work = OwnWork()
+        self.own_work, self.alarms = OwnWork(), Alarms()
         self.pid: int | None = None
         """The process that wrote the latest lines."""
         self.refusal = ""
@@ -172,6 +173,7 @@ class Log:
                     self.metrics.setdefault(metric, Curve()).add(int(event["step"]), float(value))
             return
         self.own_work.observe(event)
+        self.alarms.observe(event)
         if name == "continued":
             self._change_run(int(event["step"]), undone=bool(event.get("undone")))
         if name == "started":

@@ -177,6 +177,8 @@ class Overview(Struct, frozen=True, kw_only=True):
     reason: str
     advice: str = ""
     """What its owner can do about that."""
+    warnings: list[str] = []
+    """Of a second ledger, a certified block that this peer drops, or errors in its own work."""
     time: float
     last_commit_time: float | None
 

@@ -194,6 +194,7 @@ class Watcher:
             condition=condition,
             reason=reason,
             advice=IF_ENDED if log.alone and me is not None and condition in ("paused", "waiting") else "",
+            warnings=log.alarms.standing(),
             time=time.time(),
             last_commit_time=log.last_commit_time,
             step=view.state.training.step,

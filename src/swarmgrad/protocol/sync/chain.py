@@ -1,6 +1,7 @@
 """My copy of the ledger: checking and saving blocks, and telling the log what they did."""
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 
 from swarmgrad.crypto.hashing import digest
@@ -10,6 +11,7 @@ from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.jobs import ReadCommits, SaveBase, SaveCommits
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.parts.certificates import Forged
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import Amendments, State
 from swarmgrad.protocol.rules.state.trust import FEW_VOTERS, lists
@@ -21,6 +23,7 @@ SECOND_LEDGER = "a peer shows another ledger than the one that this peer was inv
 HELD_LEDGER = "this peer holds another ledger than the one that its invitation names"
 MAX_UNSAVED_BLOCKS = 256
 """With a full disk I stop following the ledger here, so that memory stays bounded."""
+REPEAT_SECONDS = 60.0
 
 
 class Chain:
@@ -43,6 +46,8 @@ class Chain:
         self.last = last
         self._saved_height = ctx.view.state.height
         self._doubted = self._contradicted = False
+        self._dropped = 0, 0.0
+        """The height of the last certified block that I said I had dropped, and when to say so again."""
         self._find_myself(0)
 
     @property
@@ -108,10 +113,12 @@ class Chain:
                 break
             try:
                 block, view = ledger.accept(ctx.view, commit, vouched=True)
-            except ledger.WrongSeal:
-                self._check_own_state()
+            except Forged:
                 break
-            except Invalid:
+            except Invalid as error:
+                if isinstance(error, ledger.WrongSeal):
+                    self._check_own_state()
+                self._report_dropped(commit, error)
                 break
             if (anchor := ctx.options.anchor) and anchor[0] == block.height and anchor[1] != view.state.tip:
                 ctx.refused(SECOND_LEDGER, Turn.SECOND_LEDGER)
@@ -144,6 +151,16 @@ class Chain:
         """With one flipped bit in it I would refuse every block, and nothing would say so."""
         if self.last and decode_block(self.last.block).seal != seal_of(self._ctx.view.state):
             raise Damaged("the ledger's state has changed in this peer's memory: start it again")
+
+    def _report_dropped(self, commit: Commit, error: Invalid) -> None:
+        """Only if its proofs hold, or any neighbour could raise the alarm."""
+        ctx, height = self._ctx, self._ctx.view.height
+        if (height, ctx.now) >= self._dropped:
+            with suppress(Invalid):
+                ledger.certified(ctx.view, commit)
+                self._dropped = height, ctx.now + REPEAT_SECONDS
+                reason = f"the voters have certified a block {height:,} that this peer cannot follow: {error}"
+                ctx.note("unfollowed", height=height, reason=reason)
 
     def _go_on(self, start: int, stored: list[Commit]) -> None:
         if start == self._ctx.view.height and stored:

@@ -1,18 +1,24 @@
-"""Finding out whether my key has voted on another ledger of this run, which only a copy of me can have done.
+"""Noticing that this run has another ledger, and whether my own key has voted on it.
 
-Nothing else about a rival ledger stops a peer, since whoever was the only voter can sign one at any time.
+A peer reports every rival that is proved. Only its own vote there stops it, which a copy of it must have
+cast, since whoever was the only voter can sign a rival at any time.
 """
 
 from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 
 from swarmgrad.crypto.hashing import digest
+from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.jobs import ReadCommits
 from swarmgrad.protocol.lifecycle import Turn
+from swarmgrad.protocol.rules.state import trust
+from swarmgrad.protocol.sync.snapshots import voters_of
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Commit, Phase, decode_block
 from swarmgrad.protocol.types.messages import Compare, Rival, Status
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import PeerId, name_peers
 
 VOTED_ELSEWHERE = "this peer's key has voted on another ledger of this run"
 PAUSE_SECONDS = 0.1
@@ -21,43 +27,79 @@ FAR_BLOCKS = 16
 """No vote of a peer that takes part is so far ahead of its ledger."""
 SEARCH_SECONDS = 3.0
 """A search that has been quiet for so long is over, and may begin again."""
+WITHHELD_SECONDS = 30.0
+"""A member that is ahead, and whose blocks have not come in so long, may not have me on its ledger."""
 
 
 class Rivals:
-    """Two peers bisect their ledgers, and show each other the second block after the last common one.
+    """Two peers bisect their ledgers, and show each other the two blocks after the last common one.
 
-    The first could hold an honest vote from a round that failed. The second has a parent that the other peer
-    never had, and is early enough for that peer to know the keys of its voters. A block that either has
-    pruned counts as common, so the search ends among those that both hold.
+    The first has the same voters on both, so its certificate proves the fork. But it could hold an honest
+    vote from a round that failed. The second has a parent that the other peer never had, and is early enough
+    for that peer to know the keys of its voters. A block that either has pruned counts as common, so the
+    search ends among those that both hold.
     """
 
     def __init__(self, ctx: Context, has_resumed: Callable[[], bool]) -> None:
         self._ctx, self._has_resumed = ctx, has_resumed
-        self._reading: set[tuple[PeerId, bool]] = set()
+        self._reading: set[tuple[PeerId, str]] = set()
         self._busy_until: dict[PeerId, float] = {}
         self._stranger = NOBODY
         """The one guest that I compare with. A ledger that is old enough lists none of the members."""
+        self._claims: set[PeerId] = set()
+        """The members whose word that they are ahead I have yet to look into."""
+        self._reported: set[bytes] = set()
+        """The signers of each rival. A liar that signs many neither fills the log nor hides another."""
 
     def on_stray(self, peer: PeerId, commit: Commit) -> None:
         """`peer` has offered a next block that my ledger rejects."""
-        state = self._ctx.view.state
-        quiet = self._ctx.now >= self._busy_until.get(peer, 0)
-        if quiet and state.height and decode_block(commit.block).parent != state.tip:
-            self._stranger = self._stranger if self._ctx.serves(peer) else peer
-            self._narrow(peer, 0, state.height)
+        if decode_block(commit.block).parent != self._ctx.view.state.tip:
+            self._search(peer)
+
+    def _search(self, peer: PeerId) -> None:
+        ctx = self._ctx
+        if ctx.now >= self._busy_until.get(peer, 0) and ctx.view.state.height:
+            self._stranger = self._stranger if ctx.serves(peer) else peer
+            self._narrow(peer, 0, ctx.view.state.height)
 
     def on_status(self, peer: PeerId, status: Status, last: Commit | None) -> None:
-        """A copy that is far behind its own key's last vote may hold no block that I could compare."""
-        behind = peer >= 0 and not status.blank and status.height + FAR_BLOCKS < self._ctx.view.height
-        if behind and last and bitmap.contains(last.certificate.signers, peer):
-            self._show(peer, self._ctx.view.state.height)
+        """For the rivals of which no stray block would come."""
+        ctx, view, state = self._ctx, self._ctx.view, self._ctx.view.state
+        if peer < 0 or status.blank or not last:
+            return
+        at_rest = state.training.step >= ctx.last_step or state.amendments.paused_at
+        if status.height > view.height:
+            self._await(peer, status.height)
+        elif status.height == view.height and status.mode == "hello" and at_rest:
+            ctx.send([peer], Compare(state.height - 1, view.height, state.tip))
+        elif status.height + FAR_BLOCKS < view.height and bitmap.contains(last.certificate.signers, peer):
+            # A copy that is far behind its own key's last vote may hold no block that I could compare.
+            self._read(peer, state.height, lambda own: ctx.send([peer], Rival(own)), lane="last")
+
+    def _await(self, peer: PeerId, claimed: int) -> None:
+        ctx, height = self._ctx, self._ctx.view.height
+
+        def look() -> None:
+            self._claims.discard(peer)
+            catching_up = ctx.view.height > height and not self._has_resumed()
+            if ctx.view.height < claimed and peer in ctx.links and not catching_up:
+                self._search(peer)
+
+        if peer not in self._claims:
+            self._claims.add(peer)
+            ctx.forever.after(WITHHELD_SECONDS, look)
 
     def on_message(self, peer: PeerId, message: Compare | Rival) -> None:
-        if self._ctx.serves(peer) or peer == self._stranger:
+        ctx, state = self._ctx, self._ctx.view.state
+        if not ctx.serves(peer) and ctx.now >= self._busy_until.get(self._stranger, 0):
+            self._stranger = peer
+        if ctx.serves(peer) or peer == self._stranger:
             if isinstance(message, Rival):
                 self._judge(peer, message.commit)
-            else:
+            elif message.common + 1 != state.height or message.parted != state.height + 1:
                 self._compare(peer, message)
+            elif message.block != state.tip:
+                self._search(peer)
 
     def _compare(self, peer: PeerId, asked: Compare) -> None:
         common, parted = asked.common, asked.parted
@@ -69,7 +111,7 @@ class Rivals:
         if middle > common:
             self._read(peer, middle, compare, lambda: self._narrow(peer, middle, parted))
         else:
-            self._show(peer, parted + 1)
+            self._show(peer, parted, parted + 1)
 
     def _narrow(self, peer: PeerId, common: int, parted: int) -> None:
         send, middle = self._ctx.send, (common + parted) // 2
@@ -82,27 +124,59 @@ class Rivals:
             )
         else:
             send([peer], Compare(common, parted, digest(b"")))
-            self._show(peer, parted + 1)
+            self._show(peer, parted, parted + 1)
 
-    def _show(self, peer: PeerId, height: int) -> None:
-        if self._ctx.serves(peer):
-            self._read(peer, height, lambda own: self._ctx.send([peer], Rival(own)))
+    def _show(self, peer: PeerId, *heights: int) -> None:
+        def show(own: Commit | None = None) -> None:
+            if own:
+                self._ctx.send([peer], Rival(own))
+            self._show(peer, *held[1:])
+
+        if (held := [each for each in heights if each < self._ctx.view.height]) and self._ctx.serves(peer):
+            self._read(peer, held[0], show, show)
 
     def _judge(self, peer: PeerId, commit: Commit) -> None:
-        ctx, view, certificate = self._ctx, self._ctx.view, commit.certificate
-        block, signers = decode_block(commit.block), bitmap.unpack(certificate.signers)
+        view, block = self._ctx.view, decode_block(commit.block)
+        lane = "odd" if block.height % 2 else "even"
+        stop = partial(self._ctx.refused, VOTED_ELSEWHERE, Turn.VOTED_ELSEWHERE)
 
-        def judge(parent: Commit | None) -> None:
-            vote = view.domain.vote(block.height, certificate.round, Phase.PRECOMMIT, digest(commit.block))
-            foreign = parent is None or block.parent != digest(parent.block)
-            if foreign and view.certificates.verify_bls(signers, vote, certificate.signature):
-                ctx.refused(VOTED_ELSEWHERE, Turn.VOTED_ELSEWHERE)
+        def judge_far(_: Commit) -> None:
+            if self._has_my_vote(commit):
+                self._ctx.forever.after(SEARCH_SECONDS, stop)  # Only our search can prove it to the other.
 
-        if ctx.me in signers and signers[-1] < len(view.state.membership.members):
-            if block.height <= view.height + FAR_BLOCKS:
-                self._read(peer, block.height - 1, judge, judging=True)
-            elif self._has_resumed():
-                self._read(peer, view.state.height, lambda _: judge(None), judging=True)
+        def judge(parent: Commit | None = None) -> None:
+            if parent and block.parent != digest(parent.block) and self._has_my_vote(commit):
+                stop()
+            self._read(peer, block.height, lambda own: self._report(commit, own, parent), lane=lane)
+
+        if block.height == 1:
+            judge()
+        elif block.height <= view.height + FAR_BLOCKS:
+            self._read(peer, block.height - 1, judge, judge, lane)
+        elif self._has_resumed():
+            self._read(peer, view.state.height, judge_far, lane=lane)
+
+    def _has_my_vote(self, commit: Commit) -> bool:
+        view, proof, signers = self._ctx.view, commit.certificate, bitmap.unpack(commit.certificate.signers)
+        if self._ctx.me not in signers or signers[-1] >= len(view.state.membership.members):
+            return False
+        height = decode_block(commit.block).height
+        vote = view.domain.vote(height, proof.round, Phase.PRECOMMIT, digest(commit.block))
+        return view.certificates.verify_bls(signers, vote, proof.signature)
+
+    def _report(self, rival: Commit, own: Commit, parent: Commit | None) -> None:
+        """If the voters of my own block have certified both. Mine is checked too, in case of rot."""
+        ctx, block, signers = self._ctx, decode_block(own.block), rival.certificate.signers
+        if rival.block != own.block and signers not in self._reported:
+            linked = parent and digest(parent.block) == block.parent
+            voters = bitmap.pack(trust.seated_by(parent)) if parent and linked else voters_of(block, ctx.view)
+            with suppress(Invalid):
+                for commit in rival, own:
+                    trust.check_certificates(ctx.view, [commit], voters)
+                self._reported.add(signers)
+                peers = bitmap.unpack(signers)
+                reason = f"{name_peers(peers)} signed a second ledger, with another block {block.height:,}"
+                ctx.note("rival", height=block.height, peers=peers, reason=reason)
 
     def _read(
         self,
@@ -110,10 +184,10 @@ class Rivals:
         height: int,
         then: Callable[[Commit], None],
         otherwise: Callable[[], None] = lambda: None,
-        judging: bool = False,
+        lane: str = "search",
     ) -> None:
-        """What is dropped here comes up again with the next stray block."""
-        scope, turn = self._ctx.forever, (peer, judging)
+        """One at a time in each lane. What is dropped comes up again with the next stray block."""
+        scope, turn = self._ctx.forever, (peer, lane)
 
         def read(commits: list[Commit]) -> None:
             self._reading.discard(turn)

@@ -47,6 +47,7 @@ SLOWEST_STATE = 8
 PAUSE_SECONDS = 0.2
 """Before each search for a peer, which bounds what a liar can cost me."""
 RENEW = "ask a member whom you trust for a line from `swarmgrad invite --renew`, and join with that"
+NOT_MINE = "it is of another ledger than mine"
 TWO_LEDGERS = "members have signed two ledgers of this run"
 
 
@@ -350,6 +351,9 @@ class Snapshots:
         elif fault := fault or (self._objection(transfer, transfer.view.state) if transfer.view else ""):
             self._failed.add(transfer.source)
             self._ctx.note("rejected", peer=transfer.source, step=step, reason=fault)
+            if fault == NOT_MINE:
+                reason = f"members signed a second ledger, whose step {step:,} cannot follow from this one"
+                self._ctx.note("rival", height=decode_block(block).height, peers=[], reason=reason)
         else:
             others = (offer for offer in self._offers if offer[1].commits[0].block != block)
             best, self._offers = transfer, [offer for offer in others if _step_of(offer[1]) == step]
@@ -371,7 +375,7 @@ class Snapshots:
             return "it is of another ledger than my invitation"
         if state.height <= mine.height:
             return "I have passed it"
-        return "" if trust.could_follow(mine, state) else "it is of another ledger than mine"
+        return "" if trust.could_follow(mine, state) else NOT_MINE
 
     def takes(self, peer: PeerId, page: Commits) -> bool:
         """Whether the page was for a transfer."""
