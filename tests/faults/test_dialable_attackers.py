@@ -12,8 +12,11 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.net.serving import Server
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.trials import cases, evidence, juries
+from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types.blocks import Lapse
+from swarmgrad.protocol.types.statements import Complaint
 
 PEERS, HOSTILE = 20, (17, 18, 19)
 
@@ -114,6 +117,16 @@ def test_hostile_leaders_cannot_rest_the_honest_owners():
         running.advance(1)
         state = running.checker.view.state
         assert not {0, 1, 2} & (state.training.resting.keys() | state.lapsed())
+
+
+def test_hostile_leaders_in_a_row_cannot_make_the_honest_owners_look_slow(monkeypatch):
+    monkeypatch.setattr(View, "leader", lambda view, round: HOSTILE[(view.height + round) % len(HOSTILE)])
+    monkeypatch.setattr(Planner, "slow_columns", b"\xff")
+    running = swarm("", 3)
+    assert running.checker.view.owners_are_scarce
+    complaints = running.sent(Complaint)
+    running.advance(12)
+    assert not [complaint for _, _, complaint in complaints if complaint.owners]
 
 
 def test_a_resting_owner_serves_on_if_all_others_are_behind_nat():

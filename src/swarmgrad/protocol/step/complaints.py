@@ -108,10 +108,20 @@ class Deliveries:
         # A thin tile is quickly made, and my own does not travel.
         timed = self._took.keys() - self._falling_short(stage.view.benched) - {ctx.me}
         late = set(stragglers({owner: self._took[owner] for owner in timed}))
-        if not late and bitmap.contains(plan.slow, self._column.index):
+        if not late and bitmap.contains(plan.slow, self._column.index) and self._heeds(plan):
             late = timed
         for owner in late:
             ctx.detector.blame(self._speed(owner), ctx.exchanges)
+
+    def _heeds(self, plan: Plan) -> bool:
+        """I cannot check its word. So a complaint takes over f leaders, or another for each of its steps."""
+        ctx, view = self._stage.ctx, self._stage.view
+        word = Duty(view.leader(plan.round), ("called slow", self._column.index), telling=False)
+        steps, heights = SLOW_STEPS
+        if self._keeps(word, (max((steps - 1) // view.hostile, 1), heights)):
+            return False
+        ctx.detector.blame(word, ctx.exchanges)
+        return True
 
 
 class Complainant:
