@@ -34,6 +34,7 @@ def _to_revision_2(run: Run, state: State) -> None:
     census.begin(run, state)
     _pardon_the_acquitted(run, state)
     state.training.postponed, state.training.setbacks = {}, {}
+    state.training.left_out_by = {}
 
 
 UPGRADES: dict[int, Callable[[Run, State], None]] = {2: _to_revision_2}

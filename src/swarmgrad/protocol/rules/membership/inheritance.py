@@ -23,7 +23,7 @@ _OWN = {
     "its `passes`": "invitations withdrawn void_below issued_invitations inherited_invitations invited_at "
     "unused_invitations counted_invitations delegates gathered_at places enrolled_at",
     "who is present": "announced offering returned_at unproven_steps doubted missed resting excluded slow "
-    "turnover turnout",
+    "turnover turnout left_out_by",
     "the seating": "uncounted counted_next layout layout_since layout_tries deals roster next_layout "
     "next_layout_at unanswered answered_at redraws key next_key hands",
     "the step under way": "hashed_step recent_hashes draw choices beats_before cast terms lanes carries "

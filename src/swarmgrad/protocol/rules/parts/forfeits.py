@@ -6,12 +6,23 @@ often chance makes a member forfeit. Only what a member forfeits beyond twice th
 
 from collections.abc import Collection, Iterable, Mapping
 
+from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.run import PeerId
 
 
 def count(counts: dict[PeerId, int], members: Iterable[PeerId]) -> None:
     for peer in members:
         counts[peer] = counts.get(peer, 0) + 1
+
+
+def heard(words: tuple[bytes, ...], witness: PeerId) -> tuple[tuple[bytes, ...], int]:
+    """Add an unproved word against a member. The nth bitmap has those who have given n or more.
+
+    Also returns how many have given as many as this witness. If that is over f, one of them is honest.
+    """
+    given = sum(bitmap.contains(layer, witness) for layer in words)
+    alike = [*bitmap.unpack(b"".join(words[given : given + 1])), witness]
+    return (*words[:given], bitmap.pack(alike), *words[given + 1 :]), len(alike)
 
 
 def halved(counts: Mapping[PeerId, int]) -> dict[PeerId, int]:

@@ -290,6 +290,8 @@ class Training(_Part, kw_only=True):
     unused: dict[PeerId, int] = {}
     omissions: dict[PeerId, int] = {}
     """Where few train, the gradients that steps have done without, by their trainer and by their leader."""
+    left_out_by: dict[PeerId, tuple[bytes, ...]] | UnsetType = UNSET
+    """For each such trainer, those leaders, as `forfeits.heard` keeps them."""
     turnover: float = 0.0
     """How many checkers have lately gone in the course of a step."""
     speeds: Speeds = Speeds()
