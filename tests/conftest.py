@@ -18,6 +18,7 @@ from hypothesis import HealthCheck, settings
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.lab.simulator import simulation
+from swarmgrad.protocol.rules.parts.pledges import Account
 from swarmgrad.protocol.rules.state.state import Mark
 from swarmgrad.protocol.rules.trials import ladder
 
@@ -99,6 +100,12 @@ def pytest_runtest_makereport():
 @pytest.hookimpl(wrapper=True, tryfirst=True)
 def pytest_make_collect_report():
     return _fail_if_ci_lacks_a_tool((yield))
+
+
+@pytest.fixture
+def short_leads(monkeypatch):
+    """Late lines keep revision 1's odds under today's other rules, so that a small swarm has them."""
+    monkeypatch.setattr(Account, "narrowed", lambda account: account)
 
 
 @pytest.fixture

@@ -18,12 +18,23 @@ from swarmgrad.protocol.types.statements import Call, Checked, Input, Query, Til
 
 PEERS, HOSTILE = 34, range(29, 34)
 LATE_LEAD, EARLY_LEAD = 3, 5
+TRUE_ODDS = {"PEERS": 60, "HOSTILE": range(51, 60), "LATE_LEAD": 5, "EARLY_LEAD": 8}
+
+
+@pytest.fixture(autouse=True, params=["short leads", "true odds"])
+def size(request, monkeypatch):
+    """At the true odds, it takes 60 for late lines to stay shorter than early ones under each attack."""
+    if request.param == "short leads":
+        request.getfixturevalue("short_leads")
+    else:
+        for name, value in TRUE_ODDS.items():
+            monkeypatch.setitem(globals(), name, value)
 
 
 class Swarm(WatchedSwarm):
-    def __init__(self, attack="", peers=PEERS, **options):
+    def __init__(self, attack="", peers=0, **options):
         hostile = options.pop("hostile", HOSTILE if attack else ())
-        super().__init__(peers, hostile=hostile, attack=attack, gradient=0.3, **options)
+        super().__init__(max(peers, PEERS), hostile=hostile, attack=attack, gradient=0.3, **options)
         self.tosses = self.sent(Toss)
         self.advance(2)
 
@@ -51,7 +62,7 @@ class Swarm(WatchedSwarm):
         assert self.training.pledges.account.failed == 0
 
 
-def test_a_calm_swarm_computes_each_gradient_four_times_and_its_key_outlives_layouts():
+def test_a_calm_swarm_checks_each_gradient_by_the_late_lead_and_its_key_outlives_layouts():
     swarm = Swarm(rules={"layout_blocks": 4})
     key = swarm.training.key
     swarm.advance(4)
@@ -213,7 +224,7 @@ def test_an_exchange_goes_on_without_the_row_of_a_liar(monkeypatch, fault):
     assert not work.share_of(HOSTILE[0]) and swarm.training.pledges.account.failed == 1
     assert min(swarm.checks(3).values()) > LATE_LEAD
     if not fault:
-        assert {peer for peer in range(40) if not work.share_of(peer)} == row
+        assert {peer for peer in grid.voters if not work.share_of(peer)} == row
         assert all(block.work or block.interlude for block in swarm.checker.blocks)
     swarm.advance(1)
 

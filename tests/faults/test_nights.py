@@ -84,7 +84,7 @@ def test_a_relay_that_has_slept_for_hours_is_dialled_as_soon_as_it_is_back(monke
 
 
 @pytest.fixture
-def pledging(monkeypatch):
+def pledging(monkeypatch, short_leads):
     """Each gradient outlasts several leaders."""
     monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 10)
     swarm = WatchedSwarm(27, gradient=70, options={"floats": 64})

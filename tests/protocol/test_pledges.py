@@ -4,6 +4,7 @@ from collections import Counter
 from fractions import Fraction
 from itertools import chain, islice
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -35,8 +36,12 @@ AUTHOR, LIE = 7, bytes([1] * 32)
 
 
 @pytest.fixture(scope="module")
+@patch.object(Account, "narrowed", lambda account: account)
 def swarm():
-    """Its blocks draw the keepers, deal the key, hold pledges and make a step. `views` are before each."""
+    """Its blocks draw the keepers, deal the key, hold pledges and make a step. `views` are before each.
+
+    It has the wide odds of revision 1, so that its late lead of three is far from the full one.
+    """
     swarm = WatchedSwarm(40, gradient=0.3)
     swarm.advance(3)
     swarm.blocks, swarm.views = (
@@ -93,11 +98,11 @@ def test_the_lead_falls_after_a_burst_and_again_once_the_run_has_been_calm():
     account, ring = Account(), (1000, 150)
     for _ in range(150):
         account = account.charged([ring])
-    assert (account.lead(*ring), account.aged(1000).lead(*ring)) == (8, 5)
+    assert (account.lead(*ring), account.aged(1000).lead(*ring)) == (9, 7)
     for _ in range(150):
         account = account.aged(1000).charged([ring])
     leads = [(account := account.aged(1000)).lead(*ring) for _ in range(200)]
-    assert (leads[0], leads[-1]) == (8, 6)
+    assert (leads[0], leads[-1]) == (10, 7)
 
 
 def test_bans_take_no_hostile_out_of_a_ring_since_they_may_have_hit_faulty_machines(swarm):
@@ -131,9 +136,10 @@ def test_allies_fill_a_late_line_no_more_often_than_the_account_is_charged(liar)
     assert sum(needed.is_met(line, allies) for line in lines) < 1.2 * 5000 * capture(90, 15, 2)
 
 
-@pytest.mark.parametrize("members", [40, 100, 1000, 1800])
-def test_a_calm_swarm_needs_a_lead_of_three(members):
-    assert Account().lead(members, members * 15 // 100) == 3
+@pytest.mark.parametrize(("members", "lead"), [(40, 5), (100, 5), (1000, 6), (1800, 6)])
+def test_the_lead_of_a_calm_swarm(members, lead):
+    assert Account().lead(members, members * 15 // 100) == lead
+    assert Pledges().account.lead(members, members * 15 // 100) == 3
 
 
 def test_no_more_pledges_are_charged_than_can_be_lies():

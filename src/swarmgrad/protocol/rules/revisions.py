@@ -9,6 +9,8 @@ gradient, a batch or the optimizer's step: those go by `Run.revision`, at which 
 from collections import Counter
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from swarmgrad.protocol.rules.membership import census
 from swarmgrad.protocol.rules.state.state import Knowledge, Revision, State
 from swarmgrad.protocol.rules.state.view import View
@@ -35,6 +37,8 @@ def _to_revision_2(run: Run, state: State) -> None:
     _pardon_the_acquitted(run, state)
     state.training.postponed, state.training.setbacks = {}, {}
     state.training.left_out_by = {}
+    pledges = state.training.pledges
+    state.training.pledges = replace(pledges, account=pledges.account.narrowed())
 
 
 UPGRADES: dict[int, Callable[[Run, State], None]] = {2: _to_revision_2}

@@ -15,15 +15,19 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.protocol.rules.parts.lines import Lines, Standard, capture, standard
+from swarmgrad.protocol.rules.parts.lines import RUN_ODDS, Lines, Standard, capture, standard
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Signed
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Checked, Input, read, read_as
 
 UNIT = 1 << 63
-LATE_ODDS = Fraction(75, 10_000)
-"""The chance that a late line ever lets a wrong gradient count, however long the run."""
+SIDE_SHARE = Fraction(1, 16)
+"""Of `RUN_ODDS`, for the full lead on a late ring, and as much again for the coin's keys."""
+LATE_ODDS = RUN_ODDS * (1 - 2 * SIDE_SHARE)
+"""The chance that a short lead ever lets a wrong gradient count, however long the run."""
+FIRST_LATE_ODDS = Fraction(75, 10_000)
+"""The same at revision 1."""
 MOST_FAVOUR = 4
 MAX_LOTS = 4
 """The blocks of pledges that one step may have."""
@@ -54,6 +58,10 @@ class Account(Struct, frozen=True):
         """By the kindest of a step's rings, since liars can choose the order in which their pledges fail."""
         chance = max(capture(*ring, self.lead(*ring)) for ring in rings)
         return replace(self, left=self.left - ceil(chance * UNIT), failed=self.failed + 1)
+
+    def narrowed(self) -> "Account":
+        """From revision 1's odds to the later ones. The same share of them is left."""
+        return replace(self, left=int(self.left * LATE_ODDS / FIRST_LATE_ODDS))
 
     def aged(self, steps: int) -> "Account":
         """At a new draw, in a run of so many steps. The calm stretches add up to about one run."""
@@ -121,7 +129,7 @@ class LateLines(Lines):
 
 
 class Pledges(Struct, frozen=True):
-    account: Account = Account()
+    account: Account = Account(int(FIRST_LATE_ODDS * UNIT))
     lots: tuple[Lot, ...] = ()
     outdated: frozenset[PeerId] = frozenset()
     """Authors that now owe another gradient than they have pledged. They sit out the rest of the step."""

@@ -38,7 +38,7 @@ from swarmgrad.protocol.rules.parts.lines import (
     standards,
     step_odds,
 )
-from swarmgrad.protocol.rules.parts.pledges import MAX_LOTS, LateLines, root_in
+from swarmgrad.protocol.rules.parts.pledges import MAX_LOTS, SIDE_SHARE, LateLines, root_in
 from swarmgrad.protocol.rules.parts.ways import Crews, Way
 from swarmgrad.protocol.rules.state import batches, clock, roll
 from swarmgrad.protocol.rules.state.batches import Picks
@@ -384,7 +384,8 @@ class View:
         if (number, coin) not in self.late:
             pledges, early = self.state.training.pledges, self.lines
             lot, certain = pledges.lots[number], early.overruling.certain
-            full = Standard(standards(*lot.ring, self.places, self.odds)[1].lead, certain)
+            odds = self.odds * SIDE_SHARE if self.state.follows(2) else self.odds
+            full = Standard(standards(*lot.ring, self.places, odds)[1].lead, certain)
             lines = LateLines(early, lot, coin, full)
             self.late[number, coin] = lines, Standard(pledges.account.lead(*lot.ring), certain)
         return self.late[number, coin]

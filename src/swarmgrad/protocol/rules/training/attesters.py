@@ -17,8 +17,9 @@ class Attesters:
     def __init__(self, view: View, row: int, column: int) -> None:
         grid, beacon = view.grid, view.first_beacon
         self._owner = grid.owner(row, column)
-        # The hostile may own a third of the tiles, and so more than one each.
-        each = max(ceil(grid.rows * grid.columns / (3 * view.hostile or 1)), 1)
+        # Where few of the honest can be dialled, the hostile own all tiles. Revision 1 allows for a third.
+        owners = view.hostile if view.state.follows(2) else 3 * view.hostile
+        each = max(ceil(grid.rows * grid.columns / (owners or 1)), 1)
         self._standard, _ = standards(len(grid.voters), view.hostile, view.hostile, view.odds / each)
         self._committee = grid.column_voters[column]
         order = draws.shuffled(self._committee, derive("attesters", beacon, row, column))

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from swarmgrad.crypto import threshold
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.parts.keepers import DEALING_STEPS, draw_key
+from swarmgrad.protocol.rules.parts.pledges import SIDE_SHARE
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Signed, require
@@ -51,6 +52,10 @@ def renew(view: View, state: State) -> None:
     wanted = training.pledges.favour > 0 and view.checks_saved > 0
     judged = key if share == 1 else last
     due = wanted and (not judged or judged.is_worn(training.step, voters, voters - view.quiet))
-    drawn = draw_key(voters, view.hostile, state.beacon, training.step, share * view.odds) if due else None
+    odds = share * view.odds
+    if state.follows(2):
+        # The steps since the last key pay for this one, which is lost with its keepers or with its dealers.
+        odds = min(share * DEALING_STEPS, training.step - view.run.start) * view.odds * SIDE_SHARE / 2
+    drawn = draw_key(voters, view.hostile, state.beacon, training.step, odds) if due else None
     if drawn or share == 1:
         training.next_key = drawn
