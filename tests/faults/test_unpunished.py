@@ -16,9 +16,7 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@pytest.mark.parametrize(
-    "careful", [False, pytest.param(True, marks=known("no member that knows the tag gets the report"))]
-)
+@pytest.mark.parametrize("careful", [False, True])
 def test_a_checker_that_cannot_prove_its_work_is_accused_or_earns_nothing(monkeypatch, careful):
     unproven = set()
 

@@ -13,6 +13,7 @@ from swarmgrad.node.setup import lines as planning
 from swarmgrad.protocol.rules.parts.lines import capture
 from swarmgrad.protocol.rules.state.state import Silence
 from swarmgrad.protocol.rules.training import silence
+from swarmgrad.protocol.step.checker import Checker
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Work
 
@@ -122,3 +123,31 @@ def test_one_long_pause_is_one_miss():
     swarm.notes.clear()
     swarm.advance(2 * silence.FIRST_STEPS)
     assert 7 in swarm.checker.view.lines.regulars and swarm.noted("checked", host)
+
+
+@pytest.mark.parametrize(
+    ("peers", "way"),
+    [(8, {"options": ROUNDS}), (14, {"rules": {"few_train": True}}), (34, {"options": {"floats": 64}})],
+    ids=["rounds", "few train", "late lines"],
+)
+def test_a_checker_that_was_late_twice_works_its_way_back(monkeypatch, short_leads, peers, way):
+    swarm, note = WatchedSwarm(peers, gradient=0.3, **way), Checker._note
+
+    def steps_left():
+        training = swarm.checker.view.state.training
+        return training.silences.get(5, Silence(0, 0, 0)).until - training.step
+
+    def late(self, author, root):
+        if self._stage.ctx.me != 5:
+            note(self, author, root)
+
+    def shirking(self, author, root):
+        (note if author == 5 else late)(self, author, root)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Checker, "_note", late if swarm.checker.view.few_train else shirking)
+        assert swarm.run_until(lambda: steps_left() > 100, 600)
+        swarm.advance(4)
+        assert steps_left() > 100
+    swarm.advance(20)
+    assert steps_left() <= 0 and 5 in swarm.checker.view.lines.regulars

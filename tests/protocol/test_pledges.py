@@ -410,3 +410,17 @@ def test_the_checks_and_not_the_leader_decide_whether_an_author_is_tried(swarm, 
     voter, pledge = Voter(swarm), swarm.views[3].pledged[AUTHOR]
     voter.hear(AUTHOR, heard, 8)
     assert voter.upholds_veto(pledge, LIE) == bool(heard) != voter.upholds_veto(pledge, gradients.NO_ROOT)
+
+
+def test_a_pledge_on_probation_needs_the_full_lead_and_its_failure_lengthens_no_line(swarm):
+    old, state = swarm.views[2], swarm.views[2].state.draft()
+    state.membership.probation[AUTHOR] = 1
+    view = View(old.run, old.domain, old.verifier, state)
+    views = [*swarm.views[:3], ledger.extend(view, ledger.sealed(view, swarm.blocks[2]))]
+    voter = Voter(swarm := SimpleNamespace(views=views, blocks=swarm.blocks, hosts=swarm.hosts))
+    for author in AUTHOR, 0:
+        voter.hear(author, root := voter.reports.pledge(author), 3)
+        assert voter.reports.confirms(author, root) == (author != AUTHOR)
+        assert views[3].state.training.pledges.failing({author}).account.failed == (author != AUTHOR)
+        voter.hear(author, root, 3, 7)
+        assert voter.reports.confirms(author, root)

@@ -224,6 +224,7 @@ class Height:
             return False
         if not self._is_proven(candidate):
             return False
+        self._cell.proofs.show_an_author(block)
         if not block.state_hash:
             return repeated or self._beats.accepts(block, candidate.after, under_way=self._cell.under_way)
         vetoes = cases.justifies_veto(block.entries)

@@ -91,7 +91,7 @@ class Checker:
             self._report()
             self._note(ctx.me, own.root)
             self._report()
-            self._word = self._sent
+            self._word, self._reports.own = self._sent, (ctx.me, own.root)
             self._repeats.answers[own.spec] = Answer(own.root, own.secret)
         if ctx.gradient_seconds or ctx.me not in stage.view.dues.idle or not self._health.fit:
             then()

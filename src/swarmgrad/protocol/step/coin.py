@@ -76,8 +76,11 @@ class Coin:
         return len(self._coins) < len(self._lots)
 
     def way(self, author: PeerId) -> Way | None:
-        drawn = (each for each in self._coins.items() if author in self._lots[each[0]].words)
-        return next((Way(*self._stage.view.late_lines(*each)) for each in drawn), None)
+        for number, coin in self._coins.items():
+            if author in (lot := self._lots[number]).words:
+                lines, short = self._stage.view.late_lines(number, coin)
+                return Way(lines, lines.overruling if lot.is_stranger(author) else short)
+        return None
 
     def give_way(self, work: Callable[[], None]) -> None:
         """Tiles would hold up the votes on the pledges. They wait instead, where the checks outlast them.

@@ -57,6 +57,7 @@ class Proofs:
         self._relied_on: dict[tuple[PeerId, bytes], list[Signed]] = {}
         """The reports that my last proposal credits. Later ones may make a shorter proof."""
         self._upheld: Block | None = None
+        self._shown = False
         self._room = Quota(PART_BYTES + BYTES_PER_AUTHOR * len(stage.grid.place))
 
     def _committee_of(self, peer: PeerId) -> int:
@@ -78,14 +79,19 @@ class Proofs:
         """Only near the front of a line, or allies could all sign for one computation."""
         ways = self._reports.ways(author, root)
         drawn = {peer for way in ways for peer in islice(way.lines.line(author), way.lines.reach)}
-        checkers = drawn.intersection(signers, self._stage.grid.voters)
+        checkers = drawn.union(self._retaking(author)).intersection(signers, self._stage.grid.voters)
         return dict.fromkeys(checkers, self._reports.spec(author).eighths)
+
+    def _retaking(self, author: PeerId) -> list[PeerId]:
+        return [peer for peer, checked in self._stage.view.retakes.items() if checked == author]
 
     def checks(self, roots: Mapping[PeerId, bytes]) -> tuple[Checks, ...]:
         """For my proposal: those on which its roots rest."""
         lines, earned = self._stage.view.lines, [Counter[PeerId]() for _ in self._stage.grid.committees]
         for author, root in roots.items():
             self._relied_on[author, root] = proof = self._reports.proof(author, root)
+            backers = self._reports.backers(author, root)
+            proof += (backers[peer].signed for peer in self._retaking(author) if peer in backers)
             signers = (report.signer for report in proof)
             earned[lines.committee(author, len(earned))].update(self._earned(author, root, signers))
         return tuple(map(credit.pack_checks, earned))
@@ -119,6 +125,24 @@ class Proofs:
             ):
                 self._upheld = block
         return block is self._upheld
+
+    def show_an_author(self, block: Block) -> None:
+        """Call for a block that I uphold. Only who has computed a gradient can tell a copied check.
+
+        A copier knows who leads and who reads its report, but not what each reader passes on.
+        """
+        stage, mine = self._stage, self._committee_of(self._stage.ctx.me)
+        if self._shown or not block.work:
+            return
+        self._shown, readers = True, stage.grid.committees[mine]
+        unread = [
+            (author, word.signed)
+            for _, author, root in self._claims(block, mine)
+            for checker, word in self._reports.backers(author, root).items()
+            if author not in readers and checker not in (author, stage.ctx.me)
+        ]
+        if unread:
+            stage.router.to(*stage.ctx.random.choice(unread))
 
     def send(self, block: Block) -> None:
         """Call before I propose it, and again if the votes are overdue."""

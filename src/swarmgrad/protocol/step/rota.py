@@ -81,10 +81,11 @@ class Rota:
     def duties(self, lot: int | None = None) -> list[PeerId]:
         """The authors in whose fronts I stand: on early lines, or on the late ones of a lot."""
         me, lines = self._ctx.me, self._lines if lot is None else self._coin.drawn[lot].lines
+        retake = [self._view.retakes[me]] if lot is None and me in self._view.retakes else []
         if me not in self._lines.checkers or (lot is None and self._coin.expected):
-            return []
+            return retake
         if lot is None:
             near = self._likely(lines.before(me))
         else:
             near = filter(self._view.state.training.pledges.lots[lot].words.__contains__, lines.before(me))
-        return [author for author in islice(near, lines.reach) if me in self.front(author)]
+        return [author for author in islice(near, lines.reach) if me in self.front(author)] or retake

@@ -10,7 +10,7 @@ from functools import lru_cache
 from itertools import chain, groupby
 from math import ceil
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from swarmgrad.crypto import draws
@@ -79,6 +79,11 @@ class Lot(Struct, frozen=True):
     hostile: int
     words: dict[PeerId, Signed]
     """Those that have not failed."""
+    strangers: bytes | UnsetType = UNSET
+    """Authors on probation risk only a key. So they need the full lead, and cost the account nothing."""
+
+    def is_stranger(self, author: PeerId) -> bool:
+        return bitmap.contains(self.strangers or b"", author)
 
     @property
     def ring(self) -> tuple[int, int]:
@@ -142,7 +147,7 @@ class Pledges(Struct, frozen=True):
         """No more are charged than can have been lies."""
         account, lots, rings = self.account, [], {lot.ring for lot in self.lots}
         for lot in self.lots:
-            failed = [author for author in lot.words if author in authors]
+            failed = [author for author in lot.words if author in authors and not lot.is_stranger(author)]
             for _ in range(len(failed) - max(len(bitmap.among(lot.checkers, failed)) - lot.hostile, 0)):
                 account = account.charged(rings)
             lots.append(replace(lot, words={a: word for a, word in lot.words.items() if a not in authors}))

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from fractions import Fraction
 from functools import cached_property, lru_cache
-from itertools import compress, count
+from itertools import compress, count, islice
 from operator import attrgetter
 from typing import cast
 
@@ -415,6 +415,17 @@ class View:
     def withholders(self) -> dict[PeerId, int]:
         """How many more of each member's gradients went unused than chance explains."""
         return forfeits.excess(self.state.training.unused, self.grid.voters, SPARE_MISSES)
+
+    @cached_property
+    def retakes(self) -> dict[PeerId, PeerId]:
+        """For each voter that is out for silence, the author whom it checks to show that it is back."""
+        training = self.state.training
+        out = (peer for peer, record in training.silences.items() if training.step < record.until)
+        return {
+            peer: author
+            for peer in (sorted(self.lines.checkers.intersection(out)) if self.state.follows(2) else ())
+            for author in islice(filter(self.authors.__contains__, self.lines.before(peer)), 1)
+        }
 
     @property
     def parts(self) -> int:

@@ -68,6 +68,8 @@ def enter(view: View, state: State, block: Block, *, vouched: bool) -> None:
         require(shorten(view, word), "a pledge that could not be refuted")
         view.check_signed(word)
     lot = Lot(state.height, bitmap.pack(authors), bitmap.pack(_checkers(view, authors)), view.hostile, words)
+    if state.follows(2):
+        lot = replace(lot, strangers=bitmap.pack(authors & view.state.membership.probation.keys()))
     state.training.pledges = replace(state.training.pledges, lots=(*state.training.pledges.lots, lot))
 
 

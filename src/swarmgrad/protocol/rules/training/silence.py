@@ -58,12 +58,26 @@ def count_unused(view: View, state: State, work: Work, leader: PeerId) -> list[P
     return unused
 
 
+def _shorten_terms(view: View, state: State, work: Work) -> None:
+    """Each check of a member that is out takes off a strike, until it stands as after a first miss.
+
+    An attacker gains nothing by that, since it could as well do those duties between its misses.
+    """
+    records, step = state.training.silences, state.training.step
+    punctual = {peer for checks in work.checks for peer in bitmap.among(checks.checkers, view.retakes)}
+    for peer in punctual.intersection(records).difference(view.withholders):
+        strikes, until, since = records[peer]
+        strikes = max(strikes - 1, STRIKE)
+        records[peer] = Silence(strikes, until if strikes > STRIKE else min(until, step + FIRST_STEPS), since)
+
+
 def note(
     view: View, state: State, work: Work, confirmed: Iterable[PeerId], unused: Iterable[PeerId] = ()
 ) -> None:
     """Call once the step is counted."""
     training, owed, named = state.training, owing(view, confirmed), set(bitmap.unpack(work.silent))
     require(named <= owed and not work.silent.endswith(b"\0"), "a silent member that owed nothing")
+    _shorten_terms(view, state, work)
     if not (view.few_train or owed):
         return
     records, step = training.silences, training.step
