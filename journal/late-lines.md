@@ -3,7 +3,7 @@
 An early line is known before its gradient is, so a liar can wait for a good one, and the lead must withstand every step of the run. A swarm of 100 then computes each gradient 11 times, and one of 1,000 does so 16 times.
 [The race](backdoor-cures.md) chose the remedy: fix the root first, and draw the line afterwards. This is how it was built, and where it departs from that design.
 
-**Status: changed in part.** [Steps far apart](far-steps.md) has today's ring, calls and account, and what they make on 1,000 real peers.
+**Status: changed in part.** [Steps far apart](far-steps.md) has today's ring, calls and account, and what they make on 1,000 real peers. The odds [have since been cut](bugs/late-lines-let-lies-count.md) to those of early lines.
 
 ## What it gains
 

@@ -36,13 +36,11 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [On slow uplinks, a calm swarm gives up its exchange or asks for blobs again and again](timers-assume-quick-uplinks.md)
 - [The organizer's pause frees no silent seat](pause-keeps-dead-seats.md)
 - [A redraw forgives every debt](redraw-forgives-debts.md)
-- [A careful checker can copy roots for credit](copied-checks-go-unseen.md)
 - [Even a small model in float64 can acquit gross lies](small-float64-model-acquits.md)
 - [Damage to the event log can still end a start, or hold back exports](damaged-log-holds-back-exports.md)
 
 ## Limits of the design
 
-- [An honest checker that is late twice is out for 128 steps](late-checker-is-out-for-long.md)
 - [`leave` could answer while the peer's own request to join was pending](leave-overtakes-a-request-to-join.md)
 - [Liars in a large model in float64 are not banned, and could veto steps without end](acquitted-liars-veto-steps.md)
 - [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
