@@ -55,7 +55,8 @@ def renew(view: View, state: State) -> None:
     odds = share * view.odds
     if state.follows(2):
         # The steps since the last key pay for this one, which is lost with its keepers or with its dealers.
-        odds = min(share * DEALING_STEPS, training.step - view.run.start) * view.odds * SIDE_SHARE / 2
+        steps = min(training.step - (last.step if last else view.run.start), DEALING_STEPS)
+        odds = steps * view.odds * SIDE_SHARE / 2
     drawn = draw_key(voters, view.hostile, state.beacon, training.step, odds) if due else None
     if drawn or share == 1:
         training.next_key = drawn
