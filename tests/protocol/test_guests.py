@@ -111,10 +111,7 @@ def test_watchers_that_keep_asking_for_the_last_block_get_only_their_ration(monk
     assert ration < sum(sizes[:-1]) < serving.WATCHERS_RATIONS * ration
 
 
-DROPPED = pytest.mark.xfail(strict=True, reason="journal/bugs/lone-dialable-voter-drops-newcomers.md")
-
-
-@pytest.mark.parametrize("drops", [False, pytest.param(True, marks=DROPPED)])
+@pytest.mark.parametrize("drops", [False, True])
 def test_an_honest_relay_lets_a_newcomer_past_the_only_dialable_voter(drops):
     swarm = WatchedSwarm(7, hidden=range(1, 7), invited=16)
     swarm.advance(3)
