@@ -2,6 +2,7 @@
 
 import socket
 import time
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
@@ -173,7 +174,6 @@ async def test_visitors_share_a_slice_of_the_processor_and_take_turns(monkeypatc
     assert max(heard.index(b"neighbour"), heard.index(b"polite")) < before + 4 * len(rude)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only unwanted links are metered")
 @on_uvloop
 async def test_a_neighbours_messages_are_charged_for_their_processor_time(monkeypatch):
     neighbour, host = await linked(Peer(1), Peer(2))
@@ -183,3 +183,59 @@ async def test_a_neighbours_messages_are_charged_for_their_processor_time(monkey
     neighbour.send(host, b"costly")
     await until(lambda: host.inbox)
     assert charged
+
+
+class Meter:
+    """Stands for both clocks. Only the test and costly messages move them, so a busy machine does not."""
+
+    def __init__(self, host, monkeypatch):
+        self.now, self.spent, self.heard = 1000.0, 0.0, Counter()
+        host.received = self._received
+        monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: self.now))
+        clocks = SimpleNamespace(monotonic=time.monotonic, thread_time=lambda: self.spent)
+        monkeypatch.setattr(transport, "time", clocks)
+
+    def _received(self, key, header, blob):
+        self.spent += 0.01
+        self.heard[header] += 1
+        return header == b"blocks"
+
+
+def send_singly(sender, host, header, count):
+    for _ in range(count):
+        sender.send(host, header)
+        sender.transport._links[host.key].write_some(1, Lane.CONTROL)
+
+
+@pytest.mark.parametrize("liars", [1, 3])
+@on_uvloop
+async def test_flooding_neighbours_get_a_third_of_the_processor_and_starve_no_busy_one(monkeypatch, liars):
+    host, *neighbours = (Peer(name) for name in range(21))
+    for caller in neighbours:
+        await linked(caller, host)
+    host.want(*neighbours)
+    busy, meter = neighbours[-1], Meter(host, monkeypatch)
+
+    async def pass_seconds(seconds):
+        for _ in range(seconds):
+            host.transport._crowd.share_out()
+            meter.now += 1
+            turns = [host.transport._crowd.turnstile(host.transport._links[n.key]) for n in flooding]
+            await until(lambda turns=turns: all(each._pace.wait_s(60) > 0 for each in turns))
+
+    flooding = neighbours[:liars]
+    for liar in flooding:
+        send_singly(liar, host, b"junk", 1000)
+    await pass_seconds(1)
+    before = meter.spent
+    await pass_seconds(10)
+    assert before < 2 * liars and 2 < meter.spent - before < 3.4
+
+    send_singly(busy, host, b"blocks", 1000)
+    send_singly(busy, host, b"work", 1000)
+    await until(lambda: meter.heard[b"work"] > 20)
+    flooding.append(busy)
+    await pass_seconds(1)
+    meter.heard.clear()
+    await pass_seconds(5)
+    assert meter.heard[b"work"] > 0.9 * meter.heard[b"junk"] / liars > 30

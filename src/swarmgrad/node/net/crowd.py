@@ -1,6 +1,6 @@
-"""What links that this peer did not ask for may cost it: processor time, memory and sockets.
+"""What links may cost this peer: processor time, memory and sockets.
 
-A caller is still being greeted. A visitor has been greeted, and is neither wanted nor a member.
+A neighbour is wanted. A caller is still being greeted. A visitor is neither of those, nor a member.
 """
 
 from collections.abc import Callable, Mapping
@@ -18,6 +18,9 @@ MAX_UNASKED_BYTES = 64 * 2**20
 """Half received on all the links that we do not want, on top of room for four of the largest blobs."""
 CALLER_SHARE, VISITOR_SHARE, DISTANT_MEMBER_SHARE = 0.2, 0.2, 0.4
 """Of one processor, for each kind of link that we have not asked for."""
+NEIGHBOURS_SHARE, BUSY_NEIGHBOURS_SHARE = 0.5, 0.25
+"""The first is split evenly among all neighbours, and the second among those that need more."""
+NEIGHBOUR_BURST_S = 4.0
 
 _SERVING_S_PER_BYTE = 2e-9
 """To read, check, encrypt and send a blob. It happens on other threads, or after the request was metered."""
@@ -35,6 +38,8 @@ class Crowd:
         self._links, self._is_wanted, self._is_member, self._limits = links, is_wanted, is_member, limits
         self._caller_turns, self._visitor_turns = Turnstile(CALLER_SHARE), Turnstile(VISITOR_SHARE)
         self._member_turns = Turnstile(DISTANT_MEMBER_SHARE)
+        self._neighbour_turns: dict[bytes, Turnstile] = {}
+        self._neighbour_share = BUSY_NEIGHBOURS_SHARE
 
     def is_visitor(self, key: bytes) -> bool:
         return not self._is_wanted(key) and not self._is_member(key)
@@ -42,7 +47,24 @@ class Crowd:
     def turnstile(self, link: Link) -> Turnstile:
         if not link.up:
             return self._caller_turns
+        if link.wanted:
+            if link.key not in self._neighbour_turns:
+                self._neighbour_turns[link.key] = Turnstile(self._neighbour_share, NEIGHBOUR_BURST_S)
+            return self._neighbour_turns[link.key]
         return self._member_turns if self._is_member(link.key) else self._visitor_turns
+
+    def share_out(self) -> None:
+        """Call each second. A debt outlasts its link."""
+        linked = {key for key, link in self._links.items() if link.wanted}
+        busy = {key for key, turns in self._neighbour_turns.items() if turns.overdrawn}
+        self._neighbour_share = NEIGHBOURS_SHARE / (len(linked) or 1) + BUSY_NEIGHBOURS_SHARE / (
+            len(busy) or 1
+        )
+        for key in self._neighbour_turns.keys() - linked - busy:
+            if not self._is_wanted(key):
+                del self._neighbour_turns[key]
+        for turns in self._neighbour_turns.values():
+            turns.set_share(self._neighbour_share)
 
     def served(self, link: Link, blob_bytes: int) -> None:
         self.turnstile(link).charge(blob_bytes * _SERVING_S_PER_BYTE)

@@ -63,7 +63,7 @@ class Hub:
     limits: Callable[[bytes], tuple[int, int]]
     received: Callable[[bytes, bytes, Blob | None], None]
     turnstile: Callable[["Link"], Turnstile]
-    """Where a link waits that we have not asked for."""
+    """Where a link waits for the processor."""
     opened: Callable[["Link"], None]
     """A large message has begun to arrive."""
     seen_as: Callable[[bytes, Endpoint], None]
@@ -242,13 +242,15 @@ class Link(asyncio.BufferedProtocol):
                 if (wait_s := self._frame_pace.wait_s(FRAME_BURST_S)) > 0:
                     asyncio.get_running_loop().call_later(max(wait_s, 10 * TIMER_S), self._pause(data))
                     return
-                if self.wanted or (self.dialled and not self.up):
+                if self.dialled and not self.up:
                     self._read(data[:needed])
-                elif (turnstile := self._hub.turnstile(self)).admits():
-                    turnstile.meter(partial(self._read, data[:needed]))
-                else:
+                elif not (turnstile := self._hub.turnstile(self)).admits():
                     turnstile.wait(self._pause(data))
                     return
+                elif self.wanted:
+                    self._read(data[:needed])  # A neighbour pays for its messages, and not for their bytes.
+                else:
+                    turnstile.meter(partial(self._read, data[:needed]))
                 data = data[needed:]
         except Invalid as error:
             self.close(error if isinstance(error, LinkError) else LinkError(Cause.BROKEN_RULE, str(error)))

@@ -1,4 +1,4 @@
-"""A bound on the processor time of links that this peer did not ask for, however many they are."""
+"""A bound on the processor time of a group of links, however many they are."""
 
 import asyncio
 import time
@@ -7,20 +7,27 @@ from collections.abc import Callable
 
 from swarmgrad.node.net.pacing import TIMER_S, Pace
 
-_BURST_S = 1.0
-
 
 class Turnstile:
     """Lets a group of links have `share` of a processor between them, one record at a time and in turn."""
 
-    def __init__(self, share: float) -> None:
-        self._pace = Pace(share)
+    def __init__(self, share: float, burst_s: float = 1.0) -> None:
+        """They may save up their share for `burst_s`."""
+        self._pace, self._burst_s = Pace(share), burst_s
         self._waiting: deque[Callable[[], None]] = deque()
         self._has_turn = self._scheduled = False
 
+    @property
+    def overdrawn(self) -> bool:
+        """They have used more than half of what they may save up."""
+        return self._pace.wait_s(self._burst_s) > -self._burst_s / 2
+
+    def set_share(self, share: float) -> None:
+        self._pace.per_s = share
+
     def admits(self) -> bool:
         has_turn, self._has_turn = self._has_turn, False
-        return has_turn or (not self._waiting and self._pace.wait_s(_BURST_S) <= 0)
+        return has_turn or (not self._waiting and self._pace.wait_s(self._burst_s) <= 0)
 
     def charge(self, seconds: float) -> None:
         self._pace.spend(seconds)
@@ -39,12 +46,14 @@ class Turnstile:
     def _schedule(self) -> None:
         if self._waiting and not self._scheduled:
             self._scheduled = True
-            asyncio.get_running_loop().call_later(max(self._pace.wait_s(_BURST_S), TIMER_S), self._give_turns)
+            asyncio.get_running_loop().call_later(
+                max(self._pace.wait_s(self._burst_s), TIMER_S), self._give_turns
+            )
 
     def _give_turns(self) -> None:
         try:
             for _ in range(len(self._waiting)):
-                if self._pace.wait_s(_BURST_S) > 0:
+                if self._pace.wait_s(self._burst_s) > 0:
                     break
                 self._has_turn = True
                 self._waiting.popleft()()
