@@ -6,11 +6,11 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import bases, horizon
-from swarmgrad.protocol.effects import Disconnect, Received
+from swarmgrad.protocol.effects import Disconnect, LinkUp, Received
 from swarmgrad.protocol.jobs import CHUNK_BYTES
 from swarmgrad.protocol.net.routing import RELAY_QUOTA
 from swarmgrad.protocol.peer import HEARTBEAT_SECONDS
-from swarmgrad.protocol.types.messages import Give, Poll, Routed, StatusReply, Want
+from swarmgrad.protocol.types.messages import Apply, Give, Poll, Routed, StatusReply, Want
 
 
 def at_most(limit, found):
@@ -42,6 +42,35 @@ def test_a_voter_gets_no_more_than_its_ration(redials):
     served = sum(host is server and send.blob.size == CHUNK_BYTES for host, send, _ in gifts)
     assert served
     at_most(2 * steps, served)
+
+
+@pytest.mark.parametrize("role", ["silent voter", "guest"])
+def test_nobody_downloads_without_end_by_seeming_to_catch_up(role):
+    swarm, steps = WatchedSwarm(7), 10
+    slow_down(swarm, 2)
+    server = swarm.hosts[0]
+    greedy = swarm.join(Profile()) if role == "guest" else swarm.hosts[1]
+    swarm.advance(0 if role == "guest" else 2)
+    greedy.peer._begin = greedy.peer._knock = lambda: None
+    swarm.advance(20)
+    blobs = [Blob.of(bytes([number]) * CHUNK_BYTES) for number in range(64)]
+    server.store.write_pack("bait", 0, blobs)
+    gifts, served = swarm.sent(Give), []
+    for step in range(steps):
+        swarm._carry_out(greedy, Disconnect(0, "to dial again"))
+        swarm.wait(1)
+        # Unlike the simulator, a real peer gives a guest a new name with each link.
+        name = -100 - step if role == "guest" else 1
+        if role == "guest":
+            swarm.feed(server, LinkUp(name, greedy.identity.key, True))
+            swarm.feed(server, Received(name, Apply(greedy.peer._guest_admission._application)))
+        gifts.clear()
+        for blob in blobs[step % 4 :: 4]:
+            swarm.feed(server, Received(name, Want(blob.digest)))
+        swarm.advance(1)
+        served.append(sum(send.blob.size == CHUNK_BYTES for _, send, _ in gifts))
+    assert served[0] == 16 and all(served)
+    at_most(5 * 6, sum(served[-5:]))
 
 
 @pytest.mark.parametrize("lead", [0.1, 0.002])

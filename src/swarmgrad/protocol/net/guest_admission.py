@@ -22,6 +22,8 @@ class GuestAdmission:
         """Strangers see it, so it has no address, and a height at which none of them can have me seated."""
         self._keys: dict[PeerId, bytes] = {}
         self._shown: dict[PeerId, Application] = {}
+        self._passes: dict[PeerId, bytes] = {}
+        """The keys of the invitations that I have checked."""
         self.withdrawals = Withdrawals(ctx)
         self._checked = self.withdrawals.version
         self._errands: set[PeerId] = set()
@@ -44,7 +46,7 @@ class GuestAdmission:
         self._show([link.peer])
 
     def link_down(self, peer: PeerId) -> None:
-        for known in self._keys, self._shown, self._refusals, self._callees:
+        for known in self._keys, self._shown, self._passes, self._refusals, self._callees:
             known.pop(peer, None)
         self._ctx.dialled.discard(peer)
         self._refusers.discard(peer)
@@ -52,6 +54,10 @@ class GuestAdmission:
         self.withdrawals.link_down(peer)
         self._ctx.admitted.discard(peer)
         self._ctx.watchers.discard(peer)
+
+    def lasting_name(self, peer: PeerId) -> PeerId | bytes:
+        """A guest gets a new number with each link, and one invitation can sign for any number of keys."""
+        return self._passes.get(peer) or self._keys.get(peer) or peer
 
     def _show(self, peers: list[PeerId]) -> None:
         if self._application:
@@ -95,6 +101,7 @@ class GuestAdmission:
             known = any(member.key == application.member.key for member in ctx.view.state.membership.members)
             if not known and ctx.view.run.rules.admission != "open":
                 admission.check_applicant(ctx.view, self.withdrawals.applied(), application)
+                self._passes[guest] = (application.invitation or application.member).key
             ctx.admitted.add(guest)
         except Invalid as error:
             ctx.admitted.discard(guest)
