@@ -51,7 +51,7 @@ def test_nobody_downloads_without_end_by_seeming_to_catch_up(role):
     server = swarm.hosts[0]
     greedy = swarm.join(Profile()) if role == "guest" else swarm.hosts[1]
     swarm.advance(0 if role == "guest" else 2)
-    greedy.peer._begin = greedy.peer._knock = lambda: None
+    greedy.peer._begun, greedy.peer._knock = 1 << 40, lambda: None
     swarm.advance(20)
     blobs = [Blob.of(bytes([number]) * CHUNK_BYTES) for number in range(64)]
     server.store.write_pack("bait", 0, blobs)

@@ -189,7 +189,7 @@ class Meter:
     """Stands for both clocks. Only the test and costly messages move them, so a busy machine does not."""
 
     def __init__(self, host, monkeypatch):
-        self.now, self.spent, self.heard = 1000.0, 0.0, Counter()
+        self.now, self.spent, self.heard = time.monotonic(), 0.0, Counter()
         host.received = self._received
         monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: self.now))
         clocks = SimpleNamespace(monotonic=time.monotonic, thread_time=lambda: self.spent)

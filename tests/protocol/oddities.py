@@ -4,10 +4,11 @@ from contextlib import suppress
 from copy import copy
 from functools import cache
 
-from msgspec import Struct, inspect, structs
+from msgspec import Struct, inspect, msgpack, structs
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.types.blocks import Signed, decode_block, encode
+from swarmgrad.protocol.types.amendments import Change
+from swarmgrad.protocol.types.blocks import Signed, decode_block, encode, parse
 from swarmgrad.protocol.types.messages import decode_message, read_letter, read_sent
 
 LONGEST = 1 << 17
@@ -25,6 +26,7 @@ def _inner(record, name):
         "body": [read_sent, read_letter],
         "block": [lambda _: decode_block(record.block)],
         "message": [lambda _: decode_message(record.message)],
+        "change": [lambda _: parse(msgpack.Decoder(Change), record.change)],
     }
     for reader in readers.get(name, ()):
         with suppress(Invalid):
@@ -59,7 +61,7 @@ def odd_values(value, kind, digests):
             padded = (value or b"").ljust(min(kind.max_length or LONGEST, LONGEST), b"\0")
             return [b"", padded, b"\xff" * len(padded), *(digests if kind.min_length == 32 else ())]
         case inspect.StrType():
-            return ["", "\0:1", "\x1b[2J", "\U0010ffff" * kind.max_length]
+            return ["", "\0:1", "\x1b[2J", "\U0010ffff" * (kind.max_length or 500)]
         case inspect.BoolType():
             return [not value]
         case inspect.EnumType() | inspect.LiteralType():
