@@ -42,7 +42,8 @@ def test_it_does_not_wait_for_those_who_are_left_out(collective, count, planned)
     collective.join("organizer").advances()
 
 
-def test_it_keeps_a_buffer_that_was_made_from_data_which_an_amendment_has_replaced(collective):
+@pytest.mark.parametrize("amended", [True, False])
+def test_it_keeps_a_buffer_that_was_made_from_data_which_has_been_replaced(collective, amended):
     pytest.importorskip("torch")
     (collective.folder / "centred.py").write_text(CENTRED)
     np.savetxt(points := collective.folder / "points.txt", np.random.default_rng(0).random((40, 4)))
@@ -50,8 +51,9 @@ def test_it_keeps_a_buffer_that_was_made_from_data_which_an_amendment_has_replac
     (organizer := collective.join("organizer")).advances()
     first = Home(organizer.home).run().task
     np.savetxt(points, np.random.default_rng(1).random((80, 4)))
-    collective.succeed("amend", collective.folder / "run.toml", "--home", organizer.home)
-    organizer.until(lambda: organizer.events("amended"))
+    if amended:
+        collective.succeed("amend", collective.folder / "run.toml", "--home", organizer.home)
+        organizer.until(lambda: organizer.events("amended"))
     organizer.advances()
     organizer.leave()
     continued(collective)

@@ -1,3 +1,4 @@
+import json
 import os
 import random
 import shutil
@@ -194,6 +195,16 @@ def test_missing_steps_are_a_fault_without_the_event_log_too(home, cli):
     remove(home, "aggregate.5")
     (home / "events.jsonl").unlink()
     assert "step 5 is missing" in cli("verify", home, fails=True)
+
+
+@pytest.mark.parametrize("later", ["stopped", "repaired", "continued"])
+def test_a_new_log_excuses_no_missing_step(home, cli, later):
+    height = verify(Home(home)).blocks
+    remove(home, "aggregate.5")
+    events = {"event": "started", "height": height}, {"event": later, "undone": True}
+    (home / "events.jsonl").write_text("".join(f"{json.dumps(event)}\n" for event in events))
+    fails = later == "stopped"
+    assert ("step 5 is missing" in cli("verify", home, fails=fails)) == fails
 
 
 def test_pruned_history_is_no_fault_and_is_named(home, cli):

@@ -5,6 +5,7 @@ import pytest
 from swarmgrad.cli.endings import explain
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.events import last_request
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.attendance.resignation import DOWNLOAD_SECONDS, LAST_BLOCKS_SECONDS, PAUSE_SECONDS
 from swarmgrad.protocol.lifecycle import Wait
@@ -218,3 +219,22 @@ def test_a_request_that_a_liar_has_held_back_admits_nobody_who_has_left(min_peer
     swarm.wait(10)
     state = swarm.checker.view.state
     assert len(state.membership.members) == 7 if said else roll.has_left(state, 7)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_leave_voids_a_request_whose_log_is_lost(tmp_path, restarted):
+    swarm = WatchedSwarm(7)
+    swarm.advance(2, swarm.hosts)
+    host, view = swarm.join(Profile()), swarm.checker.view
+    request = host.peer.ctx.membership.application(host.address, view.height)
+    swarm.crash(host)
+    swarm.start(host)
+    if restarted:
+        (tmp_path / "events.jsonl").write_text(f'{{"event":"started","height":{view.state.height}}}\n')
+    asked = last_request(tmp_path / "events.jsonl", view.state.height)
+    swarm.feed(host, fx.Leave(for_good=True, requested_at=asked))
+    assert outcome(swarm, host, 60) == ""
+    for number in HONEST:
+        swarm.feed(swarm.hosts[number], fx.Received(LIAR, Submit(request)))
+    swarm.wait(2)
+    assert roll.has_left(swarm.checker.view.state, 7)

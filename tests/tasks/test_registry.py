@@ -119,3 +119,8 @@ def test_the_examples_calibrate_and_learn(founder, install, train, example):
     task = founder.task(options.pop("name"), *options.pop("data"), **options)
     assert calibrate(task, 1).radius > 0
     assert task.loss(train(task, 50, rate)) < 0.7 * task.loss(task.initial())
+
+
+def test_the_data_of_the_fine_tuning_example_can_be_read(founder):
+    task = tomllib.loads((ROOT / "examples/fine-tune.toml").read_text())["task"]
+    assert founder.prepare("text", *(ROOT / "examples" / name for name in task["data"])).dataset

@@ -4,9 +4,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from swarmgrad.errors import UserError
 from swarmgrad.lab.simulator import simulation
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.compute.divergence import has_blown_up
+from swarmgrad.node.compute.divergence import has_blown_up, require_success
 from swarmgrad.node.compute.evaluation import Evaluator
 from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.setup.runfile import RunFile
@@ -133,3 +134,11 @@ def test_a_member_that_only_checks_rounds_evaluates_after_its_check():
     assert not jobs
     evaluator.consider(Reached(Milestone.CHECKED, 2))
     assert len(jobs) == 1
+
+
+@pytest.mark.parametrize(("start", "jitter", "worse"), [(0, 2.009, 2.1), (100, 2.1, 2.4)])
+def test_a_run_that_ends_a_little_worse_than_it_began_is_no_success(start, jitter, worse):
+    run = SimpleNamespace(start=start, calibration=SimpleNamespace(initial_loss=2.0))
+    require_success(run, 200, jitter)
+    with pytest.raises(UserError, match="worse than it began"):
+        require_success(run, 200, worse)

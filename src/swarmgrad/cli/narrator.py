@@ -33,7 +33,7 @@ _SENTENCES = {
     "refused": "Not admitted: {reason}.",
     "amended": "Amendment {number} is in effect.",
     "lapsed": "The pending amendment was withdrawn, or found no quorum in time.",
-    "upgraded": "Revision {revision} of the rules holds after step {step}.",
+    "upgraded": "Revision {revision} of the rules is in effect.",
     "offered": "{advice}",
     "snapshot": "Going on from the signed state of step {step}.",
     "forked": "Two blocks follow step {step}: {blocks[0]} and {blocks[1]}.",

@@ -33,6 +33,23 @@ def recent_events(path: Path, size: int = 1 << 20) -> list[Event]:
     return list(parse_events(data))
 
 
+def lost_until(path: Path) -> int:
+    """The height at which its peer began this log anew, having lost the earlier one. Otherwise zero."""
+    if older(path).exists() or not path.exists():
+        return 0
+    events = list(parse_events(path.read_bytes()))
+    continued = any(event.get("event") == "continued" for event in events)
+    return 0 if continued else next(iter(numbers(events, "started", "height")), 0)
+
+
+def last_request(path: Path, height: int) -> int:
+    """The latest height at which a peer whose ledger has this one may have asked to join, or zero."""
+    if asked := numbers(recent_events(path), "asking", "height"):
+        return asked[-1]
+    unknown = lost_until(path) if path.exists() else height
+    return unknown and unknown + 1
+
+
 def numbers(events: Iterable[Event], name: str, field: str) -> list[int]:
     """That field of the events with that name. A damaged line may parse without it."""
     values = (event.get(field) for event in events if event.get("event") == name)

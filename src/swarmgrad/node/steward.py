@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from swarmgrad.errors import DiskError, UserError
 from swarmgrad.node.amending.consent import reason_to_sit_out
 from swarmgrad.node.breaks import Breaks
-from swarmgrad.node.events import Event, numbers, recent_events
+from swarmgrad.node.events import Event, last_request
 from swarmgrad.node.home import Home
 from swarmgrad.node.migration import automatic
 from swarmgrad.node.setup import register
@@ -68,9 +68,9 @@ class Steward:
     async def run(self) -> None:
         self._pass_on_invitations()
         if self._for_good:
-            asked = numbers(recent_events(self._home.events_file), "asking", "height")
+            asked = last_request(self._home.events_file, self._ctx.view.state.height)
             # Before the peer starts, or it would first ask for its seat back.
-            self.shell.first_events.append(fx.Leave(for_good=True, requested_at=asked[-1] if asked else 0))
+            self.shell.first_events.append(fx.Leave(for_good=True, requested_at=asked))
         watching = [asyncio.create_task(each) for each in (self._watch(), self._look_for_the_others())]
         try:
             await self.shell.run()

@@ -83,6 +83,12 @@ def test_one_reversed_tensor_is_named_during_a_run(task_of):
     assert "'bias' is then 200% off" in task.inaccuracy(task.initial(), SEEDS)
 
 
+@pytest.mark.parametrize(("of", "stops"), [("torch.ones(16, 16)", True), ("x[:16]", False)])
+def test_an_error_of_a_third_stops_a_run_unless_it_averages_away(task_of, of, stops):
+    task = task_of(f"(model.weight * (x[16:32] + {of}.sin() / 5)).sum()")
+    assert bool(task.inaccuracy(task.initial(), SEEDS)) == stops
+
+
 def test_weights_whose_terms_have_come_to_cancel_are_noticed(task_of):
     task = task_of("(model(x[:, :8].repeat(1, 2) * torch.tensor([1.0] * 8 + [3.0] * 8)) - x).square().mean()")
     point = task.initial()

@@ -10,8 +10,11 @@ from swarmgrad.tasks.base import Vector
 
 BLOW_UP = 10
 """A held-out loss this many times the first one is no longer noise."""
-WORSE = 1.5
-"""A run that ends with this many times its first loss has failed, although its model is kept."""
+WORSE, WORSE_IF_TRAINED = 1.01, 1.1
+"""A run that ends with this many times its first loss has failed, although its model is kept.
+
+That loss is known to three digits. A successor may begin on a plateau, where the loss jitters.
+"""
 SMALL_LOSS = 0.1
 """A first loss nearer to zero counts as this large, so that jitter around a perfect start is no blow-up."""
 PATIENCE_STEPS = 32
@@ -28,7 +31,7 @@ def has_blown_up(run: Run, loss: float) -> bool:
 
 
 def has_got_worse(run: Run, loss: float) -> bool:
-    return has_grown(run.calibration.initial_loss, loss, WORSE)
+    return has_grown(run.calibration.initial_loss, loss, WORSE_IF_TRAINED if run.start else WORSE)
 
 
 def has_grown(first: float, loss: float, factor: float = BLOW_UP) -> bool:

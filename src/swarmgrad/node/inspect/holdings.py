@@ -89,9 +89,12 @@ class Duty:
     """The state hash that it logged for each step."""
 
 
-def duty_of(log: list[Milestone], step_at: Callable[[int], int]) -> Duty:
-    """`step_at` gives the number of steps that were committed at a height."""
-    duty, reached = Duty(), 0
+def duty_of(log: list[Milestone], step_at: Callable[[int], int], unlogged: Collection[int] = ()) -> Duty:
+    """`step_at` gives the number of steps that were committed at a height.
+
+    Nothing shows that the peer skipped any of the steps whose log is lost, so it is held to those `unlogged`.
+    """
+    duty, reached = Duty(set(unlogged)), 0
     for entry in log:
         if entry.event in ("applied", "replayed"):
             duty.aggregates.add(entry.step)

@@ -12,6 +12,7 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute import bases
 from swarmgrad.node.compute.checkpoints import Checkpoint, Cutter
 from swarmgrad.node.compute.history import PAGE, SNAPSHOT, WAL_RECORD
+from swarmgrad.node.events import lost_until
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import holdings, sealed, stretches
 from swarmgrad.node.inspect.offline import TRIES, Reader
@@ -218,10 +219,10 @@ class _Verification:
                     entry.step <= state.training.hashed_step,
                     "the ledger has lost the block that ended the run",
                 )
-        self._duty = holdings.duty_of(self._log, lambda height: self._step_at.get(height, -1))
-        if not self._reader.home.events_file.exists():
-            # Nothing shows that the peer ever skipped a step, so it is held to them all.
-            self._duty.aggregates.update(range(self._run.start + 1, state.training.hashed_step + 1))
+        path = self._reader.home.events_file
+        last = self._step_at.get(lost_until(path), 0) - 1 if path.exists() else state.training.hashed_step
+        unlogged = range(self._run.start + 1, last + 1)
+        self._duty = holdings.duty_of(self._log, lambda height: self._step_at.get(height, -1), unlogged)
         for step, published in self._hashes.items():
             self._compare_with_log(step, published)
 

@@ -15,6 +15,7 @@ from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.run import Rules, TaskSpec
+from swarmgrad.terminal import say
 
 
 def view_after(reader: Reader, step: int) -> View | None:
@@ -44,8 +45,15 @@ def rules_to_go_on(rules: Rules, state: State, without: Collection[int]) -> Rule
 
 
 def with_shipped_tensors(task: TaskSpec, earlier: TaskSpec) -> TaskSpec:
-    """The same task keeps them, since it may have made them from data that an amendment has replaced."""
-    mine, theirs = ((each.name, each.code_digest, each.options, each.data_shards) for each in (task, earlier))
-    if mine != theirs or not earlier.fixed_shards:
+    """The same code keeps them, as under an amendment, since it may have made them from the earlier data."""
+    mine, theirs = ((each.name, each.code_digest, each.options) for each in (task, earlier))
+    same_data = task.data_shards == earlier.data_shards
+    if mine != theirs or not earlier.fixed_shards or not (same_data or task.code_digest):
         return task
-    return replace(task, shards=earlier.shards, fixed_shards=earlier.fixed_shards, tensors=earlier.tensors)
+    if not same_data:
+        name = next(tensor.name for tensor in earlier.tensors if tensor.shipped)
+        say(
+            f"The model's fixed tensors, such as {name!r}, keep their values, whatever the new data would give."
+        )
+    shards = task.data_shards + earlier.shards[len(earlier.data_shards) :]
+    return replace(task, shards=shards, fixed_shards=earlier.fixed_shards, tensors=earlier.tensors)

@@ -30,6 +30,8 @@ WOBBLES = 3
 SLIGHT, NEGLIGIBLE = 1e-2, 1e-3
 """Shares of a whole gradient. Some tensors' gradients are nothing but rounding, in PyTorch too."""
 LATER_STRETCH = 2
+MOST_BIAS = 0.2
+"""Of an error that batches share, during a run. A model that founding just passed must not stop at once."""
 SINGLE_BATCHES = 128
 """Widening rounds nothing, so even one batch that is far off shows a fault."""
 
@@ -105,6 +107,13 @@ class Comparison:
     @property
     def errors(self) -> Lengths:
         return _gaps(self._exact, self._plain)
+
+    @property
+    def bias(self) -> float:
+        """The length of the part of `errors` that all batches have in common. Steps do not average it away."""
+        gaps = [np.subtract(*pair) for pair in zip(self._exact, self._plain, strict=True)]
+        shared = sum(length(each.sum(0)) ** 2 - length(each) ** 2 for each in gaps)
+        return math.sqrt(max(0, shared) / max(1, len(self._seeds) - 1))
 
     @property
     def often_off(self) -> NDArray[np.bool]:
@@ -195,10 +204,13 @@ def later_fault(
             errors, sizes = both.errors, both.sizes
             error, size = length(errors), length(sizes)
             doubtful = (errors > sizes) & (sizes > SLIGHT * size)
-            if not (error > MOST_ERROR * size > 0 or doubtful.any()):
+            bias = both.bias if len(more) > 1 else error
+            if not (error > MOST_ERROR * size > 0 or bias > MOST_BIAS * size > 0 or doubtful.any()):
                 return None
         # At an optimum a gradient is little but rounding, which is slight beside the first gradient.
         first, wobbles = length(both.plain_at(initial(), by.later)[0]), both.wobbles(by.nudged)
+        if both.bias > max(SLIGHT * first, MOST_BIAS * size + WOBBLES * length(wobbles)):
+            return both.fault()
         if error > SLIGHT * first:
             if error > MOST_ERROR * size + WOBBLES * length(wobbles):
                 return both.fault()
