@@ -23,6 +23,8 @@ For a while founding trained such a task both ways, and refused a loss that was 
 
 **The second fix.** Founding finds such tensors, and their values keep their own moments. The others lean on their column in all of the round's gradients, and for longer. [moments-in-rounds.md](../moments-in-rounds.md) has the rivals and the limits. On a real peer an output with a thousandth of the weight ended at 0.42 before and at 0.082 after, against PyTorch's 0.081.
 
-**Open.** Rounds still learn a long tail of classes more slowly than PyTorch, since a round cannot know how rare a row is. `test_a_long_tail_is_learnt_as_well_as_in_pytorch` ends at 0.19 for 0.10, and is expected to fail.
+**What `init` chooses (Z11).** It chose rounds for custom tasks and fine-tunes too, by a forecast that was fitted on language models from scratch. It now chooses them only for those, and for `synthetic`. The others pay with more exchanges on slow links. A migration chooses nothing: it keeps the rounds that its run had.
 
-**Tests.** `tests/tasks/test_moments_in_rounds.py`, and `test_a_round_of_adam_goes_about_as_far_as_pytorchs` and `test_muons_other_tensors_soon_forget_their_start_whatever_beta2` in `tests/tasks/test_rounds.py`.
+**Open.** Rounds that an organizer asks for still learn a long tail of classes more slowly than PyTorch, since a round cannot know how rare a row is. `test_a_long_tail_is_learnt_as_well_as_in_pytorch` ends at 0.19 for 0.10, and is expected to fail.
+
+**Tests.** `test_init_chooses_no_rounds_for_a_task_that_may_have_a_long_tail`, `tests/tasks/test_moments_in_rounds.py`, and `test_a_round_of_adam_goes_about_as_far_as_pytorchs` and `test_muons_other_tensors_soon_forget_their_start_whatever_beta2` in `tests/tasks/test_rounds.py`.

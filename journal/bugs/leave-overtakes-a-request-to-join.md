@@ -12,6 +12,8 @@
 
 **Cost.** Such a leave takes two blocks, fails during a pause, and uses up the invitation.
 
-**Limit.** A folder whose log is lost does not know of its request. If a liar enters it, that member expires like any absentee.
+**Without the log (Z16),** a folder did not know of its request. If it has blocks from before its log, it now takes it that it asked at the last of those (`test_a_leave_voids_a_request_whose_log_is_lost`).
+
+**Limit.** A folder with neither a log nor a block is the same as one that never ran. If a liar enters its request, that member expires like any absentee.
 
 **Tests.** `test_a_leave_waits_for_a_request_to_join_that_the_voters_still_hold` and `test_a_request_that_a_liar_has_held_back_admits_nobody_who_has_left` in `tests/faults/test_leaving_among_liars.py`.

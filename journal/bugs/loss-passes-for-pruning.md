@@ -10,6 +10,8 @@
 
 **Without the log.** What a peer has skipped is known only from its event log, and a folder that had lost steps and the log together passed. Such a folder is now held to every step that it has not pruned. A latecomer's folder without its log therefore fails until `join --repair`. At first this held whenever the log had no entry for the present ledger, which an independent test showed to fail a sound folder after `init --undo`.
 
-**What is left.** Once a peer has begun a new log, older gaps look like skipped steps. `verify` names those steps, and the bans whose exhibits are gone, as resting on certificates alone. A folder holds no gradients of a step, so auditors who signed without computing leave no trace in it. The bans of an earlier format are not tried again, since that would take that release's arithmetic.
+**With a new log (Z16),** the same folder passed again. If the log's first start already had a ledger, the folder is now held to the steps before that too (`test_a_new_log_excuses_no_missing_step`).
+
+**What is left.** Gaps that are older than a rotated log look like skipped steps. `verify` names those steps, and the bans whose exhibits are gone, as resting on certificates alone. A folder holds no gradients of a step, so auditors who signed without computing leave no trace in it. The bans of an earlier format are not tried again, since that would take that release's arithmetic.
 
 **Tests.** In tests/cli/test_verify.py, `test_steps_that_were_deleted_up_to_a_checkpoint_do_not_pass_for_pruned` and `test_missing_steps_are_a_fault_without_the_event_log_too`.

@@ -15,6 +15,6 @@
 
 **Cost.** Such a run sends nearly twice the bytes. `[precision]` can still choose 4.
 
-**Limits of the fix.** Exact rounds of Muon or AdamW keep their 2 bits for any task, and were measured only on language models.
+**Rounds (Z11)** kept their 2 bits for any task, although those too were measured only on language models. Custom tasks and scripts now get 8 there as well, which is about four times the bytes. `test_so_do_its_rounds` shows that. A stored run keeps its bits until it has a successor.
 
 **Test.** `test_a_custom_tasks_gradients_get_eight_bits_since_nobody_has_measured_what_fewer_cost_it` in `tests/tasks/exact/test_founding.py`. The parity test passes either way, by its range of seeds.

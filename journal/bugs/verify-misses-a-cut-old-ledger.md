@@ -6,6 +6,6 @@
 
 **Fix.** An old ledger must reach its own snapshot and its peer's last vote, as one of format 6 must.
 
-**Limits of the fix.** If those records are deleted too, only the log can show it.
+**Limits of the fix.** If those records are deleted too, only the log can show it. Without that (Z16), the folder is the same as that of a peer which stopped earlier and then followed the successor, so no check can refuse one and pass the other. `verify` says how many earlier blocks and steps it found.
 
 **Test.** `test_verify_sees_that_without_the_log_too` in tests/migration/test_command.py.

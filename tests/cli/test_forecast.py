@@ -231,14 +231,11 @@ def test_init_says_when_one_machine_would_be_quicker(cli, tmp_path, expect, pays
     assert (1 < worth < 16 / 3) == pays == ("would be quicker" not in said)
 
 
-TOO_HOPEFUL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gradient is timed alone")
-
-
 @pytest.mark.parametrize(
     ("thousands", "seconds", "share", "length", "rounds", "sooner"),
     [
         pytest.param(4260, 0.582, 0.646, 25, 40, 1.34, id="llama"),
-        pytest.param(382, 0.0734, 0.668, 100, 36, 0.96, id="text", marks=TOO_HOPEFUL),
+        pytest.param(382, 0.0734, 0.668, 100, 36, 0.96, id="text"),
     ],
 )
 def test_the_worth_is_within_30_percent_of_a_real_race(thousands, seconds, share, length, rounds, sooner):

@@ -20,8 +20,8 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
-from swarmgrad.node.setup.forecast import Expectation, Forecast
-from swarmgrad.node.setup.founding import Charter, found, settle
+from swarmgrad.node.setup.forecast import UNCERTAINTY, Expectation, Forecast
+from swarmgrad.node.setup.founding import Charter, check_statistics, found, settle
 from swarmgrad.node.setup.invitations import Invite, terms
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
 from swarmgrad.node.succession.changes import changed_roll, changed_settings, dropped_amendment
@@ -90,6 +90,7 @@ def run(arguments: Namespace) -> None:
             founders = [member_of(home.create_identity(), settings.address)]
             with stages() as tell:
                 founded, initial = found(charter, home.shards, founders, tell=tell, stopwatch=stopwatch)
+            check_statistics(founded)
             home.save_settings(capacity.with_disk_limit(settings, founded))
             settle(home, founded.encode(), initial, fresh=True)
     return _describe(founded, home, settings, charter.expected.measured(stopwatch))
@@ -197,8 +198,9 @@ def _foretell(founded: Run, forecast: Forecast) -> None:
     if gradient:
         worth = forecast.worth(*plan)
         say(f"By its time to a loss, the swarm is worth {worth:.2f} such machines with plain PyTorch.")
-        if worth < 1:
-            say("One machine alone would be quicker. Pooling needs more peers, or larger batches.")
+        if worth < UNCERTAINTY:
+            verb = "would" if worth < 1 else "may"
+            say(f"One machine alone {verb} be quicker. Pooling needs more peers, or larger batches.")
     if turnout := forecast.expected.turnout(founded.rules):
         say(f"{turnout}.")
 

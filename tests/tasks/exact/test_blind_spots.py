@@ -85,7 +85,7 @@ def test_one_reversed_tensor_is_named_during_a_run(task_of):
 
 @pytest.mark.parametrize(("of", "stops"), [("torch.ones(16, 16)", True), ("x[:16]", False)])
 def test_an_error_of_a_third_stops_a_run_unless_it_averages_away(task_of, of, stops):
-    task = task_of(f"(model.weight * (x[16:32] + {of}.sin() / 5)).sum()")
+    task = task_of(f"(model.weight * (x[16:32] + ({of} + 0 * model.weight).sin() / 5)).sum()")
     assert bool(task.inaccuracy(task.initial(), SEEDS)) == stops
 
 

@@ -8,6 +8,7 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
+from swarmgrad.cli.main import main  # noqa: E402
 from swarmgrad.crypto.keys import Identity  # noqa: E402
 from swarmgrad.errors import Inexact, UserError  # noqa: E402
 from swarmgrad.node.compute.calculator import Calculator, NoGradient  # noqa: E402
@@ -136,10 +137,10 @@ def test_the_run_fixes_the_micro_batch_and_its_size_changes_only_rounding(founde
     assert 0 < np.linalg.norm(whole - split) < 0.01 * np.linalg.norm(whole)
 
 
-def slow_swarm(folder, task, earlier=None):
+def slow_swarm(folder, task, earlier=None, line=""):
     """The run of a file that names no length, where rounds of five steps would pay."""
     expect = "[expect]\npeers = 8\nupload_mbit = 0.01\ngradient_seconds = 0.01"
-    (folder / "run.toml").write_text(f'name = "n"\nsteps = 100\n{expect}\n[task]\nname = "{task}"')
+    (folder / "run.toml").write_text(f'name = "n"\nsteps = 100\n{expect}\n[task]\nname = "{task}"\n{line}')
     charter = RunFile(folder / "run.toml").charter(folder / "shards", earlier=earlier)
     return found(charter, folder / "shards", [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
 
@@ -149,6 +150,12 @@ def test_init_never_chooses_rounds_that_could_only_be_sampled(tmp_path, install,
     install("curve.py", TASK.replace("TARGET", target).replace("[0] < 20", "[0] in range(1, 40)"))
     run = slow_swarm(tmp_path, "curve:make")
     assert (run.task.local_steps, run.steps, run.task.arithmetic == "exact") == (1, 100, False)
+
+
+def test_init_chooses_no_rounds_for_a_task_that_may_have_a_long_tail(tmp_path, install):
+    install("line.py", TASK.replace("TARGET", "x"))
+    run = slow_swarm(tmp_path, "line:make")
+    assert (run.task.local_steps, run.steps, run.task.arithmetic) == (1, 100, "exact")
 
 
 def test_an_operator_that_one_batch_in_a_million_needs_is_named_and_stops_no_checker(
@@ -172,7 +179,7 @@ def test_an_operator_that_one_batch_in_a_million_needs_is_named_and_stops_no_che
 def test_a_successor_does_not_inherit_exact_rounds_as_sampled_ones(tmp_path, install):
     install("line.py", TASK.replace("TARGET", "x"))
     install("curve.py", TASK.replace("TARGET", "x.atan()"))
-    run = slow_swarm(tmp_path, "line:make")
+    run = slow_swarm(tmp_path, "line:make", line="local_steps = 5")
     assert (run.task.local_steps, run.task.arithmetic == "exact") == (5, True)
     with pytest.raises(Inexact, match="atan"):
         slow_swarm(tmp_path, "curve:make", run)
@@ -202,6 +209,20 @@ def test_a_custom_tasks_gradients_get_eight_bits_since_nobody_has_measured_what_
     install("wide.py", WIDE.replace("SCALE", "1"))
     assert found_run("wide:make").precision == Precision(8, 8, 8)
     assert found_run("synthetic", floats=20_000).precision == Precision(4, 4, 4)
+
+
+def test_so_do_its_rounds(found_run, install):
+    install("wide.py", WIDE.replace("SCALE", "1").replace("(Task):", "(Task):\n    bit_reproducible = True"))
+    assert found_run("wide:make", local_steps=2).precision == Precision(8, 8, 8)
+    assert found_run("synthetic", floats=20_000, local_steps=2).precision == Precision(2, 2, 2)
+
+
+def test_init_refuses_fewer_bits_for_running_statistics(install, tmp_path, capsys):
+    install("wide.py", WIDE.replace("SCALE", "1").replace("(Task):", "(Task):\n    buffer_floats = 4"))
+    file = tmp_path / "run.toml"
+    file.write_text('name = "n"\nsteps = 9\n[task]\nname = "wide:make"\n[precision]\ntile_bits = 4')
+    assert main(["init", str(file), f"--home={tmp_path / 'home'}", "--address=127.0.0.1:7433"]) == 2
+    assert "need 8 bits" in capsys.readouterr().err
 
 
 def test_a_task_that_reads_the_local_date_is_refused(found_run, install):

@@ -7,21 +7,19 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from swarmgrad.node.setup import capacity
-from swarmgrad.node.setup.forecast import FEWEST_ROUNDS, Forecast
+from swarmgrad.node.setup.forecast import FEWEST_ROUNDS, UNCERTAINTY, Forecast
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.specs import FITTED_BITS, Precision
 from swarmgrad.protocol.rules.parts.lines import FEWEST_TRAINERS
 from swarmgrad.protocol.types.run import MAX_BATCH_BYTES
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.founding.arithmetic import may_be_exact
-from swarmgrad.tasks.registry import founding_threads, least_floats, load_task
+from swarmgrad.tasks.registry import founding_threads, is_from_scratch, least_floats, load_task
 from swarmgrad.tasks.shards import regrouped
 from swarmgrad.terminal import stages
 
 LONGEST_CHOSEN_ROUND = 128
 """It stays near what has been measured."""
-LEAST_GAIN = 1.3
-"""The forecast is no better than this, so rounds must promise more."""
 
 
 def with_best_crews(forecast: Forecast, steps: int, precision: Precision) -> Forecast:
@@ -43,7 +41,7 @@ def best_length(forecast: Forecast, gradients: int) -> int:
     fitted = Precision(FITTED_BITS, FITTED_BITS, FITTED_BITS)
     worth, length = max((rounds.worth(n, gradients // n, fitted), n) for n in range(2, longest + 1))
     single = with_best_crews(forecast, gradients, Precision()).worth(1, gradients, Precision())
-    return length if worth >= LEAST_GAIN * single else 1
+    return length if worth >= UNCERTAINTY * single else 1
 
 
 def with_best_rounds(
@@ -51,14 +49,15 @@ def with_best_rounds(
 ) -> Forecast:
     """For a task that has none yet. Unless links are fast this builds the model, and may regroup the data."""
     spec, fast = given.task, given.network != "internet" and not given.expected.names_links
-    if fast or not given.gradient_seconds:
+    # A fine-tune, and a classifier with a long tail, learn worse in rounds than in PyTorch.
+    if fast or not given.gradient_seconds or not (is_from_scratch(spec) or spec.name == "synthetic"):
         return given
     capacity.check_founders_memory(least_floats(spec))
     with stages() as tell:
         tell("choosing the length of a round")
         task = load_task(spec, Machine(Shelf(shards).path, founding_threads(spec)))
         length = best_length(dataclasses.replace(given, tensors=task.table()), gradients)
-        if length == 1 or not may_be_exact(spec, task, shards):
+        if length == 1 or not may_be_exact(spec, task):
             return given
     chosen = given.with_joined_batches()
     _explain_rounds(length, chosen.trainers(gradients // length), given, report)

@@ -35,6 +35,10 @@ SHARED_MUON_OPERATIONS = 6e10
 """In a second. In single steps each peer runs Muon on its processor, in float32."""
 PLAIN_SHARES = {"exact": 0.75, "float64": 1 / 3}
 """Of a gradient's time, that one machine would take in PyTorch's own arithmetic, if nobody timed it."""
+BUSY_SLOWDOWN = 94 / 73
+"""A gradient has taken up to so many times as long in a peer at work as when it was timed alone."""
+UNCERTAINTY = 1.3
+"""The worth is no better than this."""
 FEWEST_ROUNDS = 20
 FEWEST_TOKENS = 1024
 """In a trainer's batch. With half as many on more trainers, rounds fell far behind single steps."""
@@ -220,4 +224,4 @@ class Forecast:
         batches = learning.taught(steps * length, authors * each * tokens, excess) / tokens
         share = self.expected.plain_share or PLAIN_SHARES.get(self.task.arithmetic or "exact", 1)
         alone = batches * (self.gradient_seconds or 0) * share
-        return alone / (steps * self.step_seconds(length, steps, precision))
+        return alone / (BUSY_SLOWDOWN * steps * self.step_seconds(length, steps, precision))

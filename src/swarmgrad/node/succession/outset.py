@@ -52,8 +52,6 @@ def with_shipped_tensors(task: TaskSpec, earlier: TaskSpec) -> TaskSpec:
         return task
     if not same_data:
         name = next(tensor.name for tensor in earlier.tensors if tensor.shipped)
-        say(
-            f"The model's fixed tensors, such as {name!r}, keep their values, whatever the new data would give."
-        )
+        say(f"The model's fixed tensors, such as {name!r}, keep their values on the new data.")
     shards = task.data_shards + earlier.shards[len(earlier.data_shards) :]
     return replace(task, shards=shards, fixed_shards=earlier.fixed_shards, tensors=earlier.tensors)

@@ -1,32 +1,22 @@
 """The founder's choice of a run's arithmetic: exact wherever the task allows it, or else float64."""
 
 from collections.abc import Callable
-from pathlib import Path
 
 from msgspec.structs import replace
 
 from swarmgrad.errors import Inexact, UserError, describe, is_machines_fault
 from swarmgrad.protocol.types.run import FULL_EFFORT, Calibration, TaskSpec
 from swarmgrad.tasks.base import Task
-from swarmgrad.tasks.custom.guard import rehearse
-from swarmgrad.tasks.founding.calibrate import calibrate
-from swarmgrad.tasks.registry import BUILT_IN
-from swarmgrad.tasks.table import with_table
-from swarmgrad.tasks.twin import Twin
 
 NOT_EXACT = "float64", "plain"
 
 
-def may_be_exact(spec: TaskSpec, task: Task, shards: Path) -> bool:
-    """One small batch shows that for a built-in task. Other code may differ between batches or processors."""
+def may_be_exact(spec: TaskSpec, task: Task) -> bool:
+    """One small batch shows that for a built-in task."""
     task.set_arithmetic(exact=spec.arithmetic not in NOT_EXACT)
     try:
         task.gradient(initial := task.initial(), bytes(32), 1 / FULL_EFFORT)
         task.test_accuracy(initial)
-        if task.bit_reproducible and spec.name not in BUILT_IN:
-            twin = Twin(with_table(replace(spec, arithmetic="exact"), task, shards), shards)
-            calibrate(task, 0, initial=initial, twin=twin)
-            rehearse(task, initial)
     except Exception:  # Founding will meet it again, and explain it.
         return False
     return task.bit_reproducible

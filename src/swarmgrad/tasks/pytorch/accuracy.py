@@ -110,7 +110,7 @@ class Comparison:
 
     @property
     def bias(self) -> float:
-        """The length of the part of `errors` that all batches have in common. Steps do not average it away."""
+        """The length of the part of `errors` that all batches share. Steps do not average it away."""
         gaps = [np.subtract(*pair) for pair in zip(self._exact, self._plain, strict=True)]
         shared = sum(length(each.sum(0)) ** 2 - length(each) ** 2 for each in gaps)
         return math.sqrt(max(0, shared) / max(1, len(self._seeds) - 1))
