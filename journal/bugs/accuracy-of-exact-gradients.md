@@ -33,7 +33,7 @@ A healthy run's gradient is mostly rounding near an optimum, so a check fails on
 
 **Cost.** Founding takes eight gradients for two. A run takes two more for each 128, and a host buffer of the model's size if it has rounds.
 
-**Errors of 15 to 50% (Z13)** let a run go on, as a review of the known bugs noted. A lower limit for any error would end runs over noise that steps average away, as they do the packing's. So the check now also takes the part of the error that four batches share, and fails if that is over 20% of the gradient, plus three times a nudge's effect. A model that is over 20% off in one batch pays about twenty gradients for each check.
+**Errors of 15 to 50% (Z13)** let a run go on, as a review of the known bugs noted. A lower limit for any error would end runs over noise that steps average away, as they do the packing's. So the check now also takes the part of the error that four batches share, and fails if that is over 20% of the gradient, plus three times a nudge's effect. In ten parity problems and `text`, checked every 25 steps, it stayed under 0.4%. No pretrained language model was tried. A model that is over 20% off in one batch pays about twenty gradients for each check.
 
 **Limits of the fix.** The slack from 15 to 20% is meant: this check ends a run, and a model founded at 14% must not be stopped at 16%. A check that runs out of memory is skipped. A fault in what no weight reaches is seen only at founding.
 

@@ -8,6 +8,8 @@
 
 **Fix.** Each is refused by name. A model in float64 whose loss works in float32 still trains.
 
-**Limits of the fix.** `set_num_interop_threads`, a fixed batch size, some functions under `torch.jit.script` and SQLite in WAL mode fail with the messages that they had. The manual now names them.
+**Four more (Z55),** from a review of the known bugs. Torch allows `set_num_interop_threads` once in a process, so a second build now ignores its refusal. TorchScript rewrote a function after its first calls, which passed for hidden state, so runs founded at revision 2 switch that off. Both kinds of script now train.
 
-**Tests.** `test_a_model_in_float64_is_refused_by_name_unless_it_trains_in_float32` and the next in `tests/tasks/test_script_like_pytorch.py`, and `test_a_script_that_rewrites_a_file_while_it_is_built_is_told_so` in `tests/tasks/test_script.py`.
+A fixed batch size, and a SQLite file in WAL mode that a batch first reads, are still refused, but by name and with the edit that mends them. A slow peer needs smaller batches, and a write in the data's folder looks like damage.
+
+**Tests.** `test_a_script_may_tune_torch` and the next two in `tests/tasks/test_ordinary_scripts.py`, `test_a_model_in_float64_is_refused_by_name_unless_it_trains_in_float32` and the next in `tests/tasks/test_script_like_pytorch.py`, and `test_a_script_that_rewrites_a_file_while_it_is_built_is_told_so` in `tests/tasks/test_script.py`.

@@ -1,15 +1,18 @@
 """What any script may do gives one task on all machines, and an epoch is a whole one."""
 
 import os
+import sqlite3
 import subprocess
 import sys
+from contextlib import closing
 from functools import partial
 
 import msgspec
 import pytest
 
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.node.setup.founding import found
+from swarmgrad.errors import UserError
+from swarmgrad.node.setup.founding import Charter, found
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.protocol.types.signing import member_of
 
@@ -26,8 +29,9 @@ from swarmgrad.tasks.script import ScriptTask
 def main(setup):
     model, loader, scheduler = torch.nn.Linear(4, 1), DataLoader(torch.ones(128, 4), 1), None
     optimizer, seen = torch.optim.SGD(model.parameters(), 0.1), None
+    loss = lambda x: model(x).sum()
     LINE
-    task = ScriptTask(setup, model, lambda x: model(x).sum(), loader, loader, optimizer, scheduler, epochs=99)
+    task = ScriptTask(setup, model, loss, loader, loader, optimizer, scheduler, epochs=99)
     task.seen = seen
     return task
 """
@@ -138,3 +142,36 @@ def test_an_epoch_has_a_place_for_every_batch_whoever_trains(founder, story, rul
     for revision, steps in (run.revision, run.steps), (1, -(-batches // 7)):
         earlier = msgspec.structs.replace(run, revision=revision)
         assert RunFile(path).charter(founder.folder, earlier=earlier).steps == steps
+
+
+def founded(founder, spec):
+    charter = Charter("test", 1, 10, spec, spec.script_optimizer)
+    return found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
+
+
+SCRIPTED = """@torch.jit.script
+    def mish(x):
+        return x * torch.tanh(torch.nn.functional.softplus(x)) * torch.sigmoid(x)
+    loss = lambda x: mish(model(x * torch.rand(64, 4))).sum()"""
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+@pytest.mark.parametrize("line", ["torch.set_num_interop_threads(2)", SCRIPTED], ids=["threads", "scripted"])
+def test_a_script_may_tune_torch(founder, spec_of, line):
+    assert founded(founder, spec_of(line)).task.arithmetic == "exact"
+
+
+def test_a_fixed_batch_size_is_refused_by_name(founder, spec_of):
+    spec = spec_of("loader = DataLoader(torch.ones(32, 4), 16); loss = lambda x: model(x).view(16).sum()")
+    with pytest.raises(UserError, match=r"part of a batch.* not from a constant"):
+        founded(founder, spec)
+
+
+def test_a_database_that_writes_when_it_is_read_is_refused_with_advice_that_works(founder, spec_of, tmp_path):
+    with closing(sqlite3.connect(path := tmp_path / "d.db")) as database:
+        database.executescript("pragma journal_mode=wal; create table t(a); insert into t values(2)")
+    line = "db = __import__('sqlite3').connect(f'file:{setup.folder}/d.dbOPTION', uri=True); "
+    line += "loss = lambda x: model(x).sum() * db.execute('select a from t').fetchone()[0]"
+    with pytest.raises(UserError, match=r"\?immutable=1"):
+        founded(founder, spec_of(line.replace("OPTION", ""), path))
+    assert founded(founder, spec_of(line.replace("OPTION", "?immutable=1"), path))

@@ -2,11 +2,12 @@
 
 import random
 import sys
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
 from typing import Any
+from unittest.mock import patch
 
 import numpy as np
 
@@ -31,28 +32,46 @@ def seeded_generators(seed: bytes) -> Iterator[None]:
 
 
 @contextmanager
-def seeded_build(seed: bytes, *, one_thread: bool = False) -> Iterator[None]:
+def seeded_build(seed: bytes, *, one_thread: bool = False, tunes: bool = True) -> Iterator[None]:
     """The same for code that may be the first to import torch.
 
     It is not imported here, since a task may do without it, or set its variables first.
     With `one_thread`, torch adds up the data in one order everywhere, until the task is given its threads.
+    Unless it `tunes`, TorchScript does not rewrite a function after its first calls, which changes its bits.
     """
-    finder = _TorchSeeder(seed, one_thread)
-    if one_thread and (torch := sys.modules.get("torch")):
-        torch.set_num_threads(1)
+
+    def prepare(torch: Any) -> None:
+        torch._C._jit_set_profiling_mode(tunes)
+        if one_thread:
+            torch.set_num_threads(1)
+
+    finder, lenient = _TorchSeeder(seed, prepare), None
+    if torch := sys.modules.get("torch"):
+        prepare(torch)
+        # Torch allows this once in a process, and a task may be built again.
+        lenient = _ignoring_refusal()(torch.set_num_interop_threads)
     sys.meta_path = [finder, *sys.meta_path]  # A new list, since another thread may be going through it.
     try:
-        with seeded_generators(seed):
+        with (
+            seeded_generators(seed),
+            patch.object(torch, "set_num_interop_threads", lenient) if torch else nullcontext(),
+        ):
             yield
     finally:
         sys.meta_path = [other for other in sys.meta_path if other is not finder]
 
 
+@contextmanager
+def _ignoring_refusal() -> Iterator[None]:
+    with suppress(RuntimeError):
+        yield
+
+
 class _TorchSeeder:
     """Finds torch as the finders after it do, and seeds it as soon as it is imported."""
 
-    def __init__(self, seed: bytes, one_thread: bool) -> None:
-        self._seed, self._one_thread, self._asking = seed, one_thread, False
+    def __init__(self, seed: bytes, prepare: Callable[[ModuleType], None]) -> None:
+        self._seed, self._prepare, self._asking = seed, prepare, False
 
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
         if name != "torch" or self._asking or self not in (finders := sys.meta_path):
@@ -70,8 +89,7 @@ class _TorchSeeder:
                 run(torch)
                 if self in sys.meta_path:
                     torch.default_generator.manual_seed(torch_seed(self._seed))
-                    if self._one_thread:
-                        torch.set_num_threads(1)
+                    self._prepare(torch)
 
             vars(loader)["exec_module"] = run_and_seed
         return spec

@@ -22,6 +22,10 @@ from swarmgrad.tasks.unpacking import Joined
 
 BLOCK_BYTES = 4096
 ONLY_ADD = "a script may only add files there, so write under another name, or else check the disk"
+ONLY_READ = (
+    "check the disk, and that the task does not write there. Even reading a SQLite file in WAL mode does, "
+    "so open that as a URI with ?immutable=1"
+)
 
 
 def pack(source: Source) -> Iterator[bytes]:
@@ -120,7 +124,7 @@ class Folder:
 
     def check(self, *, thorough: bool = False) -> None:
         if path := self._files.harmed(thorough=thorough):
-            raise self._damaged(path)
+            raise self._damaged(path, *[ONLY_READ] * path.is_dir())
 
     def _damaged(self, path: Path, *remedy: str) -> DamagedData:
         return DamagedData(f"{str(path.relative_to(self.path))!r} in the script's data folder", *remedy)

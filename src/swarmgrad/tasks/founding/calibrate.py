@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection, Iterator
 import numpy as np
 
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.errors import Inexact, UserError
+from swarmgrad.errors import Inexact, UserError, describe, is_machines_fault
 from swarmgrad.protocol.types.run import FULL_EFFORT, Calibration
 from swarmgrad.tasks import small_batches
 from swarmgrad.tasks.base import HiddenState, Task, Vector
@@ -78,7 +78,7 @@ def calibrate(
         tell(f"gradient {number + 1} of {batches}")
         gradients.append(_finite_gradient(task, initial, _batch(seed, number)))
     tell("the smallest batch, and the held-out loss")
-    _finite_gradient(task, initial, _batch(seed, batches), 1 / FULL_EFFORT)
+    _try_smallest_batch(task, initial, _batch(seed, batches))
     if not math.isfinite(task.loss(initial)):
         raise UserError("the task's held-out loss is not finite at the start: check its data and loss")
     if vector_digest(initial) != initial_digest:
@@ -236,6 +236,19 @@ def _finite_gradient(task: Task, parameters: Vector, batch: bytes, share: float 
         cause = "check its data and loss" if share == 1 else "round the batch's size up"
         raise UserError(f"the task's gradient is not finite on {share:.1%} of a batch: {cause}")
     return gradient
+
+
+def _try_smallest_batch(task: Task, parameters: Vector, batch: bytes) -> None:
+    try:
+        _finite_gradient(task, parameters, batch, 1 / FULL_EFFORT)
+    except Exception as error:
+        if isinstance(error, UserError | OSError) or is_machines_fault(error):
+            raise
+        _gradient(task, parameters, batch)  # A bad record fails here too, with its own error.
+        raise UserError(
+            f"the task fails on part of a batch, which a slow peer takes, with {describe(error)}: "
+            "take the batch's size from its tensors, and not from a constant"
+        ) from error
 
 
 def _check_repeats(
