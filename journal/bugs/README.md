@@ -23,7 +23,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Training resumes slowly after faults](slow-resumption.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
-- [`init` can overstate a swarm's worth by half](worth-is-too-hopeful.md)
 - [Where few train, attackers can supply most of a step's inputs](hostile-trainers-are-most-of-a-step.md)
 - [Where few train, attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
