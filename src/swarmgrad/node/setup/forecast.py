@@ -224,4 +224,5 @@ class Forecast:
         batches = learning.taught(steps * length, authors * each * tokens, excess) / tokens
         share = self.expected.plain_share or PLAIN_SHARES.get(self.task.arithmetic or "exact", 1)
         alone = batches * (self.gradient_seconds or 0) * share
-        return alone / (BUSY_SLOWDOWN * steps * self.step_seconds(length, steps, precision))
+        slowdown = BUSY_SLOWDOWN if self.expected.device == "cpu" else 1
+        return alone / (slowdown * steps * self.step_seconds(length, steps, precision))
