@@ -76,9 +76,10 @@ def test_a_machine_that_never_repeats_itself_is_marked_and_then_stops_itself(exa
     )
 
 
+@pytest.mark.parametrize(("revision", "notice"), [(1, 0), (2, 32)])
 @pytest.mark.parametrize("spoilt", [1, 300], ids=["one value", "all"])
-def test_one_fault_costs_a_suspension_and_a_second_is_never_signed(exact, spoilt):
-    swarm, faults, computed = started(8), [True], Counter()
+def test_one_fault_costs_a_suspension_and_a_second_is_never_signed(exact, spoilt, revision, notice):
+    swarm, faults, computed = started(8, revision=revision), [True], Counter()
     victim = swarm.hosts[0]
 
     def spoil(gradient, spec):
@@ -90,7 +91,7 @@ def test_one_fault_costs_a_suspension_and_a_second_is_never_signed(exact, spoilt
     alter(victim, spoil)
     assert swarm.run_until(lambda: 0 in marks(swarm), 60)
     assert 0 in swarm.checker.view.benched
-    swarm.advance(12, swarm.hosts)
+    swarm.advance(max(12, notice + 6), swarm.hosts)
     assert swarm.contributed(victim) and not swarm.noted("unfit")
     assert {count for spec, count in computed.items() if (spec.peer, spec.step) == (0, swarm.step)} == {2}
     accused = len(swarm.noted("accused"))

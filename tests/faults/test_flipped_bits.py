@@ -10,7 +10,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.protocol.rules.trials import evidence
+from swarmgrad.protocol.rules.trials import evidence, ladder
 from swarmgrad.protocol.step.rota import Rota
 
 
@@ -26,7 +26,7 @@ def started(*, marked, **options):
         engine, faults = made.hosts[0].engine, [1]
         sound = engine.gradient
         engine.gradient = lambda at, spec: sound(at, spec) + (faults.pop() if faults and not spec.peer else 0)
-        made.advance(14, made.hosts)
+        made.advance(14 + ladder.NOTICE_STEPS[0], made.hosts)
         assert made.contributed(made.hosts[0]) and made.hosts[0].peer.ctx.marked
         made.notes.clear()
     return made

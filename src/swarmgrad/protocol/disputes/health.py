@@ -6,7 +6,7 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.jobs import Retest, Unsteady
 from swarmgrad.protocol.rules.state.state import Case, Mark
 from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.protocol.rules.trials import cases
+from swarmgrad.protocol.rules.trials import cases, ladder
 from swarmgrad.protocol.rules.trials.claims import Claim
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.statements import Fitness
@@ -15,6 +15,11 @@ UNSTEADY = "Check the task for unseeded randomness, and this machine's memory an
 DIFFERS = (
     "others have got another result than this machine for a gradient of step {step}, and so would again. "
     "Use the founder's files, settings and library versions and the cpu device, and then restart"
+)
+ON_NOTICE = (
+    "a jury has found a result of this machine wrong, and another would ban it, "
+    "so it signs no gradient {term}. "
+    "Check its memory and device, and use the founder's files, settings and library versions"
 )
 SAMPLING_EXCHANGES = 8
 """How long I look for confirmed gradients to repeat. The swarm may have none without mine."""
@@ -26,10 +31,16 @@ class Health:
         self._sound, self._testing = True, False
         self._mark: Mark | None = None
         self._has_begun, self._sampling = False, 0
+        self._on_notice = False
+
+    @property
+    def can_judge(self) -> bool:
+        return self._sound and not (self._testing or self._sampling)
 
     @property
     def fit(self) -> bool:
-        return self._sound and not (self._testing or self._sampling)
+        """To sign roots."""
+        return self.can_judge and not self._on_notice
 
     def on_unsteady(self, reason: str) -> None:
         self._give_up(f"{reason}. {UNSTEADY}")
@@ -43,6 +54,18 @@ class Health:
             self._sampling = SAMPLING_EXCHANGES
         self._sampling = self._sampling - 1 if self._sampling and self._is_spared else 0
         self._mark, self._has_begun, self._ctx.marked = mark, True, mark is not None
+        self._heed_notice()
+
+    def _heed_notice(self) -> None:
+        """No test of mine can show that my task never errs alike twice."""
+        ctx, was = self._ctx, self._on_notice
+        step, last = ctx.view.state.training.step + 1, ladder.notice_of(ctx.view.state, ctx.me)
+        self._on_notice = step <= last
+        if self._on_notice != was:
+            if self._on_notice:
+                term = "in this run" if last == ladder.FOR_GOOD else f"up to step {last}"
+                ctx.note("skipped", step=step, reason=ON_NOTICE.format(term=term))
+            self._on_change()
 
     def _retest(self, case: Case, *, restarted: bool) -> None:
         """To compute twice is no help to a machine that always errs alike, so I try my own case first."""
@@ -96,6 +119,6 @@ class Health:
 
     def report(self) -> list[Signed]:
         """What the ledger has yet to learn."""
-        ctx = self._ctx
-        is_news = self._sound == (ctx.me in ctx.view.state.trials.unfit)
-        return [ctx.sign(Fitness(ctx.view.height, self._sound))] if is_news else []
+        ctx, works = self._ctx, self._sound and not self._on_notice
+        is_news = works == (ctx.me in ctx.view.state.trials.unfit)
+        return [ctx.sign(Fitness(ctx.view.height, works))] if is_news else []

@@ -22,7 +22,7 @@ def weigh(health: Health, scope: Scope, claim: Claim, then: Callable[[Finding | 
         if isinstance(result, Unsteady):
             health.on_unsteady(result.reason)
             result = None
-        then(result if result is Finding.INNOCENT or health.fit else None)
+        then(result if result is Finding.INNOCENT or health.can_judge else None)
 
     def checked(result: Finding | Unsteady) -> None:
         if result is Finding.INNOCENT or claim.accusation.charge is not Charge.GRADIENT:

@@ -35,6 +35,7 @@ def _to_revision_2(run: Run, state: State) -> None:
     """Gives the state's new fields their first values."""
     census.begin(run, state)
     _pardon_the_acquitted(run, state)
+    state.trials.notices = {}
     state.training.postponed, state.training.setbacks = {}, {}
     state.training.left_out_by = {}
     pledges = state.training.pledges

@@ -28,7 +28,7 @@ _OWN = {
     "next_layout_at unanswered answered_at redraws key next_key hands",
     "the step under way": "hashed_step recent_hashes draw choices beats_before cast terms lanes carries "
     "postponed setbacks pledges",
-    "the trials under way": "recent_columns cases juror_debt idle_blocks",
+    "the trials under way": "recent_columns cases notices juror_debt idle_blocks",
     "the task, which may change": "radii efforts resized_at speeds unfit reported",
 }
 _PARTS = "membership", "training", "trials"

@@ -331,6 +331,8 @@ class Trials(_Part, kw_only=True):
     cases: Annotated[dict[bytes, Case], ORDERED] = {}
     """The oldest first. No rule may depend on the order of another dictionary, which a snapshot loses."""
     marks: dict[PeerId, Mark] = {}
+    notices: dict[PeerId, int] | UnsetType = UNSET
+    """For marked members, the last step for which a wrong root bans them."""
     convicted: dict[PeerId, tuple[int, int, int]] = {}
     """For each member's last conviction: its step, how many had been admitted, and the roll's size."""
     unfit: set[PeerId] = set()
