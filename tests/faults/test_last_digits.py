@@ -4,12 +4,14 @@ import numpy as np
 import pytest
 
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
+from swarmgrad.lab.simulator import Rules
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.last_digits import COARSEST_GRAIN
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.rules.trials.cases import TERM_BLOCKS
 from swarmgrad.protocol.types.blocks import Finding, Verdict
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
+from swarmgrad.tasks.shaking import SHAKE_NOW
 
 FLOATS = 4096
 SURE_OF_SOME = np.repeat([0.06, 1e-6, 1e-13, 0], FLOATS // 4)
@@ -109,7 +111,7 @@ def test_an_owner_accuses_a_false_debt_only_if_a_jury_would_convict(swarm_with, 
 def test_a_liar_whose_roots_no_judge_is_sure_of_sits_out_ever_longer(swarm_with):
     edge = tipped(lambda _: True, ())
     skirmish = swarm_with(
-        lambda true, machine, spec: edge(-true if machine == 6 else true, machine, spec), 60
+        lambda true, machine, spec: edge(1.1 * true if machine == 6 else true, machine, spec), 60
     )
     vetoes = [block for block in skirmish.checker.blocks if not block.work and block.step < 60]
     assert not skirmish.suspended and 3 <= len(vetoes) <= 4
@@ -147,3 +149,29 @@ def test_a_lie_is_kept_out_however_well_the_model_fits(swarm_with, size, times, 
     # Once values are only a few grains large, no judge in float64 can rule out rounding.
     assert skirmish.suspended.keys() == (set() if wide and size < 1e-6 else {6})
     assert not any(block.work.share_of(6) for block in skirmish.checker.blocks if block.work)
+
+
+@pytest.mark.parametrize(
+    ("times", "peers", "floats", "few"),
+    [(-1, 7, 1_200_000, False), (0, 14, FLOATS, False), (-1, 14, FLOATS, True)],
+)
+def test_a_gross_lie_is_convicted_although_no_judge_is_sure_of_any_root(
+    swarm_with, times, peers, floats, few
+):
+    def change(true, machine, spec):
+        true[200] = COARSEST_GRAIN / 2
+        return true * (times if machine == spec.peer == 6 else 1)
+
+    skirmish = swarm_with(change, 16, peers=peers, floats=floats, rules=Rules(few_train=few))
+    assert skirmish.checker.view.few_train == few
+    assert skirmish.suspended.keys() == skirmish.checker.view.state.trials.marks.keys() == {6}
+
+
+def test_an_input_that_a_tie_has_changed_altogether_convicts_nobody(swarm_with):
+    """On its author's machine, and under one of the shakes, a dead unit comes to life."""
+
+    def change(true, machine, spec):
+        return true * ((spec.peer, spec.step) != (3, 4) or machine == 3 or SHAKE_NOW.get() > 0)
+
+    skirmish = swarm_with(change, 12)
+    assert [finding for _, finding in verdicts(skirmish)] == [Finding.UNSURE]

@@ -18,7 +18,7 @@ from swarmgrad.protocol.rules.training import gradients, roots
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.rules.trials import claims
-from swarmgrad.protocol.rules.trials.claims import Claim, Expected, Failure
+from swarmgrad.protocol.rules.trials.claims import Claim, Expected, Failure, Shown
 from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import DamagedData, HiddenState, Vector
@@ -75,7 +75,7 @@ class Calculator:
             raise diverged(f"no gradient is finite at step {spec.step}")
         raise UserError(f"every batch fails on this machine at step {spec.step} ({failure.reason})")
 
-    def expect(self, parameters: Vector, spec: GradientSpec) -> Expected | None:
+    def expect(self, parameters: Vector, spec: GradientSpec, shown: Shown | None = None) -> Expected | None:
         """What a judge holds a root against. None if this machine could not find out."""
         try:
             computed = self._as_computed(parameters, spec)
@@ -93,6 +93,7 @@ class Calculator:
         return own._replace(
             unsure_root=any(other.root != own.root for other in others),
             unsure_secret=any(other.secret != own.secret for other in others),
+            gap=last_digits.gap(self._run, computed, change, spec.rounding_key, shown) if shown else 0,
         )
 
     def repeat(
@@ -130,7 +131,8 @@ class Calculator:
 
     def judge(self, parameters: Vector, claim: Claim) -> Finding | Unsteady | None:
         """All that a juror does for a charge of a wrong gradient."""
-        if (expected := self.expect(parameters, gradients.disputed(claim.accusation)[0])) is None:
+        spec = gradients.disputed(claim.accusation)[0]
+        if (expected := self.expect(parameters, spec, claim.shown)) is None:
             return None
         claim = replace(claim, expected=expected)
         # A doubt may also come of a machine that does not repeat itself.
@@ -141,7 +143,7 @@ class Calculator:
     def confirm(self, parameters: Vector, claim: Claim) -> Finding | Unsteady | None:
         """Compute a gradient again whose input has failed `claims.check`, before anybody acts on that."""
         spec, first = gradients.disputed(claim.accusation)[0], claim.expected
-        if (second := self.expect(parameters, spec)) is None:
+        if (second := self.expect(parameters, spec, claim.shown)) is None:
             return None
         if isinstance(first, Answer) and isinstance(second, Answer):
             steady = (first.root, first.secret) == (second.root, second.secret)

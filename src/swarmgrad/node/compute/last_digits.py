@@ -6,9 +6,13 @@ keeps a value's first digits, so only a tiny one shows that. journal/one-check.m
 
 import math
 from collections.abc import Iterator
+from itertools import chain
 
 import numpy as np
 
+from swarmgrad.crypto.hashing import Buffer
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.protocol.rules.trials.claims import Shown
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.shaking import LAST_DIGITS
@@ -21,6 +25,8 @@ LASTING_ERROR = 2.0**-44
 """For a gradient of length 1. Honest machines need a fiftieth of it, unless a batch blows errors up."""
 SHAKEN_MARGIN = 16
 """Machines have then differed by up to half of what shaking changed."""
+GROSS_SHARE = 0.25
+"""Of an input's length. It is allowed on top of all that a judge can measure."""
 
 
 def settled(run: Run, gradient: Vector) -> Vector:
@@ -39,9 +45,28 @@ def extremes(run: Run, gradient: Vector, shaken_error: float = 0) -> Iterator[Ve
     """The smallest and the largest values that another honest machine may have `settled` on."""
     if run.task.arithmetic == "float64":
         usual = LASTING_ERROR * max(1, run.calibration.radius, _largest(run, gradient))
-        error = np.float32(max(usual, SHAKEN_MARGIN * shaken_error))
+        error = np.float32(max(usual, tipping := SHAKEN_MARGIN * shaken_error))
         for side in -1, 1:
-            yield settled(run, gradient + side * (gradient * LAST_DIGITS + np.sign(gradient) * error))
+            moved = gradient + side * (gradient * LAST_DIGITS + np.sign(gradient) * error)
+            moved[gradient == 0] = side * tipping  # Only a tie can change a true zero.
+            yield settled(run, moved)
+
+
+def gap(run: Run, gradient: Vector, shaken_error: float, key: bytes, shown: Shown) -> float:
+    """How far an input is from mine. No honest machine's comes near 1, however long it is."""
+    codec, column = Codec(len(gradient), shown.given.columns, run.precision), shown.given.column
+
+    def as_sent(values: Vector) -> Vector:
+        return codec.decode("input", column, codec.encode(values, key, [column])[0])
+
+    own = as_sent(settled(run, gradient))
+    doubt = max(_length(as_sent(other) - own) for other in extremes(run, gradient, shaken_error))
+    allowed = GROSS_SHARE * _length(own) + 2 * doubt + FINEST_GRAIN
+    return _length(codec.decode("input", column, shown.blob.data) - own) / allowed
+
+
+def _length(values: Vector) -> float:
+    return math.sqrt(np.einsum("i,i", values, values, dtype=np.float64))
 
 
 def _largest(run: Run, gradient: Vector) -> float:

@@ -42,7 +42,7 @@ class Exhibits:
         """Either a holder or a juror may be unable to take calls, and jurors pass exhibits on."""
         state, me, peers = self._ctx.view.state, self._ctx.me, set[PeerId]()
         for case in state.trials.cases.values():
-            jurors = juries.called(case) if evidence.has_exhibits(case.charge) else ()
+            jurors = juries.called(case) if self._has_any(case) else ()
             for holder in _parties(case)[: 1 + juries.is_hung(state, case)]:
                 hidden = not state.membership.members[holder].address
                 if me == holder:
@@ -51,6 +51,11 @@ class Exhibits:
                 elif me in jurors:
                     peers.update(self._sharers(case) if hidden else (), [holder])
         return peers.union(*(jurors for scope, jurors in self._recording.items() if scope.open))
+
+    def _has_any(self, case: Case) -> bool:
+        if evidence.has_exhibits(case.charge):
+            return True
+        return not case.refuted and bool(evidence.shown_input(self._ctx.view, cases.accusation_of(case)))
 
     def _sharers(self, case: Case) -> list[PeerId]:
         """Jurors that can pass on what a holder behind NAT has given them. One is likely to be honest."""

@@ -6,7 +6,7 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.jobs import Retest, Unsteady
 from swarmgrad.protocol.rules.state.state import Case, Mark
 from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.protocol.rules.trials import cases, ladder
+from swarmgrad.protocol.rules.trials import cases, evidence, ladder
 from swarmgrad.protocol.rules.trials.claims import Claim
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.statements import Fitness
@@ -48,7 +48,7 @@ class Health:
     def begin(self) -> None:
         """Call as an exchange begins."""
         mark = self._ctx.view.state.trials.marks.get(self._ctx.me)
-        if mark and mark.case and mark != self._mark and self._sound:
+        if mark and mark.case and mark != self._mark and self._sound and self._is_of_a_root(mark.case):
             self._retest(mark.case, restarted=not self._has_begun)
         elif mark and not self._has_begun:
             self._sampling = SAMPLING_EXCHANGES
@@ -66,6 +66,10 @@ class Health:
                 term = "in this run" if last == ladder.FOR_GOOD else f"up to step {last}"
                 ctx.note("skipped", step=step, reason=ON_NOTICE.format(term=term))
             self._on_change()
+
+    def _is_of_a_root(self, case: Case) -> bool:
+        """Any other would take its exhibit to try."""
+        return not evidence.shown_input(self._ctx.view, cases.accusation_of(case))
 
     def _retest(self, case: Case, *, restarted: bool) -> None:
         """To compute twice is no help to a machine that always errs alike, so I try my own case first."""

@@ -46,6 +46,8 @@ class TileOwner:
         # A guest's link is made for the occasion, and may not come up at all.
         awaited = self._senders & {*stage.grid.row_members[row], *ctx.links, ctx.me}
         self._inputs: dict[PeerId, tuple[Signed, Blob]] = {}
+        self.used: dict[PeerId, tuple[Signed, Blob]] = {}
+        """Those in my tile, as views into its bundle."""
         self._timings: dict[PeerId, speeds.Timing] = {}
         """Of each input, unless it had no way to go or set out early."""
         earliest = ctx.pace.typical(f"inputs to {column}", 0)
@@ -85,6 +87,7 @@ class TileOwner:
         """A height's parts refer to each other, so these would wait long for the garbage collector."""
         self._carry = self._bundle = self._unsent = None
         self._inputs.clear()
+        self.used.clear()
 
     def _duty(self, sender: PeerId) -> Duty:
         return Duty(sender, ("input", self._column))
@@ -149,7 +152,8 @@ class TileOwner:
         timings = speeds.pack(self._timings.get(signed.signer, middle) for signed in statements)
 
         def publish(result: Clipping) -> None:
-            bundle = result.parts[0]
+            bundle, *parts = result.parts
+            self.used = {s.signer: (s, part) for s, part in zip(statements, parts, strict=True)}
             ctx.blobs.hold(bundle, stage.view.height)
             if result.residue and result.outcome.residue:
                 # It stays for as long as the ledger names it, which is by its fingerprint alone.

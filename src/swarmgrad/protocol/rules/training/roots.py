@@ -23,6 +23,8 @@ class Answer(NamedTuple):
     unsure_root: bool = False
     unsure_secret: bool = False
     """An honest machine might have rounded to another, which then proves no lie. Only judges find out."""
+    gap: float = 0
+    """Over 1 if the input that this judge was shown is too far off for any such machine."""
 
     def tag(self, owner: PeerId | bytes) -> bytes:
         """A checker's or a case's. It takes the work to give one, so nobody can pass off a copied root."""

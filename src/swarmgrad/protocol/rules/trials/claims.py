@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.rules.state.view import View
@@ -9,7 +10,7 @@ from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.rules.trials import evidence
 from swarmgrad.protocol.types.blocks import Finding, Signed
-from swarmgrad.protocol.types.statements import Accusation, Charge, Checked, read
+from swarmgrad.protocol.types.statements import Accusation, Charge, Checked, Input, read
 
 
 @dataclass(frozen=True)
@@ -21,6 +22,13 @@ class Failure:
     """Its memory or device failed. That says nothing about the batch, so no finding may rest on it."""
     refused: bool = False
     """Plain PyTorch would have trained on it, but others could not have repeated that."""
+
+
+class Shown(NamedTuple):
+    """An input with its bytes."""
+
+    given: Input
+    blob: Blob
 
 
 Expected = Answer | Failure
@@ -38,6 +46,11 @@ class Claim:
     expected: Expected | None = None
     """For an input."""
 
+    @property
+    def shown(self) -> Shown | None:
+        given = evidence.shown_input(self.view, self.accusation) if self.exhibits else None
+        return Shown(given, self.exhibits[0]) if given else None
+
 
 def check(claim: Claim) -> Finding:
     accusation, expected = claim.accusation, claim.expected
@@ -49,7 +62,8 @@ def check(claim: Claim) -> Finding:
         return Finding.UNCOMPUTABLE
     else:
         echo = is_echo(accusation.statement, accusation.suspect, expected)
-        true = expected.unsure_root or expected.root == gradients.disputed(accusation)[1].root
+        excused = expected.unsure_root and expected.gap <= 1
+        true = excused or expected.root == gradients.disputed(accusation)[1].root
         right = true and (expected.unsure_secret or not echo)
     return Finding.INNOCENT if right else Finding.GUILTY
 

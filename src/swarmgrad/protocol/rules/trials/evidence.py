@@ -105,8 +105,18 @@ def has_exhibits(charge: Charge) -> bool:
     return charge is not Charge.GRADIENT
 
 
+def shown_input(view: View, accusation: Accusation) -> Input | None:
+    """In float64 a root may prove nothing. An accuser that names an input's digest offers its bytes."""
+    if view.run.task.arithmetic != "float64" or not view.state.follows(2):
+        return None
+    given = None if accusation.gross or accusation.overruled else read(accusation.statement)
+    return given if isinstance(given, Input) and given.digest == accusation.root else None
+
+
 def exhibits(view: View, accusation: Accusation) -> list[tuple[bytes, int]]:
     """The digest and size of each blob that a juror needs."""
+    if given := shown_input(view, accusation):
+        return [(given.digest, view.codec(given.columns).size("input"))]
     if not has_exhibits(accusation.charge):
         return []
     subject = subject_of(accusation)
