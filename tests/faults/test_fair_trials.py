@@ -3,6 +3,8 @@
 import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute.upkeep import DISPUTED
+from swarmgrad.protocol.disputes.juror import Juror
 from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types.blocks import Lapse
 from swarmgrad.protocol.types.statements import Tile
@@ -22,6 +24,25 @@ def test_a_true_accusation_that_jurors_cannot_try_suspends_no_accuser():
             host.engine._at_origin = at_origin
     swarm.advance(80)
     assert accusers and not swarm.noted("suspended")
+
+
+def test_a_round_is_still_tried_once_small_disks_have_pruned_its_history(monkeypatch):
+    work, options = Juror._work, {"floats": 20_000, "local_steps": 2}
+    monkeypatch.setattr(Juror, "_work", lambda _: None)
+    swarm = WatchedSwarm(7, hostile=[6], attack="sign-flip", options=options, rules={"checkpoint_steps": 2})
+    swarm.hosts[6].peer._first_step = 8
+    for host in swarm.hosts:
+        host.engine.amend(swarm.run, 1_500_000)
+    assert swarm.run_until(lambda: swarm.checker.view.state.trials.cases, 60)
+    (case,) = swarm.checker.view.state.trials.cases.values()
+    swarm.advance(20, swarm.hosts)
+    assert not any(host.engine.history.model_at(case.step - 1) for host in swarm.hosts)
+    assert all(host.store.size() <= 1_500_000 for host in swarm.hosts)
+    monkeypatch.setattr(Juror, "_work", work)
+    assert swarm.run_until(lambda: not swarm.checker.view.state.trials.cases, 60)
+    assert swarm.checker.view.state.trials.marks.keys() == {6}
+    swarm.advance(1, swarm.hosts)
+    assert case.step not in dict(swarm.hosts[0].store.packs(DISPUTED))
 
 
 def test_a_machine_that_is_resumed_twice_from_one_snapshot_is_not_banned():

@@ -6,11 +6,9 @@ keeps a value's first digits, so only a tiny one shows that. journal/one-check.m
 
 import math
 from collections.abc import Iterator
-from itertools import chain
 
 import numpy as np
 
-from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol.rules.trials.claims import Shown
 from swarmgrad.protocol.types.run import Run

@@ -1,6 +1,7 @@
 """Keeping a peer's history in order: writing checkpoints, completing them from older ones, and pruning."""
 
 import threading
+from collections.abc import Callable, Set
 from contextlib import suppress
 from math import ceil
 
@@ -20,6 +21,8 @@ from swarmgrad.protocol.types.run import Run
 
 HISTORY_STEPS = 1024
 """Older history goes even if there is room, since each pack costs memory, and time at a start."""
+DISPUTED = "disputed"
+"""The kind of pack with the parameters that an open case needs."""
 
 
 def first_needed(run: Run, checkpoint: int) -> dict[str, int]:
@@ -71,10 +74,35 @@ class Keeper:
             self._keep_from = keep_from
             self.leftovers.expire()
             self._prune(keep_from)
+            self._drop_disputed(keep_from)
         self._record_lowest()
         if self._unsaved:
             self._store.write_pack("checkpoint", *self._unsaved)
             self._unsaved = None
+
+    def retain(self, steps: Set[int], origin_of: Callable[[int], Blob | None]) -> None:
+        """Within my limit, the parameters of disputed steps come before all history that I can spare."""
+        store = self._store
+        with self._pruning, suppress(OSError):
+            kept = {step for step, _ in store.packs(DISPUTED)}
+            store.delete_packs(DISPUTED, max(kept, default=0) + 1, steps)
+            for step in sorted(steps - kept):
+                if self.disk_bytes is not None and (origin := origin_of(step)):
+                    if self._keep_from is not None:
+                        self._prune(self._keep_from, origin.size)
+                    if not self._lacks_room(origin.size):
+                        store.write_pack(DISPUTED, step, [origin])
+
+    def _lacks_room(self, more: int = 0) -> bool:
+        return self.disk_bytes is not None and self._store.size() + self._coming() + more > self.disk_bytes
+
+    def _drop_disputed(self, keep_from: int) -> None:
+        """Those that a restart has left behind, and the latest while my limit needs their room."""
+        steps = [step for step, _ in self._store.packs(DISPUTED)]
+        if steps:
+            self._store.delete_packs(DISPUTED, keep_from + 1)
+        while steps and self._lacks_room():
+            self._store.delete_packs(DISPUTED, steps.pop() + 1, steps)
 
     def give_way(self) -> None:
         """The disk is full within my limit, so I take half as much until I restart. Call from any thread."""
@@ -82,8 +110,9 @@ class Keeper:
             if self.disk_bytes is not None and self._keep_from is not None:
                 self.disk_bytes = min(self.disk_bytes, self._store.size() // 2)
                 self._prune(self._keep_from)
+                self._drop_disputed(self._keep_from)
 
-    def _prune(self, keep_from: int) -> None:
+    def _prune(self, keep_from: int, more: int = 0) -> None:
         """Drop the oldest history first, a checkpoint's worth at a time, until the next writes fit too.
 
         No wrong round counts, whether or not it is tried. So in a run of rounds the volunteer's limit comes
@@ -92,7 +121,7 @@ class Keeper:
         """
         if self.disk_bytes is None:
             return
-        store, run, coming = self._store, self._run, self._coming()
+        store, run, coming = self._store, self._run, self._coming() + more
         if run.task.has_rounds:
             keep_from = max(
                 [keep_from, *(step for step, _ in store.packs("checkpoint") if step < self._latest)]
