@@ -9,6 +9,7 @@ from swarmgrad.protocol.effects import Received
 from swarmgrad.protocol.jobs import Repeat
 from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.rules.training import pledging
+from swarmgrad.protocol.rules.trials import cases
 from swarmgrad.protocol.types.statements import Call, Checked
 
 AUTHOR = 0
@@ -38,6 +39,32 @@ def test_an_author_whose_checkers_keep_giving_up_is_soon_back_each_time(unreacha
     unreachable.clear()
     swarm.advance(6)
     assert swarm.contributed(swarm.hosts[AUTHOR]) and not swarm.checker.view.state.trials.vetoed
+
+
+@pytest.mark.parametrize("hostile", [(), (6,)], ids=["given up", "acquitted"])
+def test_an_author_whose_batches_are_withheld_cannot_go_on_vetoing(unreachable, hostile, monkeypatch):
+    monkeypatch.setattr(cases, "SPARE_MISSES", 2)
+    swarm = WatchedSwarm(7, hostile=hostile, attack="swarmgrad.lab.attacks.checks:Smear")
+    unreachable.add(AUTHOR)
+    swarm.advance(80, seconds=600)
+    assert sum(AUTHOR in pledging.refuted(block.entries) for block in swarm.checker.blocks) == 5
+
+
+def test_no_more_rest_for_long_than_can_be_hostile(unreachable, monkeypatch):
+    monkeypatch.setattr(cases, "SPARE_MISSES", 0)
+    swarm = WatchedSwarm(7)
+    unreachable.update(range(3))
+    swarm.advance(30, seconds=600)
+    unreachable.clear()
+    swarm.advance(6)
+    assert len(swarm.checker.view.benched) == 1
+
+
+def test_a_liar_that_sits_out_is_convicted_of_its_false_checks(unreachable):
+    swarm = WatchedSwarm(7, hostile=[6], attack="swarmgrad.lab.attacks.sentences:Heckle")
+    unreachable.add(6)
+    swarm.advance(20)
+    assert "contributor: wrong gradient" in [note["reason"] for note in swarm.noted("suspended")]
 
 
 @pytest.fixture

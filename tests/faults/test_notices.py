@@ -66,3 +66,10 @@ def test_a_liar_that_sits_out_each_notice_that_ends_is_banned_at_its_fourth_lie(
     swarm = WatchedSwarm(8, hostile=[7], attack="swarmgrad.lab.attacks.sentences:SitOut")
     assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned or swarm.step > 150, 300)
     assert swarm.checker.view.state.membership.banned == {7} and convictions(swarm, 7) == 3
+
+
+@pytest.mark.parametrize("revision", [1, 2])
+def test_a_marked_liar_gets_no_free_accusation_by_backdating_it(revision):
+    swarm = WatchedSwarm(8, hostile=[7], attack="swarmgrad.lab.attacks.sentences:Backdate", revision=revision)
+    swarm.advance(16)
+    assert any(note["peer"] != 7 for note in swarm.noted("accused")) == (revision == 1)

@@ -340,7 +340,12 @@ def test_an_owner_whose_tile_examiners_find_wrong_loses_it_until_the_trial(large
     assert not court.view.grid.tiles_owned(owner)
 
 
-def test_an_expired_case_costs_only_the_right_to_accuse_for_longer_each_time(court):
+@pytest.mark.parametrize("revision", [1, 2])
+def test_an_expired_case_costs_only_the_right_to_accuse_for_longer_each_time(court, revision):
+    court.state.revision.number = court.state.revision.applied = revision
+    if revision == 2:
+        court.commit(court.accusation(0, court.tile(1)[0], Charge.TILE))
+        assert court.wait(LIFE) == [] and not court.state.trials.cases
     for length in FIRST_SUSPENSION_BLOCKS, 2 * FIRST_SUSPENSION_BLOCKS:
         court.commit(court.accusation(0, court.tile(1)[0], Charge.TILE))
         assert court.wait(LIFE) == [("suspended", 0)]

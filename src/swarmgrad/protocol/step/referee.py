@@ -14,7 +14,7 @@ from swarmgrad.protocol.step.registrar import Registrar
 from swarmgrad.protocol.step.reports import Reports, Word
 from swarmgrad.protocol.step.stand_ins import StandIns
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import MAX_REFUTED, Refuted, Roots, Signed, SliceResult
+from swarmgrad.protocol.types.blocks import MAX_REFUTED, Refuted, Roots, Signed, SliceResult, Work
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Query, Strays, read_as
 
@@ -151,6 +151,13 @@ class Referee:
             if signer not in out or (signer == author and view.is_in_play(author))
         ]
         return ((signer, word) for _, signer, word in sorted(told, key=lambda each: each[:2]))
+
+    def beyond_refutation(self, work: Work) -> Iterator[Word]:
+        """A step's false checks by those who sit out. Their word counts, but no entry takes it."""
+        view, reports = self._stage.view, self._reports
+        if out := reports.checking & (view.benched | view.state.suspended("author")):
+            for author, root in confirmations.of_step(view, work).items():
+                yield from (word for by, word in reports.refuted(author, root) if by in out and by != author)
 
     def _read(self, slices: Sequence[SliceResult]) -> None:
         self._slices, self._used, self._open, self._pledged = slices, set(), [], 0

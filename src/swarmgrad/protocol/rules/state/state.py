@@ -20,7 +20,8 @@ from swarmgrad.protocol.types.canonical import ORDERED
 from swarmgrad.protocol.types.run import FULL_EFFORT, Member, Name, PeerId
 from swarmgrad.protocol.types.statements import Charge
 
-Role = Literal["contributor", "author", "accuser", "probationer"]
+Role = Literal["contributor", "author", "accuser", "probationer", "supplier", "exhibitor"]
+"""From revision 2, the last two record whose batches and exhibits others could not get."""
 FIRST_SUSPENSION_BLOCKS = 16
 HEARING_REDRAWS = 8
 """Examiners' word lapses once the jury has sat through so many redraws, as a step may need the accused."""
