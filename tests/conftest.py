@@ -110,12 +110,14 @@ def short_leads(monkeypatch):
 
 @pytest.fixture
 def no_second_chance(monkeypatch):
-    """In this process, a member is sentenced as if it had been marked before the run began."""
+    """In this process, a member is sentenced as if it had been marked and put on notice before the run."""
     convict = ladder.convict
 
     def as_marked(view, state, peer, *details):
         if peer not in state.membership.banned:
             state.trials.marks.setdefault(peer, Mark(0, 0))
+            if state.follows(2):
+                state.trials.notices[peer] = ladder.FOR_GOOD
         return convict(view, state, peer, *details)
 
     monkeypatch.setattr(ladder, "convict", as_marked)

@@ -37,7 +37,7 @@ That doubles the clipping and the packing, and adds a pass of hashing over their
 ## What remains
 
 **Limit.** A fault that repeats exactly cannot be told from a lie. Others see only the signed bytes, and a liar can sign the very same ones, so any rule that spares this machine spares that liar.
-The machine itself has nothing to compare with but its own results and the references that it passed at its start. This is a limit of the design, and the threat model lists it.
+The machine itself has nothing to compare with but its own results and the references that it passed at its start. So it is suspended. Unless the result is a tile or a slice, revision 2 [keeps it from a ban](both-passes-err-alike.md).
 
 ## Tests
 

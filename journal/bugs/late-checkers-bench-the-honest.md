@@ -12,6 +12,6 @@ A liar can still add its word to theirs and bring a trial. So an acquittal or an
 That alone would let [liars in float64](acquitted-liars-veto-steps.md), who are acquitted too, veto a step after each verdict. So a juror that acquits although it got another root also votes for a new finding, `UNSURE`, which a leader prefers and which leaves the term. It adds the acquittal [once a panel has hung](acquittal-undoes-a-liars-term.md), as one of unlike machines may.
 Our first fix had only the acquittal, and the source behind NAT was still accused three times in 52 steps. To spare an author if any one checker gave up would not do, since a liar's allies can sign that.
 
-**Cost.** A gradient that nobody can repeat in time still cannot count. Its exchange is made again, and its pledge spends the account. A liar whose allies hold the only copies of its batches can cause that every fifth block, unpunished.
+**Cost.** A gradient that nobody can repeat in time still cannot count. Its exchange is made again, and its pledge spends the account. A liar whose allies hold the only copies of its batches could cause that every fifth block, which [is now bounded](withheld-batches-veto-steps.md).
 
 **Tests.** `tests/faults/test_late_batches.py`, `test_a_refutation_that_no_jury_bears_out_leaves_no_term_and_lengthens_none` and `test_a_liar_whose_roots_no_judge_is_sure_of_sits_out_ever_longer`.

@@ -1,4 +1,4 @@
-# A marked machine that could not try its case was banned, and still can be if it differs only rarely
+# A marked machine that could not try its case was banned
 
 **Found by** restarting a simulated machine whose gradients all differ. It was banned after a lost disk, and if it had been mended once and differed again later.
 
@@ -7,6 +7,6 @@
 **Fix.** At such a start it first repeats up to four gradients that the next step confirms (`step/audition`). It skips that if the step needs the marked, after a redraw, or after eight exchanges without a sample. We first counted only contributors, so a pair of peers stood still for eight redraws.
 We could have kept it stopped until it passes its own case. But an owner who mends a machine by installing it anew would then never train again.
 
-**Limit.** Four gradients miss a difference that only rare batches show, and its second wrong result is then a ban.
+Four gradients miss a difference that only rare batches show, so such a machine is convicted again. From revision 2 it [cannot be banned for that](both-passes-err-alike.md).
 
 **Test.** `test_a_marked_device_that_differs_and_has_no_case_to_try_is_stopped_with_advice` in `tests/faults/test_flaky.py`.

@@ -18,7 +18,7 @@
 
 **Cost.** A gradient that reads one of these, even for a log, is computed twice. Such a task's founding takes one more process, and each start of a peer up to about 3 s more. A task that makes a folder named after the date leaves a misdated one, [in the past](false-date-deletes-files.md).
 
-**Limit.** No test can show that a program never depends on something. These pass: what a library or native code reads for the task, a condition that the other answers happen not to meet, and a kept value or known variable that far under one batch in ten uses. They break the documented rule for tasks, and the threat model lists them.
+**Limit.** No test can show that a program never depends on something. These pass: what a library or native code reads for the task, a condition that the other answers happen not to meet, and a kept value or known variable that far under one batch in ten uses. They break the documented rule for tasks, and the threat model lists them. A peer that differs is suspended. From revision 2 it [cannot be banned for that](both-passes-err-alike.md).
 
 **Routers of experts.** `has_kinks` no longer exists. Every task that is not exact gets [the allowance for wobble](../claims.md), with nothing to declare. `test_a_custom_router_whose_ties_machines_break_differently_need_declare_nothing` in `tests/tasks/test_wobble.py` shows it.
 

@@ -1,4 +1,4 @@
-"""Cheating that should cost its author something, and does not yet."""
+"""Cheating that should cost its author something."""
 
 import numpy as np
 import pytest
@@ -10,10 +10,6 @@ from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules.training import credit
 from swarmgrad.protocol.types.statements import Checked
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @pytest.mark.parametrize("careful", [False, True])
@@ -53,9 +49,7 @@ def test_a_checker_that_cannot_prove_its_work_is_accused_or_earns_nothing(monkey
     assert swarm.noted("accused") or not paid & unproven
 
 
-@pytest.mark.parametrize(
-    "floats", [1000, pytest.param(164_000, marks=known("one doubtful value acquits every root"))]
-)
+@pytest.mark.parametrize("floats", [1000, 164_000])
 def test_a_flipped_gradient_of_a_small_model_in_float64_is_convicted(monkeypatch, floats):
     """Its values differ in size as those behind a softmax do, and each is sent with 8 bits."""
     sizes, even = np.geomspace(1e-3, 1e-7, floats, dtype=np.float32), SyntheticTask.gradient
