@@ -35,18 +35,16 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [On slow uplinks, a calm swarm gives up its exchange or asks for blobs again and again](timers-assume-quick-uplinks.md)
 - [The organizer's pause frees no silent seat](pause-keeps-dead-seats.md)
 - [A redraw forgives every debt](redraw-forgives-debts.md)
-- [Even a small model in float64 can acquit gross lies](small-float64-model-acquits.md)
 - [Damage to the event log can still end a start, or hold back exports](damaged-log-holds-back-exports.md)
 
 ## Limits of the design
 
 - [`leave` could answer while the peer's own request to join was pending](leave-overtakes-a-request-to-join.md)
-- [Liars in a large model in float64 are not banned, and could veto steps without end](acquitted-liars-veto-steps.md)
+- [Careful liars in a large model in float64 are not banned, and could veto steps without end](acquitted-liars-veto-steps.md)
 - [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
 - [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
 - [A flaky machine signed wrong results, and one whose fault repeats still does](flaky-machine-signs.md)
-- [A marked machine that could not try its case was banned, and still can be if it differs only rarely](marked-without-its-case.md)
 - [The only voter can vouch for an old disk of its own, and train a second ledger](folder-vouches-for-itself.md)
 - [Whoever follows a migration must trust the steps that it never saw](followers-trust-a-migration.md)
 - [A run whose founders leave before its first step cannot begin](founders-leave-before-the-start.md)
@@ -60,6 +58,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Past voters can sign a second ledger for an empty disk (a limit of the design)](past-voters-sign-another-ledger.md)
 - [The swarm pauses for good after many lost disks and one silent voter](pause-after-many-lost-disks.md)
 - [A rare batch can stop a peer](rare-batch-stops-a-peer.md)
+- [An honest peer was banned when both of its passes erred alike](both-passes-err-alike.md)
 - [Rare hidden state in a task escapes founding](rare-hidden-state.md)
 - [One reboot during a handover stopped a run whose voters were all up](reboot-during-a-handover.md)
 - [Rot in a task's files can reach a signed gradient](rot-reaches-a-gradient.md)
