@@ -2,10 +2,12 @@
 
 import json
 import random
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -189,6 +191,31 @@ def test_a_member_computes_nothing_under_an_amendment_that_it_has_refused(collec
     agree(peers)
 
 
+def test_nobody_trains_on_new_data_without_having_agreed_to_it(collective):
+    shutil.copy(Path(__file__).parents[2] / "examples" / "records.py", collective.folder)
+    for name in "old.bin", "new.bin":
+        (collective.folder / name).write_bytes(random.Random(name).randbytes(2048 * 64))
+    collective.found(min_peers=4, task={"name": "records:make", "data": ["old.bin"]})
+    peers = organizer, _, b, c = gather(collective, ("--any-data",), (), ())
+    assert "each volunteer's word" in amend(collective, edited(collective, "old.bin", "new.bin"))
+    b.until(lambda: [notice["lacking"] for notice in status(collective, "b")["amendments"]] == [1])
+    organizer.advances(20)
+    assert not organizer.events("amended") and "new data" in status(collective, "b")["objection"]
+    assert "swarmgrad amend --accept" in b.output
+    amend(collective, "--accept", name="b")
+    c.until(lambda: "Taking a break: amendment 1 is in effect, and new data needs your word" in c.output)
+    c.process.kill()
+    c.wait()
+    peers.append(c := collective.join("c"))
+    c.until(lambda: "new data needs your word" in c.output)
+    organizer.advances(3)
+    (last,) = (event["step"] for event in organizer.events("amended"))
+    assert max(event["gradients"] for event in organizer.events("applied") if event["step"] > last) == 3
+    amend(collective, "--accept", name="c")
+    c.until(lambda: any(event["step"] > last and event["share"] for event in c.events("applied")))
+    agree(peers)
+
+
 def test_members_lift_the_pause_of_an_organizer_that_has_gone(collective):
     collective.found(min_peers=4)
     organizer, *members = gather(collective, *(("--address", collective.address()) for _ in range(3)))
@@ -215,7 +242,7 @@ def test_a_language_model_goes_on_with_other_text(collective, local_steps):
         (collective.folder / name).write_text(_words(seed, 20_000 + 60_000 * seed))
     task = {"name": "text", "data": "old.txt", "width": 16, "layers": 1, "context": 16, "batch": 4}
     collective.found(min_peers=2, task=task | {"local_steps": local_steps})
-    peers = organizer, member = gather(collective, ("--archive",))
+    peers = organizer, member = gather(collective, ("--archive", "--any-data"))
     rate = "[optimizer]\nlearning_rate = 0.004"
     assert "data" not in amend(collective, edited(collective, tail=rate)).partition("The amendment")[2]
     member.until(lambda: member.events("amended"))
@@ -266,6 +293,8 @@ def test_a_script_gets_other_files_but_no_other_code(collective):
     assert "cannot change the task's code" in refused.stderr
     script.write_text(SCRIPT)
     assert "the data is new" in amend(collective, edited(collective))
+    member.until(lambda: status(collective, "a")["amendments"])
+    amend(collective, "--accept", name="a")
     member.until(lambda: member.events("amended"))
     peers.append(newcomer := collective.join("d", *collective.invite()))
     newcomer.until(lambda: any(event["share"] for event in newcomer.events("applied")))

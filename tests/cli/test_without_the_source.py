@@ -1,4 +1,4 @@
-"""Real peers with default settings outlive the organizer that gave them their data."""
+"""Real peers with default disks outlive the organizer that gave them their data."""
 
 import random
 import shutil
@@ -14,7 +14,7 @@ def test_after_new_data_members_restart_and_newcomers_join_without_the_organizer
     lines = dict(zip("abcd", collective.invite(4), strict=True))
 
     def join(name, line):
-        return collective.join(name, line, "--address", collective.address())
+        return collective.join(name, line, "--address", collective.address(), *["--any-data"] * (name != "d"))
 
     organizer, members = collective.join("organizer"), [join(name, lines[name]) for name in "abc"]
     for member in members:

@@ -1,5 +1,6 @@
 """What a peer consents to by itself."""
 
+import json
 from types import SimpleNamespace
 
 import pytest
@@ -8,10 +9,13 @@ from msgspec.structs import replace
 from swarmgrad.cli import amend
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.amending.answers import ANSWERS
 from swarmgrad.node.amending.consent import excess, reason_to_sit_out, reshared
+from swarmgrad.node.amending.counsel import Counsel
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import least_disk, with_disk_limit
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.amendments import Change, Data, Edition, with_edition
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.run import ROOT_BYTES, Dataset
@@ -72,3 +76,17 @@ def test_neither_a_pretrained_model_nor_the_size_of_a_batch_changes_unasked(kept
     data = Data(kept, shards(9, 5 - kept), replace(DATASET, batch_bytes=batch_bytes), 10**7, 0, 0, 1.0)
     said = excess(with_disk_limit(Settings(), run), run, changed(run, data=data))
     assert reason in said and bool(said) == bool(reason)
+
+
+@pytest.mark.parametrize(("file", "asked"), [(None, False), ("released", False), ("damaged", True)])
+def test_data_that_a_member_had_under_the_last_release_needs_no_new_word(tmp_path, file, asked):
+    old, home = WatchedSwarm(4).checker.view, Home(tmp_path)
+    state, data = old.state.draft(), Data(0, (), replace(DATASET, batches=999), 2_048_000, 0, 0, 1.0)
+    state.amendments.editions, state.amendments.enacted = (Edition(1, 5, encode(Change(data=data))),), 1
+    view = View(founded(dataset=DATASET, data_bytes=2_048_000), old.domain, old.verifier, state)
+    if file:
+        text = json.dumps({"run_id": view.domain.run_id.hex(), "accepted": 0})
+        (tmp_path / ANSWERS).write_text(text if file == "released" else text[:-3])
+    key, settings = state.membership.members[1].key, Settings(archive=True)
+    assert bool(Counsel(home, settings, key).news(view).shuns) == asked
+    assert bool(reason_to_sit_out(home, settings, key, view)) == asked

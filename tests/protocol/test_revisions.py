@@ -5,9 +5,12 @@ from msgspec import UNSET, Struct, UnsetType, msgpack
 from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
+from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import ledger, revisions
+from swarmgrad.protocol.rules.amending import is_organizer
 from swarmgrad.protocol.rules.membership import inheritance
-from swarmgrad.protocol.rules.state.state import Trials
+from swarmgrad.protocol.rules.state.state import Knowledge, Trials
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.run import Origin
 
@@ -59,3 +62,19 @@ def test_a_release_refuses_each_block_of_a_revision_that_it_lacks(court):
     assert not ledger.foresee(court.view, ()).follows(NEXT)
     with pytest.raises(Invalid, match="a later swarmgrad"):
         court.commit(idle=True)
+
+
+@pytest.mark.parametrize(
+    ("lagging", "begins"), [({0}, False), ({1}, True), (set(), True)], ids=["organizer", "another", "nobody"]
+)
+def test_at_the_floor_the_hostile_alone_neither_bring_in_later_rules_nor_forbid_them(lagging, begins):
+    """One of the four voters may have lied, and the others need every honest vote."""
+    swarm = WatchedSwarm(7, options={"floats": 64})
+    swarm.advance(1)
+    old, state = swarm.checker.view, swarm.checker.view.state.draft()
+    state.membership.layout = replace(state.membership.layout, seats=(0, 1, 2, 3), committees=1)
+    view = View(old.run, old.domain, old.verifier, state)
+    assert (view.quorum, view.hostile) == (3, 1) and is_organizer(view, 0)
+    state.revision.known = {peer: Knowledge(NEXT, "", 1) for peer in view.grid.voters - lagging}
+    revisions.review(view, state)
+    assert (state.revision.coming == NEXT) == begins

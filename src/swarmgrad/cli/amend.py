@@ -166,6 +166,8 @@ def _confirm(view: View, motion: Motion, *, withdrawing: bool) -> None:
     say("The amendment:")
     for change in changes_by(view, motion):
         say(f"  {change}")
+    if not amending.proposed(view, motion).task.has_data_of(view.run.task):
+        say("New data needs each volunteer's word: ask them to run `swarmgrad amend --accept`.")
     if view.state.amendments.pending:
         say(f"It replaces what is pending. {notices(view)[-1]}.")
     if not confirm("Propose it?"):

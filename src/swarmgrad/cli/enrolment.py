@@ -204,7 +204,8 @@ def _follow(home: Home, data: bytes, run: Run, settings: Settings, at_step: int 
 
 def _with_options(settings: Settings, arguments: Namespace) -> Settings:
     given: dict[str, Any] = {
-        name: getattr(arguments, name) for name in ("threads", "device", "archive", "ask", "name", "team")
+        name: getattr(arguments, name)
+        for name in ("threads", "device", "archive", "ask", "any_data", "name", "team")
     }
     changes = {name: value for name, value in given.items() if value is not None}
     if arguments.upload_mbit is not None:

@@ -2,7 +2,7 @@
 
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
 from swarmgrad.crypto.keys import Identity
@@ -82,6 +82,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     archive: bool = False
     ask: bool = False
     """The peer consents to no amendment by itself."""
+    any_data: bool | UnsetType = UNSET
+    """Its owner has agreed in advance to whatever data the organizer proposes."""
     evaluate: bool = True
     stop_at: Annotated[int, Meta(ge=1)] | None = None
     """By default, the run's last step."""

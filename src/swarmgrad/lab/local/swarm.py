@@ -119,6 +119,7 @@ class Swarm:
             disk_bytes=disk_bytes,
             data_bytes=budget.data_bytes(self.run),
             archive=archive,
+            any_data=True,
             stop_at=self.plan.steps,
         )
         with ThreadPoolExecutor(DISK_THREADS) as pool:

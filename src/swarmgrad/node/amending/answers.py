@@ -25,15 +25,17 @@ class Answers(Struct, frozen=True):
     refused_before: tuple[int, ...] = ()
     lifts: int = 0
     """The block that began a pause which should end."""
+    joined_after: int | None = None
+    """The run had this one's data when the owner joined it. None until the peer has seen itself admitted."""
 
 
 def read_answers(home: Home, run_id: bytes) -> Answers:
     """A damaged file only has the owner asked again."""
-    with suppress(OSError, msgspec.DecodeError):
+    try:
         answers = msgspec.json.decode((home.path / ANSWERS).read_bytes(), type=Answers)
-        if answers.run_id == run_id.hex():
-            return answers
-    return Answers(run_id.hex())
+    except (OSError, msgspec.DecodeError) as error:
+        return Answers(run_id.hex(), joined_after=None if isinstance(error, FileNotFoundError) else 0)
+    return answers if answers.run_id == run_id.hex() else Answers(run_id.hex())
 
 
 def save_answers(home: Home, answers: Answers) -> None:

@@ -26,6 +26,13 @@ def excess(settings: Settings, old: Run, new: Run) -> str:
     return ""
 
 
+def _unasked(settings: Settings, *, new_data: bool) -> str:
+    """Data can poison a model unseen, where a bad rate shows in the loss."""
+    if settings.ask:
+        return "you joined with --ask"
+    return "new data needs your word" * (new_data and not settings.any_data)
+
+
 def objection(home: Home, settings: Settings, answers: Answers, view: View) -> str:
     """Why this peer does not consent to the pending amendment, if it does not."""
     pending = view.state.amendments.pending
@@ -34,10 +41,11 @@ def objection(home: Home, settings: Settings, answers: Answers, view: View) -> s
     if answers.refused == pending.motion.number:
         return "you have refused it"
     old, new = view.run, amending.proposed(view, pending.motion)
-    added = 0 if new.task.has_data_of(old.task) else new.task.disk_bytes
+    new_data = not new.task.has_data_of(old.task)
+    added = new.task.disk_bytes * new_data
     if settings.archive and added > capacity.free_disk(home.path):
         return f"its data takes {capacity.amount(added)}, and less is free"
-    return excess(settings, old, new) or "you joined with --ask" * settings.ask
+    return excess(settings, old, new) or _unasked(settings, new_data=new_data)
 
 
 def unaccepted(settings: Settings, answers: Answers, run: Run) -> dict[int, str]:
@@ -50,7 +58,9 @@ def unaccepted(settings: Settings, answers: Answers, run: Run) -> dict[int, str]
         if number in (answers.refused, *answers.refused_before) and new.edition.after < new.steps:
             found[number] = "you have refused it"
         elif (new.task, new.optimizer) != (old.task, old.optimizer) or new.steps > old.steps:
-            found[number] = excess(settings, old, new) or "you joined with --ask" * settings.ask
+            since = answers.joined_after is not None and number > answers.joined_after
+            new_data = since and not new.task.has_data_of(old.task)
+            found[number] = excess(settings, old, new) or _unasked(settings, new_data=new_data)
     return {number: reason for number, reason in found.items() if reason}
 
 

@@ -1,7 +1,12 @@
 """Gives a running peer its owner's wishes on amendments."""
 
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from swarmgrad.errors import DiskError
 from swarmgrad.node.amending import consent
-from swarmgrad.node.amending.answers import offered, read_answers
+from swarmgrad.node.amending.answers import Answers, offered, read_answers, save_answers
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import data_limit
@@ -17,16 +22,32 @@ class Counsel:
         self._home, self._settings, self._key = home, settings, key
         self._known: object = None
         self._shuns = frozenset[int]()
+        self._joined_after: int | None = 0 if settings.watching else None
 
     def is_needed(self, view: View) -> bool:
         """Whether the owner may have anything to say."""
-        record = view.state.amendments
-        return bool(record.pending or record.paused_at or self._shuns) or self._key == view.run.inviter
+        record, organizes = view.state.amendments, self._key == view.run.inviter
+        return bool(
+            record.pending or record.paused_at or self._shuns or organizes or self._joined_after is None
+        )
+
+    def _answers(self, view: View) -> Answers:
+        """To join is to agree to the data that the run has then."""
+        answers = read_answers(self._home, view.domain.run_id)
+        if answers.joined_after is not None:
+            self._joined_after = answers.joined_after
+        elif any(member.key == self._key for member in view.state.membership.members):
+            if self._joined_after is None:
+                self._joined_after = view.state.amendments.enacted
+            answers = replace(answers, joined_after=self._joined_after)
+            with suppress(DiskError):
+                save_answers(self._home, answers)
+        return answers
 
     def news(self, view: View) -> Wishes | None:
         home, settings, record = self._home, self._settings, view.state.amendments
         organizes = self._key == view.run.inviter
-        answers = read_answers(home, view.domain.run_id)
+        answers = self._answers(view)
         motion = offered(home, amending.basis(view)) if organizes else None
         if self._known == (known := (answers, motion, amending.stage_of(record))):
             return None

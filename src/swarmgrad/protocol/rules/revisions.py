@@ -11,7 +11,9 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from swarmgrad.protocol.rules.amending import is_organizer
 from swarmgrad.protocol.rules.membership import census
+from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import Knowledge, Revision, State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Signed, require
@@ -56,8 +58,20 @@ def declare(view: View, state: State, signed: Signed, release: Release) -> None:
 
 
 def voters_needed(view: View) -> int:
-    """A quorum even if the hostile have lied, unless they could then forbid every upgrade."""
-    return max(view.quorum, min(view.quorum + view.hostile, len(view.grid.voters) - view.hostile))
+    """A quorum even if the hostile have lied. Near the floor they could then forbid every upgrade.
+
+    So fewer do, unless an organizer on the roll lacks the later rules. It could pause the run in any case.
+    """
+    state, revision = view.state, view.state.revision
+    behind = (
+        p
+        for p in roll.members(state)
+        if p not in revision.known or revision.known[p].revision <= revision.number
+    )
+    wary = state.follows(2) and any(is_organizer(view, peer) for peer in behind)
+    return max(
+        view.quorum, min(view.quorum + view.hostile, len(view.grid.voters) - view.hostile * (not wary))
+    )
 
 
 def review(view: View, state: State) -> None:
