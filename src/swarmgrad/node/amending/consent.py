@@ -26,7 +26,7 @@ def excess(settings: Settings, old: Run, new: Run) -> str:
     return ""
 
 
-def _unasked(settings: Settings, *, new_data: bool) -> str:
+def reason_to_ask(settings: Settings, *, new_data: bool) -> str:
     """Data can poison a model unseen, where a bad rate shows in the loss."""
     if settings.ask:
         return "you joined with --ask"
@@ -45,7 +45,7 @@ def objection(home: Home, settings: Settings, answers: Answers, view: View) -> s
     added = new.task.disk_bytes * new_data
     if settings.archive and added > capacity.free_disk(home.path):
         return f"its data takes {capacity.amount(added)}, and less is free"
-    return excess(settings, old, new) or _unasked(settings, new_data=new_data)
+    return excess(settings, old, new) or reason_to_ask(settings, new_data=new_data)
 
 
 def unaccepted(settings: Settings, answers: Answers, run: Run) -> dict[int, str]:
@@ -60,7 +60,7 @@ def unaccepted(settings: Settings, answers: Answers, run: Run) -> dict[int, str]
         elif (new.task, new.optimizer) != (old.task, old.optimizer) or new.steps > old.steps:
             since = answers.joined_after is not None and number > answers.joined_after
             new_data = since and not new.task.has_data_of(old.task)
-            found[number] = excess(settings, old, new) or _unasked(settings, new_data=new_data)
+            found[number] = excess(settings, old, new) or reason_to_ask(settings, new_data=new_data)
     return {number: reason for number, reason in found.items() if reason}
 
 
