@@ -9,12 +9,14 @@ from typing import TextIO
 
 from swarmgrad.cli.endings import explain_wait
 from swarmgrad.cli.outlet import outlet_of
+from swarmgrad.node.amending.consent import reason_to_ask
 from swarmgrad.node.amending.notices import PAUSED, news_of_rules, notices
 from swarmgrad.node.events import Event
 from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import IF_ENDED, Contribution
 from swarmgrad.node.settings import Settings
 from swarmgrad.protocol.context import NOBODY, Context
+from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.membership.membership import lack_of_members
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.types.run import name_peers
@@ -130,10 +132,10 @@ class Narrator:
             return ""
         if name in ("paused", "unreachable") and ctx.me != NOBODY and not ctx.links:
             return f"{_SENTENCES[name].format_map(event)} {IF_ENDED}"
-        if name == "proposed" and ctx.view.state.amendments.pending:
-            return (
-                f"{notices(ctx.view)[-1]}."
-                + " To agree, run `swarmgrad amend --accept`." * self._settings.ask
+        if name == "proposed" and (pending := ctx.view.state.amendments.pending):
+            same = amending.proposed(ctx.view, pending.motion).task.has_data_of(ctx.view.run.task)
+            return f"{notices(ctx.view)[-1]}." + " To agree, run `swarmgrad amend --accept`." * bool(
+                reason_to_ask(self._settings, new_data=not same)
             )
         if name in ("amended", "resumed") and ctx.view.state.amendments.paused_at:
             return f"At step {event['step']:,} {PAUSED}."
