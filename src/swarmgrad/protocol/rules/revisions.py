@@ -11,7 +11,6 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from swarmgrad.protocol.rules.amending import is_organizer
 from swarmgrad.protocol.rules.membership import census
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import Knowledge, Revision, State
@@ -68,7 +67,7 @@ def voters_needed(view: View) -> int:
         for p in roll.members(state)
         if p not in revision.known or revision.known[p].revision <= revision.number
     )
-    wary = state.follows(2) and any(is_organizer(view, peer) for peer in behind)
+    wary = state.follows(2) and any(state.membership.members[p].key == view.run.inviter for p in behind)
     return max(
         view.quorum, min(view.quorum + view.hostile, len(view.grid.voters) - view.hostile * (not wary))
     )
