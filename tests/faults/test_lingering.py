@@ -3,6 +3,7 @@
 import pytest
 
 from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.attendance import lingering
 from swarmgrad.protocol.lifecycle import Wait
 
@@ -47,3 +48,16 @@ def test_a_finished_peer_leaves_no_absent_member_behind():
     swarm, finishers, _ = ended_without_one()
     swarm.run_until(lambda: all(host.stop for host in finishers), 600)
     assert not noted(swarm, "left_behind")
+
+
+def test_a_peer_stays_for_its_last_evaluation_however_long_it_takes(monkeypatch):
+    swarm, evaluating = Simulation([Profile(stays=False)], steps=STEPS), True
+    (host,), feed = swarm.hosts, swarm.feed
+
+    def busy(host, event):
+        feed(host, fx.Occupied(event.sending_to, evaluating) if isinstance(event, fx.Occupied) else event)
+
+    monkeypatch.setattr(swarm, "feed", busy)
+    assert not swarm.run_until(lambda: host.stop, 600) and host.peer.finished
+    evaluating = False
+    assert swarm.run_until(lambda: host.stop, 10)

@@ -105,6 +105,21 @@ def test_an_incomplete_folder_is_refused_and_pickles_are_not_read(founder, folde
     assert "\n" not in str(caught.value)
 
 
+@pytest.mark.parametrize("folder", ["llama"], indirect=True)
+def test_a_model_that_reads_ahead_only_in_longer_rows_is_refused(founder, folder, story):
+    sizes = {
+        "hidden_size": 32,
+        "num_attention_heads": 2,
+        "dim_head": 16,
+        "dim_ff": 32,
+        "num_hidden_layers": 1,
+    }
+    with pytest.raises(UserError, match="reads ahead"):
+        founder.prepare(
+            "hf", story, config={"model_type": "cpmant", **sizes}, tokenizer=str(folder), context=8
+        )
+
+
 @pytest.mark.parametrize("folder", ["bert"], indirect=True)
 def test_a_model_that_sees_the_token_it_should_predict_is_refused(founder, folder, story):
     with pytest.raises(UserError, match="reads ahead"):

@@ -65,6 +65,8 @@ class Stopwatch:
             abreast = event["marks"] or (self._watching and self._applied == event["step"] - 1)
             if since is not None and abreast and event["step"]:
                 seconds = max(0.0, event["time"] - since)
+                if event["step"] == 1 and max(seconds, 1) < self._computed < inf:
+                    return None  # It began before the last beat, which looks like one of waiting for peers.
                 return Step(event["step"], seconds, self._phases(event, seconds), paused)
         return None
 

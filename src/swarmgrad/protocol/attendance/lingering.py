@@ -37,8 +37,10 @@ class Lingerer:
             if behind:
                 bearings.greet(behind)
                 return Wait.LAST_STEP
-            if bearings.host.evaluating or ctx.now < max(since, bearings.server.asked_at) + QUIET_SECONDS:
+            if ctx.now < max(since, bearings.server.asked_at) + QUIET_SECONDS:
                 return Wait.QUIET
+        if bearings.host.evaluating:  # Only the last loss tells whether the run has succeeded.
+            return Wait.QUIET
         if (
             ctx.options.address
             and (left := since + ABSENT_SECONDS - ctx.now) > 0

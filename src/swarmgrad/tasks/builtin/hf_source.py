@@ -320,9 +320,13 @@ def _config_from_table(table: dict[str, Any], tokenizer: Any, context: int) -> A
     return AutoConfig.for_model(**named)
 
 
+@torch.no_grad()
 def _reads_ahead(model: PreTrainedModel) -> bool:
     """transformers loads encoders such as BERT as causal models, and leaves their attention two-way."""
-    return _differ(*_scores(model)[:, 0])
+    rows = torch.tensor([[3, 4, 5, 6, 7, 8, 9, 10], [3, 4, 5, 6, 10, 9, 8, 7]])[
+        :, : longest_context(model) or None
+    ]
+    return _differ(*_scores(model)[:, 0]) or _differ(*forward(model, rows).logits[:, :4])
 
 
 @torch.no_grad()
