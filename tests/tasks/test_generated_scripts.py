@@ -52,7 +52,7 @@ CHOICES = {
 }
 STEPS = 30
 LATER = [
-    "out + (x @ view)",
+    "out + 4 * (x @ view - model[2](x).detach())",
     "out * (x.double() + 1.7e9 > 1.7e9 + 0.35)",
     "out * (1 + scheduler.last_epoch / 30)",
     "out * 10 * optimizer.param_groups[0]['lr']",
@@ -86,7 +86,8 @@ def test_a_generated_script_ends_at_the_weights_of_its_own_loop(founder, install
         scheduler.step()
 
     def distance(point):
-        parts = (model.state_dict()[name].numpy() - x for name, x in task.tensors(point).items())
+        ours, theirs = task.tensors(point), model.state_dict()
+        parts = (theirs[name].numpy() - x for name, x in ours.items() if name != "clock")
         return sum((part**2).sum() for part in parts) ** 0.5
 
     assert distance(weights) < 0.02 * distance(first), source

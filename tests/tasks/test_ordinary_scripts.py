@@ -152,7 +152,8 @@ def founded(founder, spec):
 SCRIPTED = """@torch.jit.script
     def mish(x):
         return x * torch.tanh(torch.nn.functional.softplus(x)) * torch.sigmoid(x)
-    loss = lambda x: mish(model(x * torch.rand(64, 4))).sum()"""
+    model, loader = torch.nn.Linear(8, 8), DataLoader(torch.randint(9, (64, 8)) / 8, 16)
+    optimizer, loss = torch.optim.SGD(model.parameters()), lambda x: mish(model(x)).square().mean()"""
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")

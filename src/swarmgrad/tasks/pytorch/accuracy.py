@@ -115,11 +115,10 @@ class Comparison:
         shared = sum(length(each.sum(0)) ** 2 - length(each) ** 2 for each in gaps)
         return math.sqrt(max(0, shared) / max(1, len(self._seeds) - 1))
 
-    @property
-    def often_off(self) -> NDArray[np.bool]:
+    def often_off(self, share: float) -> NDArray[np.bool]:
         """For each tensor. In one batch a rarely chosen expert may gain or lose a token."""
         pairs = (zip(*pair, strict=True) for pair in zip(self._exact, self._plain, strict=True))
-        return np.array([sum(length(a - b) > MOST_ERROR * length(b) for a, b in row) > 1 for row in pairs])
+        return np.array([sum(length(a - b) > share * length(b) for a, b in row) > 1 for row in pairs])
 
     def plain_at(self, point: Vector, mode: Mode) -> tuple[Lengths, Lengths]:
         """The lengths of PyTorch's gradients at another point, and how far they have moved."""
@@ -173,14 +172,16 @@ def require_accurate(probe: Probe, tensors: Sequence[TensorSpec], parameters: Ve
 def _first_fault(both: Comparison, by: Yardstick) -> str | None:
     errors, sizes = both.errors, both.sizes
     error, size = length(errors), length(sizes)
-    doubtful = both.often_off & (errors > MOST_ERROR * sizes) & (sizes > NEGLIGIBLE * size)
+    # Widening rounds nothing, so one tensor's long gradient must not excuse the errors of the others.
+    most = by.usual_error if by.refusal is Unfaithful else MOST_ERROR
+    doubtful = both.often_off(most) & (errors > most * sizes) & (sizes > NEGLIGIBLE * size)
     if not (error > by.usual_error * size > 0 or doubtful.any()):
         return None
     if error > MOST_ERROR * size and not 1 / MOST_STRETCH < both.own / size < MOST_STRETCH:
         return both.fault()
     if error > by.usual_error * size + length(wobbles := both.wobbles(by.plain)):
         return both.fault()
-    wrong = doubtful & (errors > MOST_ERROR * sizes + WOBBLES * wobbles)
+    wrong = doubtful & (errors > most * sizes + WOBBLES * wobbles)
     return both.fault(int(wrong.argmax())) if wrong.any() else None
 
 
