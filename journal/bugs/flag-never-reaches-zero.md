@@ -12,7 +12,7 @@
 
 **Cost.** A model with flags is hashed twice in a step.
 
-**A flag that the first batches leave alone (Z12)** stayed an average, as a review of the known bugs noted. The search now goes on through the 65 batches that decide which buffers are averaged. A write to any other buffer stops the peer by name.
+**A flag that the first batches leave alone (Z12)** stayed an average, as a review of the known bugs noted. The search now goes on through the 65 batches that decide which buffers are averaged. A write to any other buffer stops the peer by name. One that every batch clears from another value than 1 is refused.
 
 **Limits of the fix.** A buffer that takes other values is an average that only nears its value. docs/tasks.md says so.
 

@@ -114,6 +114,10 @@ def gradients(task):
         "out * (y.to(torch.double) + 1.7e9 > 1.7e9 + 0.35)",
         "out * (y.cumsum(1, dtype=WIDE) + 1.7e9 > 1.7e9 + 1.05)",
         "out * (y * 10).double().floor()",
+        pytest.param(
+            "out * (lambda kind: y.to(kind) + 1.7e9 > 1.7e9 + 0.35)(WIDE)",
+            marks=pytest.mark.xfail(strict=True, reason="journal/bugs/single-times-lose-their-digits.md"),
+        ),
         "out * (y.to(torch.float64).to(y.dtype) == 0.7)",
         "out * (y.double().float() == 0.7)",
         "out * (y.double().type_as(out) == 0.7)",

@@ -35,6 +35,10 @@ class Flagged(nn.Linear):
             self.fresh.zero_()
         return super().forward(x)
 
+def doubled():
+    (model := Flagged()).fresh.fill_(2)
+    return model
+
 class Late(Flagged):
     def forward(self, x):
         if self.training and x[0, 0] > 1.8:
@@ -92,6 +96,11 @@ def test_a_flag_that_a_batch_clears_is_zero_afterwards(swarm_of, model, steps):
     swarm = swarm_of(model)
     swarm.advance(steps, swarm.hosts)
     assert swarm.task.tensors(swarm.hosts[0].engine.model.parameters)["fresh"] == 0
+
+
+def test_a_flag_with_another_first_value_is_refused(swarm_of):
+    with pytest.raises(UserError, match="sets 'fresh' to zero"):
+        swarm_of("doubled")
 
 
 def test_a_table_of_rare_counts_is_no_flag(swarm_of):
