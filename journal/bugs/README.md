@@ -15,6 +15,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A follower of a migration from format 3 is not shown its clipping radius](format-3-migration-hides-settings.md)
 - [At revision 1, an amendment from a pause can pause the run again](amendment-outlasts-a-lifted-pause.md)
 - [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)
+- [A widened batch takes a float64 that comes through a local variable for float32](single-times-lose-their-digits.md)
 - [Floods delayed restarts and trials, and a neighbour can still take much of a processor](floods-delay-restarts.md)
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)
