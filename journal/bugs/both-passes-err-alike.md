@@ -2,7 +2,7 @@
 
 **Found by** a review of the known bugs (Z17 to Z20).
 
-**How it showed.** [Hidden state](rare-hidden-state.md), [a setting for rare batches](configuration-files-unchecked.md), [a tie](ties-convict-in-float64.md) or [a lost disk](marked-without-its-case.md) let a marked peer pass all of its own tests and sign a second wrong root. In the simulator that was a ban.
+**How it showed.** [Hidden state](rare-hidden-state.md), [a setting for rare batches](configuration-files-unchecked.md), [a tie](ties-convict-in-float64.md) or [a lost disk](marked-without-its-case.md) let a marked peer pass all of its own tests and sign a second wrong root. That was a ban in the simulator, and among seven real peers with a task that reads a flag through native code. With the fix, that peer was only suspended twice.
 
 **Cause.** The ladder took two equal passes for proof of a sound machine, and a mark never lapsed.
 
