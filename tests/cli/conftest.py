@@ -1,6 +1,7 @@
 import itertools
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -111,6 +112,12 @@ class Collective:
 
     def join(self, name, *words, **options):
         return self.start("join", name, *words, **options)
+
+    def renewed(self, name, friend, *words):
+        """The line that a `friend` makes for the code which a lost folder's `join` prints."""
+        assert (refused := self.join(name, *words)).wait() == 2
+        code = re.search(r"--code (\w+)", refused.output)[1]
+        return self.succeed("invite", "--home", self.folder / friend, "--renew", "--code", code).strip()
 
     def vouch_for(self, lost, keeper):
         """As its owner would, once it has all of the `keeper`'s blocks and asks again."""

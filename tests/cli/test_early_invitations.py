@@ -60,11 +60,16 @@ def test_a_lost_folder_needs_a_line_from_after_its_loss(invite, lost, hours):
     assert code_in_refusal(lost, answer) != code
 
 
-def test_a_line_from_a_swarm_of_seven_needs_no_code(invite, lost):
-    enrol(lost, replace(line := invite(), made_at=0, trust=replace(line.trust, faulty=2)))
+def test_a_line_that_claims_a_swarm_of_seven_needs_the_code_too(invite, lost):
+    code_in_refusal(lost, replace(line := invite(), trust=replace(line.trust, faulty=2)))
 
 
-def test_nor_does_a_newcomer(invite, tmp_path):
+def test_so_does_a_run_on_one_machine(invite, lost, monkeypatch):
+    monkeypatch.setattr(enrolment, "_check_network", lambda *_: None)
+    code_in_refusal(lost, replace(invite(), network="machine"))
+
+
+def test_a_newcomer_needs_none(invite, tmp_path):
     enrol(Home(tmp_path / "newcomer"), replace(invite(), made_at=0))
 
 

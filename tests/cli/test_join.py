@@ -144,7 +144,7 @@ def test_a_peer_with_only_its_key_left_comes_back_as_itself(collective):
         if path.name not in ("key", "events.jsonl"):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
     organizer.advances(20)
-    back = collective.join("p0", invites[0]).takes_part()
+    back = collective.join("p0", collective.renewed("p0", "p1", invites[0])).takes_part()
     back.advances()
     assert back.events("resumed")[0]["step"] >= lost.events("applied")[9]["step"]
     assert len(view_of(back).state.membership.members) == 4

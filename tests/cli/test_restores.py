@@ -71,6 +71,17 @@ def test_after_a_reboot_the_only_voter_needs_its_owners_word_once(collective):
     organizer.advances()
 
 
+def test_a_retired_folder_of_the_only_voter_does_not_go_on(collective):
+    collective.found(min_peers=1)
+    (organizer := collective.join("organizer")).advances()
+    assert "stop it" in collective.command("retire", organizer.home).stderr
+    organizer.leave()
+    collective.succeed("retire", organizer.home)
+    for _ in range(2):
+        assert waits(organizer := collective.join("organizer"))
+        kill(organizer)
+
+
 def test_a_key_that_is_put_back_after_a_refused_join_does_not_begin_the_run_again(collective):
     collective.found()
     (invitation,) = collective.invite()

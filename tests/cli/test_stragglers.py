@@ -48,7 +48,8 @@ def test_the_only_dialable_member_recovers_from_its_key_and_an_invitation(collec
         organizer.wait()
         (back := Home(collective.folder / "back")).path.mkdir()
         shutil.copy(Home(organizer.home).key_file, back.key_file)
-        peer = collective.join("back", invitations[0], "--address", address)
+        line = collective.renewed("back", "a", invitations[0], "--address", address)
+        peer = collective.join("back", line, "--address", address)
         peer.until(lambda: peer.step or "no contact in the invitation can be reached" in peer.output)
     assert peer.step
 

@@ -212,7 +212,8 @@ def test_a_member_that_has_lost_its_disk_comes_back_with_an_invitation_to_an_ear
     pair.member.path.mkdir()
     pair.member.key_file.touch(0o600)
     pair.member.key_file.write_bytes(key)
-    peers = [pair.collective.join("organizer"), pair.collective.join("a", line)]
+    peers = [pair.collective.join("organizer")]
+    peers.append(pair.collective.join("a", pair.collective.renewed("a", "organizer", line)))
     peers[1].until(lambda: peers[1].events("started"))
     peers[1] = pair.collective.vouch_for(peers[1], peers[0])
     assert [peer.wait() for peer in peers] == [0, 0] and peers[1].events("finished")

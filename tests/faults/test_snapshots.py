@@ -265,7 +265,7 @@ def test_a_peer_that_is_shown_two_proved_bases_of_one_step_stops():
     swarm, sleeper = left_behind()
     swarm.stop_running_peers_at(swarm.step + 2)
     swarm.wait(3)
-    liar, stolen = swarm.hosts[0], [0, 2, 3]
+    liar, stolen = swarm.hosts[0], [0, 2, 3, 4]
     answer_with(
         liar, lambda _, got: forged(swarm, liar, got, signers=stolen) if isinstance(got, Base) else got
     )
@@ -278,7 +278,7 @@ def test_a_peer_that_is_shown_two_proved_bases_of_one_step_stops():
 
 def test_a_forger_with_just_enough_keys_loses_to_one_honest_offer():
     swarm, sleeper = left_behind()
-    liar, lie = swarm.hosts[0], {"signers": [0, 2, 3], "step": 10**5}
+    liar, lie = swarm.hosts[0], {"signers": [0, 2, 3, 4], "step": 10**5}
     answer_with(liar, lambda _, got: forged(swarm, liar, got, **lie) if isinstance(got, Base) else got)
     swarm.stop_running_peers_at(swarm.step + 2)
     swarm.wait(3)

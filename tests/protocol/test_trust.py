@@ -56,8 +56,15 @@ def prove():
 
 
 def test_known_signers_add_up_over_the_descendants(prove):
-    prove([7], [0, 1, 2])
-    prove([7], [0, 8], [9], [0, 1], [2, 10])
+    prove([7], [0, 1, 2, 3])
+    prove([7], [0, 8], [9], [0, 1], [2, 3, 10])
+
+
+@pytest.mark.parametrize(("roll", "needed"), [(7, 4), (20, 7)])
+def test_one_key_more_than_the_faulty_forges_nothing(prove, roll, needed):
+    prove([0], range(needed), roll=roll)
+    with pytest.raises(Invalid, match="too few"):
+        prove([0], range(needed - 1), roll=roll)
 
 
 @pytest.mark.parametrize(
@@ -71,9 +78,9 @@ def test_the_faulty_and_strangers_prove_nothing(prove, signers):
 
 
 def test_a_made_up_key_cannot_cancel_the_known_ones(prove, monkeypatch):
-    known = _add_keys(frozenset(member.bls_key for member in MEMBERS[:3]))
+    known = _add_keys(frozenset(member.bls_key for member in MEMBERS[:4]))
     rogue = bytes((_add_keys(frozenset([KEYS[7].bls_key])) + -known).compress())
-    lie = {"members": [*MEMBERS[:7], replace(MEMBERS[7], bls_key=rogue)], "named": [0, 1, 2, 7]}
+    lie = {"members": [*MEMBERS[:7], replace(MEMBERS[7], bls_key=rogue)], "named": [0, 1, 2, 3, 7]}
     with pytest.raises(Invalid, match="no proof of its key"):
         prove([7], [7], **lie)
     monkeypatch.setattr(Verifier, "verify_possession", lambda *_: True)
@@ -86,7 +93,7 @@ def test_a_made_up_key_cannot_cancel_the_known_ones(prove, monkeypatch):
         ("other members", {"members": MEMBERS[::-1]}),
         ("other members", {"members": MEMBERS[:3]}),
         ("forged", {"phase": Phase.EMPTY}),
-        ("forged", {"named": [3, 4, 5]}),
+        ("forged", {"named": [3, 4, 5, 6]}),
         ("out of order", {"since": 101}),
         ("out of order", {"order": lambda commits: commits[::2]}),
         ("another state", {"sent": lambda data: data[:-1]}),
@@ -95,7 +102,7 @@ def test_a_made_up_key_cannot_cancel_the_known_ones(prove, monkeypatch):
 )
 def test_a_false_proof_is_refused(prove, fault, lie):
     with pytest.raises(Invalid, match=fault):
-        prove([7], [0, 1, 2], [0, 1, 2], **lie)
+        prove([7], range(4), range(4), **lie)
 
 
 def test_one_of_four_proves_a_base_once_the_others_have_handed_over(prove):

@@ -170,6 +170,13 @@ class Marks:
         (self._home.path / INNER).unlink(missing_ok=True)
         sync_directory(self._home.path)
 
+    @disk_errors()
+    def retire(self) -> None:
+        """A copy is to go on elsewhere, so this folder is unproven, as after a reboot."""
+        for path in self.outers:
+            if mark := _read_outer(path):
+                _write_outer(path, mark._replace(unproven_through=ANY_HEIGHT))
+
     @property
     def _folder(self) -> tuple[int, int]:
         status = self._home.path.stat()

@@ -26,7 +26,7 @@ from swarmgrad.protocol.types.run import Run
 RECENT_BLOCKS, RECENT_BYTES = 1024, 3 << 20
 """So many stay without their aggregates, or a quick swarm would prune a state while a newcomer fetched it."""
 MOST_HOPS = 8
-HOP_SLACK = 1.25
+HOP_SLACK = 1.1
 """A returning member's state lies between two bases, so its roll may differ from both."""
 
 
@@ -119,7 +119,9 @@ class Horizon:
 
     def _from(self, state: State, hops: tuple[tuple[int, int], ...]) -> _Trail:
         known = trust.trust_in(self._run.rules, state)
-        return _Trail(state.height, hops, frozenset(bitmap.unpack(known.signers)), known.faulty + 1)
+        return _Trail(
+            state.height, hops, frozenset(bitmap.unpack(known.signers)), trust.signers_needed(known)
+        )
 
     def _signers(self, height: int) -> list[int]:
         with suppress(Invalid):

@@ -142,17 +142,16 @@ def new_sign_up_key(inviter: Identity, blank: Invite, per_day: int, uses: int, i
 def check_guides_a_lost_folder(home: Home, invite: Invite, run: Run) -> None:
     """Its block is all that such a peer knows. If one liar had the say there, it can sign any sequel.
 
-    So the line must bear a code that was drawn after the loss. A run on one machine has no strangers.
+    So the line must bear a code that was drawn after the loss. Its roll is only its writer's word.
     """
-    known = invite.trust and (invite.trust.later or invite.trust)
-    if not run.rules.hostile_percent or (known and known.faulty) or invite.network == "machine":
+    if not run.rules.hostile_percent:
         return
     if not home.code_file.exists():
         write_durably(home.code_file, secrets.token_bytes(32))
     if invite.code != (code := derive("code", home.code_file.read_bytes()).hex()[:CODE_DIGITS]):
         raise UserError(
-            "this key may have voted before, and its invitation dates from when one member could sign a "
-            f"ledger alone: ask a member whom you trust to run `swarmgrad invite --renew --code {code}`, "
+            "this key may have voted before, and an old invitation could lead it to a second "
+            f"ledger: ask a member whom you trust to run `swarmgrad invite --renew --code {code}`, "
             "and join with that line. If the key has never joined, they put your invitation after --renew"
         )
 

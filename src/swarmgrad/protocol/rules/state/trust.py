@@ -2,6 +2,7 @@
 
 An honest voter precommits only a block whose parent is committed. So a base is true once its descendants have
 more signers from a known roll than can be faulty. Its own certificate proves nothing, as the block may lose.
+It takes half as many again, which leaves a true certificate a quarter of its signers for newcomers.
 In a roll too small for a liar that would be any one key, so it also takes three, or voters that had the say.
 """
 
@@ -60,6 +61,11 @@ def trust_in(rules: Rules, state: State, base: State | None = None) -> Trust:
     return Trust(**asdict(first), later=None if replace(last, height=first.height) == first else last)
 
 
+def signers_needed(known: Roll) -> int:
+    """Every certificate has twice the faulty and one, but not all of those can be known."""
+    return known.faulty + known.faulty // 2 + 1
+
+
 def _roll_for(trust: Trust, base: Commit) -> Roll:
     return trust.later if trust.later and decode_block(base.block).height >= trust.later.height else trust
 
@@ -92,7 +98,7 @@ def witnesses(trust: Trust, offer: Base, members: float = inf) -> list[Commit]:
     known = _roll_for(trust, offer.commits[0])
     trusted = {peer for peer in bitmap.unpack(known.signers) if peer < known.members}
     groups, signed, found = [bitmap.unpack(known.voters)], set[PeerId](), []
-    rolls = [(frozenset(trusted), known.faulty)]
+    rolls = [(frozenset(trusted), signers_needed(known) - 1)]
 
     def suffice(peers: set[PeerId]) -> bool:
         seated = any(len(peers.intersection(voters)) >= quorum(len(voters)) for voters in groups)

@@ -1,0 +1,22 @@
+"""`swarmgrad retire`: keep a folder from training a second ledger once its copy has gone on elsewhere."""
+
+from argparse import ArgumentParser, Namespace
+
+from swarmgrad.cli.options import add_folder
+from swarmgrad.node.home import Home
+from swarmgrad.node.marks import Marks
+from swarmgrad.node.succession.checks import lineage_of
+from swarmgrad.node.succession.swap import exclusive
+from swarmgrad.terminal import say
+
+
+def configure(parser: ArgumentParser) -> None:
+    add_folder(parser)
+
+
+def run(arguments: Namespace) -> None:
+    (home := Home(arguments.home)).run_blob()
+    with exclusive(home):
+        for run_id in home.run_blob().digest, *lineage_of(home):
+            Marks(home, run_id).retire()
+    say("Retired. This folder no longer goes on without other voters or --moved, so you can copy it now.")
