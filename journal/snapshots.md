@@ -15,7 +15,7 @@ The time is from the start of `join` until the peer took part. For a replay, `FA
 
 ## The rule
 
-A base is proved once the blocks after it have more signers from a known roll than can be faulty. `rules/state/trust` holds that rule, and `sync/snapshots` does the asking.
+A base is proved once the blocks after it have more signers from a known roll than can be faulty, [with a margin](#more-signers-z3). `rules/state/trust` holds that rule, and `sync/snapshots` does the asking.
 A peer sends its roll to three others. Each offers the latest base that this roll proves. One whose checkpoint has been pruned only gives a later roll, with which the peer asks again.
 
 | Question | Planned | Built, and why |
@@ -53,12 +53,20 @@ At first, voters whose keys the sleeper could not know counted as having signed.
 A peer that jumps stores the handovers that it was shown, or it could not prove the night that it slept through to the next sleeper. Their signatures are all checked, so that a liar's cannot displace true ones.
 In 80 random schedules of sleeping, joining and leaving among up to six members, all of 171 snapshots were taken, and no peer ended with over 12 handovers.
 
+## More signers (Z3)
+
+One more key than the faulty forged a base: about 18% of a roll, and three of seven. A review of the known bugs suggested asking for as many as the ledger has. The offered state cannot say how many that is, since a forger writes it, and can invent newcomers for every missing signer. So the number must follow from the known roll.
+Every true certificate has twice the faulty and one, but newcomers are among them. In six simulated schedules, a member of eight slept while four to eight joined and two to six left. Asking for that whole number locked it out once. With one and a half times the faulty and one, it always came back.
+
+That is now the rule: about 26% of a large roll, and four of seven. `test_one_key_more_than_the_faulty_forges_nothing` shows it.
+It has costs. Peers keep a hop after less turnover, so their eight hops reach less far back, and the slack for a state between two bases fell from a quarter to a tenth. A peer of 0.3.0 may offer a base with too few signers. Whoever finds no proof needs a renewed invitation.
+
 ## What remains
 
-- A forgery takes about 18% of a roll's keys, where a chain of blocks takes two-thirds of its voters. That is the price of skipping. An archive replays while anybody has the blocks.
+- A forgery takes about 26% of a roll's keys, or a third of those whom a small roll's handover seated, where a chain of blocks takes two-thirds of its voters. That is the price of skipping. An archive replays while anybody has the blocks.
 - A peer that is not to be fooled by a liar that once was alone on the roll still needs [a late invitation](bugs/lost-disk-follows-a-past-only-voter.md).
 - Two bases of one step stop a peer. A forger that has enough keys just picks another step, so this catches accidents.
-- A copy of an only voter that has pruned all the heights which the others hold is not told that it is a copy. They refuse its state.
+- A copy of an only voter that has pruned all the heights which the others hold is not told that it is a copy. They refuse its state, and report the fork.
 - A false offer shows only after its download, which is at most 128 MiB. That liar's offers then go last. A size in the seal would not help, since a forger makes the seal.
 - If everybody whom a peer of a larger roll knows leaves before a base lists their heirs, no hop exists. The peer asks for a renewed invitation.
 

@@ -22,10 +22,20 @@ Neither kind is its own witness, and both sit out two heights behind a fence. Th
 
 **Cost.** One more sync for each vote. A peer that is the only voter needs `--moved` once after each reboot, in each new container, and after a migration. After a reboot, other voters sit out up to two heights.
 
-**Limit.** A virtual machine that is restored with its memory still vouches for itself. So does a folder that stays on a running machine while its copy goes on elsewhere, if it was the only voter when it stopped.
-In both, the disk and the memory are just what they were before a plain restart, and nobody else need be up, so no rule can tell. Asking for the owner's word at every start would end resuming after a crash, and would put `--moved` into every script, where it guards nothing.
+**Moving a folder (Z1).** `swarmgrad retire` makes a stopped folder unproven, as a reboot does. An owner runs it before copying, and a service that starts the original later then waits.
+It is not automatic. Retiring at each clean stop would need `--moved` after each Ctrl-C, and a file's time of access shows a backup as well as a move.
+
+**Limit.** A folder that was not retired still vouches for itself, and so does a virtual machine that is restored with its memory. Take the only voter, stopped after block h.
+
+| History | Meanwhile | At its next start it should |
+|---|---|---|
+| A | the folder is copied to a backup, which nobody runs | go on from h, as promised after a crash |
+| B | the folder is copied to another machine, where it saves later steps and stops | not go on from h |
+
+The disk, the memory and the clock of the first machine are the same in both. No peer answers in either, and the copy had no process here to tell. So any rule does the same in both.
+One that always waits for the owner would end resuming after a crash, and would put `--moved` into every script, where it guards nothing. Once two such ledgers meet, [the fork is reported](rival-ledger-unnoticed.md).
 An unproven disk still counts as a witness for others ([the rest of K2](old-disks-as-witnesses.md)), since a swarm in which all have rebooted looks the same as one in which all disks went back.
 
-**Tests.** tests/node/test_marks.py, tests/faults/test_old_disks.py and tests/cli/test_restores.py. tests/cli/test_one_ledger.py puts real peers through a seeded mix of these faults, and each of its three seeds fails on dad6e3a.
+**Tests.** tests/node/test_marks.py, tests/faults/test_old_disks.py and tests/cli/test_restores.py, which has the retired folder. tests/cli/test_one_ledger.py puts real peers through a seeded mix of these faults, and each of its three seeds fails on dad6e3a.
 
 For the folder whose copy goes on elsewhere, `test_the_only_voter_does_not_fork_a_run_that_its_copy_took_further` in `tests/faults/test_copied_folders.py` is expected to fail.

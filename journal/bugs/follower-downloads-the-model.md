@@ -10,7 +10,13 @@
 checks their certificates by the earlier run's rules, and applies them in memory. It then compares the result with the successor's first checkpoint, like a member that was not behind. In the same case it was sent 5 MB for four steps.
 A successor's voters are no longer rationed before its first blocks, since the ration is one aggregate a step.
 
-**What remains.** It still downloads the model, and says that it cannot check it, if the steps outweigh both the model's state and 268 MB, if they are over 1,024, or if no contact has them. A dishonest founder can withhold them.
-Steps of an earlier format are not served. After `migrate --follow` such a member has no model until its peer has run, and `export` says so.
+**A founder could withhold the steps (Z46),** or claim too many, and the follower then took its model with a warning. Now `join` refuses a model that nobody has proved.
+A member that is too far behind for the old blocks asks for the successor's own certificates (`node/succession/endorsement`). An honest member votes there only once the model is proved to it, so the signers that would prove a snapshot of the old run suffice. A founder that leaves the others out has too few.
+Replaying from the old run's last checkpoint would have taken a second download of the model, from history that is the first to be pruned.
+
+**Cost.** A member that is far behind must wait until enough of those it knows have voted in the successor, or give `--at-step` as its word that it trusts the founder.
+
+**What remains.** A member that gives that word counts as a signer for others. The roll counts here even if it is over 30 days old. It still downloads the model if the steps outweigh both the model's state and 268 MB, or are over 1,024.
+After `migrate --follow`, a member that was behind has no model until its peer has run, and `export` says so.
 
 **Test.** `test_a_member_a_little_behind_follows_without_downloading_the_model` in `tests/cli/test_stragglers.py`, and `tests/cli/test_following_from_behind.py` for a crashed voter and a founder who lies.

@@ -8,8 +8,11 @@
 
 **What was worse,** as an independent test of the operator's tools also found. A follower was told only the step. The run that it followed could have another task, other rules, another organizer and more members, and since the folder then held that run, `join` did not ask about its code.
 
-**Fix.** `migrate --follow` and `join` show what the run changes and whether its model could be checked, and ask, as they do for any successor. For format 3 the task's options, the optimizer and the rules are not compared, since founding works them out afresh. The reader of format 4 checks each committee's majority in an audit certificate.
+**Fix.** `migrate --follow` and `join` show what the run changes and whether its model could be checked, and ask, as they do for any successor. The reader of format 4 checks each committee's majority in an audit certificate.
 
-**Limit.** A step that a peer never saw is not in its folder, and peers of different formats do not talk. To check it, the member catches up with the earlier release before it migrates. The reader of format 3 checks only the quorum of an audit certificate.
+**Catching up (Z46).** Members who have migrated now serve the old run's blocks and slices. Unless enough of them vouch for one successor, `join` fetches what its old folder lacks, checks each certificate by that format's rules, and stores it there (`node/migration/last_blocks`). It then founds the successor itself, so the sender's run file counts for nothing.
+`test_a_voter_that_died_in_its_vote_takes_one_members_certified_step` shows it for formats 3 to 5, with false blocks and slices.
+
+**Limit.** `migrate --follow`, and `join` with a migration's line, fetch no old blocks. They say that they cannot check the model, and ask. So does a folder that has already founded an earlier successor. The reader of format 3 checks only the quorum of an audit certificate.
 
 **Test.** `test_a_follower_is_shown_what_a_migration_should_not_have_changed` in tests/migration/test_migrate.py.

@@ -1,4 +1,4 @@
-# A follower of a migration from format 3 was shown few settings, and is still not shown its radius
+# A follower of a migration from format 3 was shown few settings
 
 **Found by** the review of [what a successor can hide](successor-hides-a-setting.md), and shown by an independent test of the fixes.
 
@@ -10,6 +10,6 @@
 
 **Cost.** A follower of an `hf` run writes the tokenizer's converted shards before it is asked. One that has yet to fetch the tokenizer cannot compare the shards.
 
-**Open.** A migration measures the clipping radius afresh, and a follower does not measure it again. Nor does it derive the table of tensors or the arithmetic.
+**The radius.** A migration measures it afresh, with the table of tensors and the arithmetic, and a follower took those from the successor. It now measures them on its own last model, which costs it as much time as a migration. One that lacks the data or the model is told the radius, and that it cannot measure it.
 
-**Test.** In `tests/migration/test_migrate.py`, `test_a_follower_is_shown_what_a_migration_should_not_have_changed`, and the expected failure `test_a_follower_of_format_3_is_shown_a_radius_that_clips_nothing`.
+**Test.** In `tests/migration/test_migrate.py`, `test_a_follower_is_shown_what_a_migration_should_not_have_changed`, and `test_a_follower_of_format_3_is_shown_a_radius_that_clips_nothing`.

@@ -8,6 +8,6 @@
 
 **Fix.** A folder whose stored record has a precommit beyond its ledger founds nothing. Nor does it follow a successor of its own step that has not begun, since its vote could then begin it. Every committed block has a quorum of such folders, so the rest cannot go on. This holds for any block and not only for a step, because a block can hand the seats to others who then train.
 
-**Cost.** After a general crash during a vote, owners must compare their steps and run `migrate`, also if no block was committed. Under seven members they must also follow the member that is ahead by hand, since it does not yet prove its step by the old certificate. `join` names both commands.
+**Cost.** After a general crash during a vote, owners must compare their steps and run `migrate` if no member that can be dialled has committed the block. Otherwise the rest [fetch it from that one](followers-trust-a-migration.md).
 
 **Test.** `test_a_voter_whose_vote_may_have_committed_a_step_neither_founds_nor_follows_before_it` in `tests/migration/test_automatic.py`, for formats 3 to 5.

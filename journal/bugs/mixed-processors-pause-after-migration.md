@@ -4,6 +4,9 @@
 
 **Cause.** Checks have no tolerance any more. Each kind of processor measures its own reference gradients, and so founds another run. No folder knows what processors the others have, and float64 for all would slow the runs that do not need it.
 
-**Open.** It takes an upgrade step, which the pause's message does not name. The organizer founds a successor with `arithmetic = "float64"`, and the members join with the line that `init` prints. The same four peers then went from step 169 to beyond 328.
+**Partly fixed (Z37).** A member that finds another's migration with the same task and model but other references now names the cause and the cure. It no longer follows such a run, or advises that, since its machine would fail the test there.
 
-**Test.** It has none.
+**Open.** It still takes an upgrade step. The organizer founds a successor with `arithmetic = "float64"`, and the members join with the line that `init` prints. The same four peers then went from step 169 to beyond 328.
+Two ways to one run were weighed, and not built. If all follow the organizer, the other kind fails its test and the quorum is lost all the same. If the run file has no references, unlike machines get marked for honest gradients. Only float64 lets both kinds work, and its references also differ in their last digits, so one member must found it.
+
+**Test.** `test_the_migration_of_an_unlike_processor_is_not_followed_and_the_cure_is_named`, and the expected failure `test_unlike_processors_migrate_a_plain_run_alike`, in `tests/migration/test_automatic.py`.

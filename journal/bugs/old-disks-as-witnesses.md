@@ -6,4 +6,13 @@
 
 **Limit.** No fix is possible for the rest. After a reboot, a restored disk has the same bytes as one that was never touched, and nothing else on the machine remembers. If all voters go back together, each has just what it had at the time of the backups, so a rule that resumes after a power cut at that time resumes now. The only other rule never resumes after a power cut that reaches a third of the voters, and an owner's word on each machine would be no better informed. It would take a counter in hardware, which peers do not have. The README has this as a limit.
 
+The same holds if only a quorum Q goes back (Z4). All voters are at block h when Q's disks are backed up.
+
+| History | Meanwhile | Q should |
+|---|---|---|
+| A | the power fails for all, and only Q comes back a day later | go on from h, since two-thirds are up |
+| B | all train on. The others then sleep, and Q's machines are restored and boot at that same time | not go on from h |
+
+Each member of Q has the same disk, an empty memory and the same clock in both, and hears only Q. When a sleeper returns, [the fork is reported](rival-ledger-unnoticed.md).
+
 **Test.** `test_a_swarm_whose_disks_all_go_back_at_a_reboot_does_not_resume_from_there` in tests/faults/test_old_disks.py, which is expected to fail.

@@ -10,4 +10,14 @@
 
 **Limit.** If one of them has a lock, a later copy of this folder may have gone on alone, and nobody else can know. The peer then still waits for `--moved`.
 
+**Why a person must speak (Z34).** In each row the waiting peer holds and hears the same in both histories. To go on in the second would fork the run.
+
+| The peer | Harmless history | Harmful history |
+|---|---|---|
+| An only voter after a reboot | its disk is the latest | it trained on, and its disk was restored before the boot |
+| An heir after a reboot, where the others hold a lock on the handover | their last votes never reached it | they did, it trained on alone, and its disk was restored |
+| One of two voters without its ledger, whom the other shows block h | the run stands at h | the run has grown to seven, and the other is its one liar, which shows only the first h blocks |
+
+The last row needs a peer that knows no later block. One with a fresh line or a bookmark knows more, so its wait could perhaps be narrowed where all other voters are proven and hold no lock. That was not built: it would let one member's answer stand for the owner's check.
+
 **Test.** In tests/faults/test_old_disks.py, `test_an_heir_that_reboots_before_anybody_has_locked_its_layout_resumes_unaided`, and for the limit `test_a_copy_of_an_heir_does_not_resume_where_the_others_only_locked_its_layout`.

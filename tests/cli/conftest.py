@@ -115,7 +115,8 @@ class Collective:
 
     def renewed(self, name, friend, *words):
         """The line that a `friend` makes for the code which a lost folder's `join` prints."""
-        assert (refused := self.join(name, *words)).wait() == 2
+        refused = self.join(name, *words)
+        assert refused.wait() == 2
         code = re.search(r"--code (\w+)", refused.output)[1]
         return self.succeed("invite", "--home", self.folder / friend, "--renew", "--code", code).strip()
 

@@ -1,10 +1,12 @@
 """A voter that crashed some steps before a successor's founder stopped checks the successor's model."""
 
 import re
+from contextlib import closing
 
 import pytest
 
 from swarmgrad.node.home import Home
+from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession import continuation
 
 
@@ -25,13 +27,13 @@ def found_successor(collective, cli):
         peer.process.kill()
         peer.wait()
 
-    def found():
+    def found(*words):
         # No later checkpoint comes soon, which the member might rightly download.
         tables = "[rules]\ncheckpoint_steps = 1024\n[expect]\ngradient_seconds = 600\n"
         (more := collective.folder / "more.toml").write_text(f'name = "test"\nsteps = 200000\n{tables}')
-        line = re.search(r"swarmgrad1-\S+", cli("init", more, "--from", organizer.home))[0]
+        line = re.search(r"swarmgrad1-\S+", cli("init", more, "--from", organizer.home, *words))[0]
         founder = collective.join("organizer")
-        founder.until(lambda: founder.events("started"))
+        founder.until(lambda: founder.events("committed" if words else "started"))
         return line
 
     return found
@@ -53,3 +55,54 @@ def test_it_refuses_a_model_that_the_missed_steps_do_not_give(collective, found_
     member = collective.join("a", found_successor())
     member.until(lambda: member.events("started") or member.process.poll() is not None)
     assert "has another model at step" in member.output and home.run_file.read_bytes() == before
+
+
+FAR_BEHIND = """
+from swarmgrad.node.compute import horizon, upkeep
+from swarmgrad.node.succession import last_steps
+last_steps.MOST_STEPS, upkeep.HISTORY_STEPS, horizon.RECENT_BLOCKS = 0, 8, 8
+"""
+
+
+def test_it_takes_a_model_whose_steps_are_withheld_only_on_its_owners_word(collective, found_successor):
+    (collective.folder / "sitecustomize.py").write_text(
+        "from swarmgrad.node.succession import last_steps\nlast_steps.LastSteps.serve = lambda *_: None"
+    )
+    before = (home := Home(collective.folder / "a")).run_file.read_bytes()
+    member = collective.join("a", line := found_successor())
+    member.until(lambda: member.events("started") or member.process.poll() is not None)
+    assert "nobody has proved" in member.output and home.run_file.read_bytes() == before
+    member = collective.join("a", line, *re.search(r"--at-step \d+", member.output)[0].split())
+    member.until(lambda: member.events("started"))
+    assert "cannot check" in member.output
+
+
+@pytest.mark.parametrize("pruned", [False, True])
+def test_from_far_behind_it_goes_by_the_votes_of_those_who_had_the_say(collective, cli, pruned):
+    (collective.folder / "sitecustomize.py").write_text(FAR_BEHIND)
+    collective.found(min_peers=2)
+    organizer = collective.join("organizer")
+    assert collective.join("a", *collective.invite(), "--steps", 2).wait() == 0
+    organizer.advances(8)
+    organizer.leave()
+    (more := collective.folder / "more.toml").write_text(
+        f"name='test'\nsteps=200000\nrules.checkpoint_steps={4 if pruned else 1024}"
+    )
+    line = re.search(r"swarmgrad1-\S+", cli("init", more, "--from", organizer.home))[0]
+    (founder := collective.join("organizer")).advances(1)
+
+    def has_pruned():
+        with closing(Store(founder.home, readonly=True)) as store:
+            return store.first() > 1
+
+    founder.until(lambda: not pruned or has_pruned())
+    member = collective.join("a", line)
+    member.until(lambda: member.events("started"))
+    assert "cannot check" not in member.output
+
+
+def test_the_votes_of_a_founder_who_has_left_the_others_out_prove_nothing(collective, found_successor):
+    (collective.folder / "sitecustomize.py").write_text(FAR_BEHIND)
+    member = collective.join("a", found_successor("--without", 1, 2, 3))
+    member.until(lambda: member.events("started") or member.process.poll() is not None)
+    assert "nobody has proved" in member.output

@@ -78,7 +78,8 @@ def test_a_retired_folder_of_the_only_voter_does_not_go_on(collective):
     organizer.leave()
     collective.succeed("retire", organizer.home)
     for _ in range(2):
-        assert waits(organizer := collective.join("organizer"))
+        organizer = collective.join("organizer")
+        assert waits(organizer)
         kill(organizer)
 
 

@@ -2,6 +2,7 @@
 
 import random
 import shlex
+import shutil
 import zlib
 from contextlib import closing
 from functools import partial
@@ -12,15 +13,16 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from swarmgrad.crypto.hashing import digest
-from swarmgrad.errors import UserError
+from swarmgrad.crypto.hashing import Blob, digest
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import stored_view
-from swarmgrad.node.migration import automatic
+from swarmgrad.node.migration import automatic, last_blocks
 from swarmgrad.node.migration.format4.streams import same_everywhere
 from swarmgrad.node.migration.procedure import migrate, needs_migration, open_old
 from swarmgrad.node.setup.bootstrap import Superseded
 from swarmgrad.node.storage.store import Store
+from swarmgrad.node.succession.last_steps import LastSteps, block_name
 from swarmgrad.protocol.rules.parts.grid import quorum
 from swarmgrad.protocol.rules.state import batches
 
@@ -40,7 +42,27 @@ def homes(released):
 
 
 @pytest.fixture
-def answers(monkeypatch):
+def servers(monkeypatch):
+    """How each member would answer a request for a blob, by its key."""
+    known = {}
+
+    def caller(_, __, holders, ___):
+        async def get(name, _):
+            if blob := known.get(holders[0].key, lambda _: None)(name):
+                return blob
+            raise Invalid("it lacks that")
+
+        async def close():
+            pass
+
+        return SimpleNamespace(get=get, transport=SimpleNamespace(close=close))
+
+    monkeypatch.setattr(last_blocks, "Caller", caller)
+    return known
+
+
+@pytest.fixture
+def answers(monkeypatch, servers):
     """The run file that each member would name, by its key."""
     runs = {}
 
@@ -174,6 +196,65 @@ def test_a_voter_whose_vote_may_have_committed_a_step_neither_founds_nor_follows
     answers |= dict.fromkeys(keys, later.encode())
     automatic.migrate_if_safe(voter)
     assert voter.run() == later
+
+
+@pytest.mark.parametrize("release", [3, 4, 5])
+@pytest.mark.parametrize("lie", [None, "block", "slice"])
+def test_a_voter_that_died_in_its_vote_takes_one_members_certified_step(homes, answers, servers, lie):
+    ahead, voter = homes[0], homes[2]
+    while True:
+        with open_old(voter, voter) as old:
+            if old.steps < 21:
+                break
+        with closing(Store(voter.path)) as store:
+            store.truncate(old.blocks)
+    for pack in (packs := list(voter.packs.glob("aggregate*21*"))):
+        pack.unlink()
+    assert packs
+    precommit(voter)
+    migrate(ahead)
+    true, key = LastSteps(ahead, ahead.run()), ahead.identity().key
+
+    def serve(name):
+        blob, kind = true.serve(name), "block" if name[:20] == block_name(0)[:20] else "slice"
+        if blob and lie == kind:
+            return Blob.of(bytes(blob.data[:-1]) + bytes([blob.data[-1] ^ 1]))
+        return blob
+
+    answers[key], servers[key] = ahead.run_file.read_bytes(), serve
+    if lie:
+        with pytest.raises(Waits):
+            automatic.migrate_if_safe(voter)
+        with open_old(voter, voter) as old:
+            assert old.steps == 20
+    else:
+        automatic.migrate_if_safe(voter)
+        assert voter.run_blob().digest == ahead.run_blob().digest
+
+
+@pytest.mark.parametrize("references", range(4))
+def test_the_migration_of_an_unlike_processor_is_not_followed_and_the_cure_is_named(
+    homes, answers, capsys, references
+):
+    migrate(member := homes[0])
+    own = replace(member.run(), task=replace(member.run().task, arithmetic="plain"))
+    member.save_run(own.encode())
+    other = replace(own, calibration=replace(own.calibration, references=(bytes([references]),)))
+    answers |= {home.identity().key: other.encode() for home in homes[1:]}
+    automatic.migrate_if_safe(member)
+    assert member.run() == own and 'arithmetic = "float64"' in capsys.readouterr().out
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each measures its own references")
+@pytest.mark.parametrize("release", [3])
+def test_unlike_processors_migrate_a_plain_run_alike(released, monkeypatch):
+    one, other = (Home(released / "custom" / "peers" / str(number)) for number in range(2))
+    shutil.rmtree(other.path)
+    shutil.copytree(one.path, other.path)
+    migrate(one)
+    monkeypatch.setattr("swarmgrad.tasks.founding.calibrate._own_rounding", lambda: bytes(32))
+    migrate(other)
+    assert one.run_blob().digest == other.run_blob().digest
 
 
 def test_a_voter_that_follows_nobody_at_its_own_step_tells_its_owner_to_migrate_too(homes, answers, capsys):

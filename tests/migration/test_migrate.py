@@ -214,12 +214,19 @@ def test_an_honest_migration_of_format_3_changes_no_setting(released, name):
         assert not list(old.changes(founder.run()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a follower does not measure the radius again")
 def test_a_follower_of_format_3_is_shown_a_radius_that_clips_nothing(released):
     migrate(founder := peer(released, 0))
     loose = replace(founder.run().calibration, radius=1e12, radius_floor=1e12, radius_cap=1e12)
     with open_old(home := peer(released, 1), home) as old:
         assert list(old.changes(replace(founder.run(), calibration=loose)))
+
+
+def test_a_follower_of_format_3_without_the_data_is_told_the_radius(released):
+    migrate(founder := peer(released, 0, "text"))
+    for shard in (home := peer(released, 1, "text")).shards.glob("*"):
+        shard.unlink()
+    migrate(home, founder.run_file.read_bytes(), (told := []).extend)
+    assert f"clipping radius is {founder.run().calibration.radius:.3g}" in "".join(told)
 
 
 @every_format

@@ -23,6 +23,7 @@ class OldRun(ABC):
     steps: int
     """The ledger's last step."""
     blocks: int
+    floats: int
     has_rounds: bool
     members: Sequence[Member]
     """All but the banned."""
@@ -30,6 +31,8 @@ class OldRun(ABC):
     """The keys of those with seats after the last block."""
     damage: Damage | None
     """If there is some, all else that is known comes from the blocks before it."""
+    doubts: Sequence[str] = ()
+    """What `changes` could not compare, in words."""
 
     @abstractmethod
     def successor(self, at_step: int | None = None) -> tuple[Run, list[Blob]]:
@@ -37,6 +40,10 @@ class OldRun(ABC):
 
         `at_step` is the owner's choice, where a loss that has blown up leaves one.
         """
+
+    @abstractmethod
+    def accept(self, record: bytes) -> tuple[int, Sequence[bytes]]:
+        """Check the certificates of a further block. Returns its step, and the digests of its slices."""
 
     @abstractmethod
     def knowledge(self, successor: Run) -> Knowledge:

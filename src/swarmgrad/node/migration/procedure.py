@@ -119,7 +119,7 @@ def follow_migration(home: Home, data: bytes, consent: Consent, at_step: int | N
         raise UserError("that run is not a migration: follow it with `swarmgrad join` and its invitation")
     rescue_if_damaged(folder.path / DATABASE)
     with open_old(folder, home) as old:
-        known, changes = old.knowledge(run), [*_end_of_rounds(old, run), *old.changes(run)]
+        known, changes = old.knowledge(run), [*_end_of_rounds(old, run), *old.changes(run), *old.doubts]
         saved = max(old.damage.saved, last_logged_step(folder)) if old.damage else old.steps
         kept, run_id = saved if old.damage else known.step, folder.run_blob().digest
     check_successor(run, known._replace(step=kept, run_id=run_id), at_step)

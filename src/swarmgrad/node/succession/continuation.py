@@ -27,6 +27,7 @@ from swarmgrad.node.succession.changes import (
     starting_point,
 )
 from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, predecessor
+from swarmgrad.node.succession.endorsement import is_endorsed
 from swarmgrad.node.succession.last_steps import catch_up
 from swarmgrad.node.succession.outset import rules_to_go_on, view_after, with_shipped_tensors
 from swarmgrad.node.succession.passes import inherit_register, passes_of
@@ -258,7 +259,15 @@ def follow(
         ),
         at_step,
     )
-    told = [starting_point(run, checked=bool(model)), *changed_settings(accepted(view), run)]
+    proved, trusted = bool(model), at_step == left_at
+    if settings and not (proved or trusted):
+        proved = is_endorsed(home.identity(), settings, view, run, digest(data))
+        if not proved:
+            raise UserError(
+                f"nobody has proved that run's model of step {run.start:,} to this peer: try again once "
+                f"more members train in it, or if you trust its founder with it, add --at-step {left_at}"
+            )
+    told = [starting_point(run, checked=proved), *changed_settings(accepted(view), run)]
     told += changed_roll(run, len(state.membership.members), len(state.membership.banned))
     told += changed_records(view.run, run, state)
     told += dropped_amendment(view, left_at)

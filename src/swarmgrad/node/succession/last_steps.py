@@ -3,9 +3,7 @@
 They are asked for like blobs. A name gives a height and a part: 0 for the block, and then its slices.
 """
 
-import asyncio
 import os
-import time
 from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
@@ -16,27 +14,30 @@ from swarmgrad.node.compute.history import History
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.net import addresses
-from swarmgrad.node.net.failures import LinkError
-from swarmgrad.node.net.transport import Transport
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
+from swarmgrad.node.succession.caller import Caller
 from swarmgrad.node.succession.swap import earlier
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import Block, decode_commit, encode, require
-from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, Give, Lack, Want, decode_message
+from swarmgrad.protocol.types.blocks import Block, decode_commit, require
+from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, MAX_PIECE_BYTES
 from swarmgrad.protocol.types.run import Run
 
 MOST_STEPS, SMALL_BYTES = 1024, 256 << 20
 """A member downloads the model instead if it lacks more steps, or if they outweigh both it and this."""
-PATIENCE_SECONDS, SLOWEST_BYTES_PER_SECOND = 20.0, 50_000
-_TAG = derive("earlier step")[:20]
+_TAG, _SLICE_TAG = derive("earlier step")[:20], derive("earlier slice")[:12]
 
 
-def _name(height: int, part: int) -> bytes:
+def block_name(height: int, part: int = 0) -> bytes:
     return _TAG + height.to_bytes(8) + part.to_bytes(4)
+
+
+def slice_name(step: int, digest: bytes) -> bytes:
+    """For a run of an earlier format, whose blocks a running peer does not read."""
+    return _SLICE_TAG + step.to_bytes(8) + digest[:12]
 
 
 def holder(home: Home, run_id: bytes) -> Home | None:
@@ -62,9 +63,12 @@ class LastSteps:
         return Store(folder.path, readonly=True) if folder else None
 
     def serve(self, name: bytes) -> Blob | None:
-        """What has been pruned or damaged, or is of an older format, is simply lacking."""
+        """What has been pruned or damaged is simply lacking."""
         height, part = int.from_bytes(name[20:28]), int.from_bytes(name[28:])
         with suppress(Invalid, UserError, DiskError):
+            if name.startswith(_SLICE_TAG) and (store := self._store):
+                held = store.pack_digests("aggregate", step := int.from_bytes(name[12:20]))
+                return next((store.read(each) for each in held if slice_name(step, each) == name), None)
             if name.startswith(_TAG) and (store := self._store) and 1 <= height <= store.height():
                 if not part:
                     return next(map(Blob.of, store.records(height, 1)), None)
@@ -73,67 +77,18 @@ class LastSteps:
         return None
 
 
-class _Caller:
-    """Asks the contacts for one blob at a time, with the member's own key, since nobody else is served."""
-
-    def __init__(self, home: Home, successor_id: bytes, settings: Settings, largest: int) -> None:
-        identity, self._largest = home.identity(), largest
-        self._left = {c.key: c.address for c in settings.contacts if c.key != identity.key}
-        """Those that have not failed me."""
-        self._linked: set[bytes] = set()
-        self._asked: tuple[bytes, asyncio.Future[Blob | None]] | None = None
-        self.transport = Transport(identity, successor_id, self)
-        self.transport.want(dict(self._left))
-
-    async def get(self, name: bytes) -> Blob:
-        end = time.monotonic() + PATIENCE_SECONDS
-        while self._left and time.monotonic() < end:
-            if (key := next(filter(self._linked.__contains__, self._left), None)) is None:
-                await asyncio.sleep(0.05)
-                continue
-            answer: asyncio.Future[Blob | None] = asyncio.get_running_loop().create_future()
-            self._asked = key, answer
-            self.transport.send(key, encode(Want(name)))
-            await asyncio.wait([answer], timeout=PATIENCE_SECONDS + self._largest / SLOWEST_BYTES_PER_SECOND)
-            if answer.done() and (blob := answer.result()):
-                return blob
-            self._left.pop(key, None)
-        raise Invalid("no contact has the earlier run's last steps")
-
-    def _answer(self, key: bytes, blob: Blob | None) -> None:
-        if self._asked and self._asked[0] == key and not self._asked[1].done():
-            self._asked[1].set_result(blob)
-
-    def received(self, key: bytes, header: bytes, blob: Blob | None) -> None:
-        with suppress(Invalid):
-            if isinstance(message := decode_message(header), Give | Lack):
-                self._answer(key, blob if isinstance(message, Give) else None)
-
-    def link_up(self, key: bytes) -> None:
-        self._linked.add(key)
-
-    def link_down(self, key: bytes) -> None:
-        self._linked.discard(key)
-        self._answer(key, None)
-
-    def dial_failed(self, key: bytes, reason: LinkError) -> None:
-        self._left.pop(key, None)
-
-    def limits(self, key: bytes) -> tuple[int, int]:
-        return MAX_MESSAGE_BYTES, self._largest
-
-    def is_member(self, key: bytes) -> bool:
-        return True
+def largest_blob(run: Run) -> int:
+    """A contact may take a caller for a peer at work, and send it what it would send that."""
+    whole = Codec(run.calibration.floats, 1, run.precision)
+    return 2 * MAX_MESSAGE_BYTES + MAX_PIECE_BYTES + 3 * whole.size("input") + whole.size("slice")
 
 
 def catch_up(home: Home, settings: Settings, reader: Reader, successor: Run, run_id: bytes) -> Model | None:
     """The model at the successor's start, from mine and the certified steps that I lack. Writes nothing."""
-    whole = Codec(reader.run.calibration.floats, 1, reader.run.precision)
-    size = whole.size("slice")
+    size = Codec(reader.run.calibration.floats, 1, reader.run.precision).size("slice")
 
     async def fetch(view: View, model: Model) -> Model:
-        # A contact may take me for a peer at work, and send me what it would send that.
-        caller = _Caller(home, run_id, settings, 2 * MAX_MESSAGE_BYTES + 3 * whole.size("input") + size)
+        caller = Caller(home.identity(), run_id, settings.contacts, largest_blob(reader.run))
         try:
             await _replay(caller, reader, view, model, successor.start)
         finally:
@@ -149,13 +104,15 @@ def catch_up(home: Home, settings: Settings, reader: Reader, successor: Run, run
     return None
 
 
-async def _replay(caller: _Caller, reader: Reader, view: View, model: Model, last: int) -> None:
+async def _replay(caller: Caller, reader: Reader, view: View, model: Model, last: int) -> None:
     height = reader.history.height_of(model.step + 1)
     while model.step < last:
         if height < view.height:
             block = reader.history.block(height)
         else:
-            block, view = ledger.accept(view, decode_commit(bytes((await caller.get(_name(height, 0))).data)))
+            block, view = ledger.accept(
+                view, decode_commit(bytes((await caller.get(block_name(height))).data))
+            )
             reader.follow(view)
         if block.work:
             slices = await _slices(caller, reader.store, block, height)
@@ -163,9 +120,9 @@ async def _replay(caller: _Caller, reader: Reader, view: View, model: Model, las
         height += 1
 
 
-async def _slices(caller: _Caller, store: Store, block: Block, height: int) -> list[Blob]:
+async def _slices(caller: Caller, store: Store, block: Block, height: int) -> list[Blob]:
     slices = []
     for part, digest in enumerate(block.work.digests if block.work else (), 1):
-        slices.append(store.read(digest) or await caller.get(_name(height, part)))
+        slices.append(store.read(digest) or await caller.get(block_name(height, part)))
         require(slices[-1].digest == digest, "a slice is not the one that its block names")
     return slices

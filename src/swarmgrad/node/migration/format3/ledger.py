@@ -80,9 +80,9 @@ class Ledger:
     def read(self, stored: Callable[[int, int], list[bytes]]) -> None:
         while page := stored(self.height + 1, PAGE):
             for data in page:
-                self._accept(decode(data, records.Commit))
+                self.accept(decode(data, records.Commit))
 
-    def _accept(self, commit: records.Commit) -> None:
+    def accept(self, commit: records.Commit) -> None:
         block: Block = decode(commit.block, Block)
         self.height += 1
         require((block.height, block.parent) == (self.height, self._tip), f"block {self.height} is misplaced")

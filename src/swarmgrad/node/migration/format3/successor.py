@@ -5,7 +5,8 @@ found the same one without talking to each other.
 """
 
 import dataclasses
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import Any, TypeVar
@@ -23,7 +24,7 @@ from swarmgrad.node.inspect.salvage import Course
 from swarmgrad.node.migration.format3 import hf_shards
 from swarmgrad.node.migration.format3.folder import Folder, State
 from swarmgrad.node.migration.format3.ledger import Ledger
-from swarmgrad.node.migration.format3.records import FORMAT
+from swarmgrad.node.migration.format3.records import FORMAT, Commit, decode
 from swarmgrad.node.migration.old_runs import OldRun, check_reached, measure_first_loss, rules_after
 from swarmgrad.node.migration.single_steps import single_steps
 from swarmgrad.node.setup.founding import Charter, Inheritance, found, precision_for
@@ -58,6 +59,7 @@ class Format3(OldRun):
         everybody = _members(ledger := self._old.ledger)
         self.members = [each for peer, each in enumerate(everybody) if peer not in ledger.banned]
         self.voters = {everybody[peer].key for peer in ledger.voters}
+        self.floats = self._old.run.calibration.floats
 
     def close(self) -> None:
         self._old.close()
@@ -68,6 +70,9 @@ class Format3(OldRun):
         assert state
         first_loss = self._first_loss()
         state = self.course(first_loss).to_found_on(state, at_step)
+        return self._measured(state, first_loss)
+
+    def _measured(self, state: State, first_loss: float) -> tuple[Run, list[Blob]]:
         del self._task  # Founding builds its own.
         charter = _charter(self._old, self._shards)
         try:
@@ -79,6 +84,11 @@ class Format3(OldRun):
             run = _found(self._old, _in_single_steps(charter, state.step), state, self._shards)
         calibration = replace(run.calibration, initial_loss=first_loss)
         return replace(run, calibration=calibration), _first_checkpoint(state)
+
+    def accept(self, record: bytes) -> tuple[int, Sequence[bytes]]:
+        before = len(steps := self._old.ledger.steps)
+        self._old.ledger.accept(decode(record, Commit))
+        return len(steps), steps[-1].slices if len(steps) > before else ()
 
     def knowledge(self, successor: Run) -> Knowledge:
         ledger = self._old.ledger
@@ -95,7 +105,16 @@ class Format3(OldRun):
             prune_to(self._home, {"checkpoint": behind, "aggregate": behind - spread}, {})
 
     def changes(self, successor: Run) -> Iterator[str]:
-        """What founding finds out about the model is taken from the successor."""
+        """What founding finds out about the model is measured again, as near its start as I can."""
+        own = successor
+        with suppress(UserError):
+            if state := self.state_at(successor.start):
+                own = self._measured(state, self._first_loss())[0]
+        if own is successor:
+            radius, cap = successor.calibration.radius, successor.calibration.radius_cap
+            self.doubts = (
+                f"its clipping radius is {radius:.3g}, up to {cap:.3g}, which this peer cannot measure",
+            )
         its = successor.task
         try:
             charter = _charter(self._old, self._shards)
@@ -108,9 +127,9 @@ class Format3(OldRun):
             charter.task,
             shards=shards + its.shards[len(its.data_shards) :],
             fixed_shards=its.fixed_shards,
-            tensors=its.tensors,
-            portable_initial=its.portable_initial,
-            arithmetic=its.arithmetic,
+            tensors=own.task.tensors,
+            portable_initial=own.task.portable_initial,
+            arithmetic=own.task.arithmetic,
             local_optimizer=charter.optimizer if charter.task.has_rounds else None,
         )
         rules = rules_after(charter.rules, successor.start)
@@ -120,6 +139,7 @@ class Format3(OldRun):
             seed=charter.seed,
             steps=charter.steps,
             task=task,
+            calibration=own.calibration,
             optimizer=with_brakes(charter.swarms_optimizer),
             precision=precision_for(charter.precision, task, successor.calibration),
             rules=replace(rules, aggregation_digest=successor.rules.aggregation_digest),

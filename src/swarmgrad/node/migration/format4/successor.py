@@ -5,7 +5,7 @@ arithmetic. So peers that stopped at the same step found the same one without ta
 """
 
 import dataclasses
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from math import fsum, inf, sqrt
 from pathlib import Path
@@ -13,12 +13,14 @@ from pathlib import Path
 from msgspec.structs import astuple, replace
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.compute.upkeep import first_needed
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.salvage import course_of, model_to_found_on, step_to_keep
-from swarmgrad.node.migration.format4 import hands
+from swarmgrad.node.migration.format3.records import Commit, decode
+from swarmgrad.node.migration.format4 import hands, ledger
 from swarmgrad.node.migration.format4.folder import Folder
 from swarmgrad.node.migration.format4.streams import same_everywhere
 from swarmgrad.node.migration.old_runs import OldRun, check_reached, measure_first_loss, rules_after
@@ -48,6 +50,7 @@ class Format4(OldRun):
         state = self._old.state
         self.members = [each for peer, each in enumerate(self._members()) if peer not in state.banned]
         self.voters = {state.members[peer].key for peer in state.voters}
+        self.floats, self._ahead = self._old.run.calibration.floats, state
 
     def close(self) -> None:
         self._old.close()
@@ -79,6 +82,10 @@ class Format4(OldRun):
             origin=self._origin(model.step),
         )
         return run, [] if run.task.portable_initial and not run.start else blobs
+
+    def accept(self, record: bytes) -> tuple[int, Sequence[bytes]]:
+        block, self._ahead = ledger.accept(self._ahead, decode(record, Commit), self._old.run_id, Verifier())
+        return self._ahead.step, block.work.digests if block.work else ()
 
     def knowledge(self, successor: Run) -> Knowledge:
         old, kept = self._old, self.steps

@@ -1,0 +1,82 @@
+"""Asking a successor's peers for proof of it, before this member has followed it."""
+
+import asyncio
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from types import UnionType
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.errors import Invalid
+from swarmgrad.node.net.failures import LinkError
+from swarmgrad.node.net.transport import Transport
+from swarmgrad.node.settings import Contact
+from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, Give, Lack, Message, Want, decode_message
+
+PATIENCE_SECONDS, SLOWEST_BYTES_PER_SECOND = 20.0, 50_000
+Answer = tuple[Message | None, Blob | None]
+
+
+class Caller:
+    """Asks the contacts one thing at a time, with the member's own key, since nobody else is served."""
+
+    def __init__(self, identity: Identity, run_id: bytes, contacts: Iterable[Contact], largest: int) -> None:
+        self._largest = largest
+        self._left = {c.key: c.address for c in contacts if c.key != identity.key}
+        """Those that have not failed me."""
+        self._linked: set[bytes] = set()
+        self._asked: tuple[bytes, type | UnionType, asyncio.Future[Answer]] | None = None
+        self.transport = Transport(identity, run_id, self)
+        self.transport.want(dict(self._left))
+
+    async def ask(self, question: Message, kinds: type | UnionType, seconds: float) -> Answer:
+        """The first message of those kinds from one contact, if that comes in time."""
+        end = time.monotonic() + PATIENCE_SECONDS
+        while (key := next(filter(self._linked.__contains__, self._left), None)) is None:
+            if not self._left or time.monotonic() > end:
+                raise Invalid("no contact has answered")
+            await asyncio.sleep(0.05)
+        answer: asyncio.Future[Answer] = asyncio.get_running_loop().create_future()
+        self._asked = key, kinds, answer
+        self.transport.send(key, encode(question))
+        await asyncio.wait([answer], timeout=seconds)
+        return answer.result() if answer.done() else (None, None)
+
+    def give_up(self) -> None:
+        """On the contact that was asked last."""
+        if self._asked:
+            self._left.pop(self._asked[0], None)
+
+    async def get(self, name: bytes, size: int | None = None) -> Blob:
+        seconds = PATIENCE_SECONDS + (size or self._largest) / SLOWEST_BYTES_PER_SECOND
+        while (blob := (await self.ask(Want(name), Give | Lack, seconds))[1]) is None:
+            self.give_up()
+        return blob
+
+    def _answer(self, key: bytes, message: Message | None, blob: Blob | None) -> None:
+        if self._asked:
+            asked, kinds, answer = self._asked
+            if asked == key and not answer.done() and (message is None or isinstance(message, kinds)):
+                answer.set_result((message, blob))
+
+    def received(self, key: bytes, header: bytes, blob: Blob | None) -> None:
+        with suppress(Invalid):
+            self._answer(key, decode_message(header), blob)
+
+    def link_up(self, key: bytes) -> None:
+        self._linked.add(key)
+
+    def link_down(self, key: bytes) -> None:
+        self._linked.discard(key)
+        self._answer(key, None, None)
+
+    def dial_failed(self, key: bytes, reason: LinkError) -> None:
+        self._left.pop(key, None)
+
+    def limits(self, key: bytes) -> tuple[int, int]:
+        return MAX_MESSAGE_BYTES, self._largest
+
+    def is_member(self, key: bytes) -> bool:
+        return True
