@@ -12,7 +12,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [With spare invitations, an upgrade or a successor seats members who have gone](upgrade-seats-the-departed.md)
 - [An upgrade can miss expired invitations that still admit](upgrade-misses-expired-lines.md)
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
-- [A follower of a migration from format 3 is not shown its clipping radius](format-3-migration-hides-settings.md)
 - [At revision 1, an amendment from a pause can pause the run again](amendment-outlasts-a-lifted-pause.md)
 - [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)
 - [A widened batch takes a float64 that comes through a local variable for float32](single-times-lose-their-digits.md)
