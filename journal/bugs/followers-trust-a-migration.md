@@ -11,7 +11,7 @@
 **Fix.** `migrate --follow` and `join` show what the run changes and whether its model could be checked, and ask, as they do for any successor. The reader of format 4 checks each committee's majority in an audit certificate.
 
 **Catching up (Z46).** Members who have migrated now serve the old run's blocks and slices. Unless enough of them vouch for one successor, `join` fetches what its old folder lacks, checks each certificate by that format's rules, and stores it there (`node/migration/last_blocks`). It then founds the successor itself, so the sender's run file counts for nothing.
-`test_a_voter_that_died_in_its_vote_takes_one_members_certified_step` shows it for formats 3 to 5, with false blocks and slices.
+`test_a_voter_that_died_in_its_vote_takes_one_members_certified_step` shows it for formats 3 to 5, with false blocks and slices. The first version failed on real peers: after a crash, the open reader made SQLite's log read-only.
 
 **Limit.** `migrate --follow`, and `join` with a migration's line, fetch no old blocks. They say that they cannot check the model, and ask. So does a folder that has already founded an earlier successor. The reader of format 3 checks only the quorum of an audit certificate.
 

@@ -212,6 +212,11 @@ def test_a_voter_that_died_in_its_vote_takes_one_members_certified_step(homes, a
         pack.unlink()
     assert packs
     precommit(voter)
+    with closing(Store(voter.path)) as store:
+        store.put("promises", store.get("promises"))
+        left_by_a_crash = {path: path.read_bytes() for path in voter.path.glob("ledger.sqlite*")}
+    for path, data in left_by_a_crash.items():
+        path.write_bytes(data)
     migrate(ahead)
     true, key = LastSteps(ahead, ahead.run()), ahead.identity().key
 

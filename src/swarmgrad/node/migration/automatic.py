@@ -182,11 +182,12 @@ async def _catch_up(home: Home, search: Search) -> bool:
     sources = [(run_id, each) for run_id, members in (await search.poll())[1].items() for each in members]
     gained = False
     for run_id, holder in random.sample(sources, min(SOURCES, len(sources))):
-        with (
-            lock_directory(home.path, f"another command is changing {home.path}"),
-            open_old(home, home) as old,
-        ):
-            gained |= not old.damage and await fetch_last_blocks(home, old, run_id, [holder])
+        with lock_directory(home.path, f"another command is changing {home.path}"):
+            with open_old(home, home) as old:
+                if old.damage:
+                    break
+            # An open reader would make SQLite's log read-only for this whole process.
+            gained |= await fetch_last_blocks(home, old, run_id, [holder])
     return gained
 
 

@@ -21,7 +21,7 @@ MOST_BLOCKS = 1024
 
 
 async def fetch_last_blocks(home: Home, old: OldRun, successor_id: bytes, holders: Sequence[Contact]) -> bool:
-    """Returns whether there were any. `old` must be opened again afterwards."""
+    """Returns whether there were any. `old` has been closed, and is out of date afterwards."""
     whole, height = 4 * old.floats, old.blocks
     room = max(whole, SMALL_BYTES)
     caller = Caller(home.identity(), successor_id, holders, 2 * MAX_MESSAGE_BYTES + whole)
