@@ -9,6 +9,7 @@
 **Fix.** Once an author is refuted, whoever holds one of its inputs measures how far that is from the true one (`last_digits.gap`). It allows a quarter of the input's length, and twice what its doubts could change. Beyond 1.5 times that, it accuses and shows the bytes. Jurors convict beyond the allowance itself, so a liar cannot aim between their machines and the accuser's. This begins with revision 2, since an earlier release's jurors would acquit.
 We did not convict on any block of which a judge is sure. A tie that no shake reaches changes most blocks a little, and large models had been safe from that.
 
+At first such a case expired at no cost, so a liar could offer bytes that never came without end. It now counts like any case with exhibits.
 The test of honest ties found an older fault: a judge took a zero for certain even if shaking changed it. Its margin now covers zeros then.
 
 **Cost.** For each refuted author, its owners compute three or six more gradients, and jurors six. The accuser uploads one input to each juror.

@@ -175,3 +175,9 @@ def test_an_input_that_a_tie_has_changed_altogether_convicts_nobody(swarm_with):
 
     skirmish = swarm_with(change, 12)
     assert [finding for _, finding in verdicts(skirmish)] == [Finding.UNSURE]
+
+
+def test_an_accuser_that_keeps_offering_inputs_which_never_come_is_suspended(swarm_with):
+    attack = "swarmgrad.lab.attacks.trials:EmptyHanded"
+    skirmish = swarm_with(lambda true, *_: true, 85, attack, settings={"age": 8})
+    assert skirmish.suspended == {6: "accuser: its case expired"}

@@ -6,6 +6,7 @@ from typing import Any, ClassVar
 
 from msgspec.structs import replace
 
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.attacks.accusers import CryWolf, phantom, sham_charge
 from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.lab.attacks.gradients import Drift, Size
@@ -36,6 +37,7 @@ from swarmgrad.protocol.types.statements import (
     Proposal,
     Statement,
     TileList,
+    read_as,
 )
 from swarmgrad.tasks.base import Vector
 
@@ -106,6 +108,19 @@ class Turnstile(Drift):
             accusation = ctx.sign(Accusation(ctx.view.height, Charge.GRADIENT, signed, gross=False))
             self.tell_leaders(EntryBatch(ctx.view.height, (accusation,), ()))
         return True
+
+
+class EmptyHanded(CryWolf):
+    """In float64, offers the jury an input's bytes and never serves them."""
+
+    punishable: ClassVar[bool] = False
+
+    def accusation(self, charge: Charge, signed: Signed, *, gross: bool = True) -> Signed:
+        offer = read_as(signed, Input).digest
+        return self.ctx.sign(Accusation(self.ctx.view.height, charge, signed, False, root=offer))
+
+    def _choose(self, signed: Signed, blob: Blob | None) -> None:
+        super()._choose(signed, None)
 
 
 class Coup(CryWolf):
