@@ -13,7 +13,7 @@ Only a true second certificate raises it. A founder can make one for its time al
 Three more ways lead there. A member that claims to be ahead and sends no block for 30 s is compared with, since its ledger may not list this peer. Peers of an ended or paused run compare their last blocks when they link. A proved snapshot that cannot follow from the peer's own state is reported too.
 A copy that meets a far later vote of its own now stops 3 s later. That lets the search end, from which the other side learns. Showing that vote also took the search's turn at the disk, and so ended it.
 
-**Cost.** Two messages. A liar can make a peer read up to forty pages of its ledger a second.
+**Cost.** Two messages. One stranger at a time can learn digests of blocks, though it is shown none. A liar can make a peer read up to forty pages of its ledger a second.
 
 **Limits of the fix.** The two sides must link. A peer that has pruned all the heights which the other holds cannot compare: a member that slept and one on a dead branch both show it a certified block of a height that it no longer has. The other side reports that fork.
 

@@ -13,6 +13,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import commits, remember
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.lifecycle import Standing
+from swarmgrad.protocol.net.guest_admission import GuestAdmission
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.sync.rivals import VOTED_ELSEWHERE
 from swarmgrad.protocol.types import bitmap
@@ -64,7 +65,7 @@ def go_on_from(swarm, host, backup):
     swarm.start(host, replace(remember(backup, swarm.run, swarm.run_id, FakeVerifier()), owners_word=True))
 
 
-def test_a_longer_ledger_that_does_not_list_a_member_is_found_out_too():
+def test_a_longer_ledger_that_does_not_list_a_member_is_found_out_too(monkeypatch):
     swarm = Simulation([Profile()], 0, steps=10**6)
     (owner,) = swarm.hosts
     train(swarm, owner, 5)
@@ -76,6 +77,7 @@ def test_a_longer_ledger_that_does_not_list_a_member_is_found_out_too():
     go_on_from(swarm, owner, backup)
     swarm.stop_running_peers_at(100)
     assert swarm.run_until(lambda: swarm.step_of(owner) == 100, 120)
+    monkeypatch.setattr(GuestAdmission, "on_application", lambda *_: False)  # Its invitation has expired.
     swarm.start(friend)
     swarm.run_until(lambda: stopped(swarm), 60)
     assert stopped(swarm) == {0}
