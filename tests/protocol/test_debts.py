@@ -9,6 +9,7 @@ from swarmgrad.lab.attacks import Attack, statement_in
 from swarmgrad.lab.schedules import Schedule
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.jobs import Contribution
+from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.rules.parts import debts
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.step.tiles import TileOwner
@@ -222,13 +223,56 @@ def deep_in_debt(monkeypatch, peers):
     return swarm
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every redraw empties the lanes")
 def test_a_single_redraw_forgives_no_debt(monkeypatch):
     swarm = deep_in_debt(monkeypatch, 8)
     monkeypatch.setattr(TileOwner, "on_input", lambda *_: None)
     if not swarm.run_until(lambda: swarm.checker.view.state.membership.redraws == 1, 60):
         pytest.fail("no redraw came")
     assert debts.unpaid(swarm.checker.view.state.training.lanes, 1)
+
+
+def force_redraws(monkeypatch, swarm, count):
+    with monkeypatch.context() as patch:
+        patch.setattr(Leader, "_lead_step", Leader._abandon)
+        assert swarm.run_until(lambda: swarm.checker.view.state.membership.redraws == count, 60)
+
+
+def test_the_debts_from_before_a_redraw_count_after_it(monkeypatch):
+    swarm = deep_in_debt(monkeypatch, 8)
+    swarm.inputs, owed = swarm.sent(Input), debts.unpaid(swarm.checker.view.state.training.lanes, 1)
+    force_redraws(monkeypatch, swarm, 1)
+    swarm.advance(2 * debts.LANES)
+    used = used_inputs(swarm)
+    assert all(step in {given.step for _, given in used[1, column]} for step, column in owed)
+
+
+def test_an_unused_batch_stays_due_until_a_redraw_renews_the_draw(monkeypatch):
+    swarm = WatchedSwarm(12)
+    swarm.advance(2)
+    swarm.crash(swarm.hosts[MEMBER])
+    swarm.advance(debts.LANES + 1)
+    for redraws, kept in (2, True), (3, False):
+        force_redraws(monkeypatch, swarm, redraws)
+        assert {MEMBER in lane.kept for lane in swarm.checker.view.state.training.lanes} == {kept}
+
+
+def test_a_swarm_goes_on_although_most_of_it_has_lost_what_it_owes(monkeypatch):
+    swarm, on_input = WatchedSwarm(8), TileOwner.on_input
+    swarm.advance(4)
+
+    def picky(tile, signed, *rest):
+        if tile._column or signed.signer > 4:
+            on_input(tile, signed, *rest)
+        else:
+            tile.excuse(signed.signer)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(TileOwner, "on_input", picky)
+        assert swarm.run_until(lambda: len(swarm.checker.view.state.training.lanes[1].debts) == 5, 60)
+    swarm.restart(swarm.hosts)
+    swarm.crash(swarm.hosts[7])
+    swarm.advance(2 * debts.LANES)
+    assert 0 < sum(block.redraw for block in swarm.checker.blocks) <= 3
 
 
 @pytest.mark.parametrize("peers", [2, 3])

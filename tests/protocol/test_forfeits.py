@@ -2,9 +2,13 @@
 
 import pytest
 
+from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.rules.parts.debts import KEEP_STEPS, LANES
 from swarmgrad.protocol.rules.parts.forfeits import excess
 from swarmgrad.protocol.rules.state.leaders import SPARE_TURNS
+from swarmgrad.protocol.step.contributor import Contributor
 
 
 @pytest.mark.parametrize(
@@ -31,3 +35,33 @@ def test_a_leader_that_gives_up_its_turns_gets_no_more():
 def test_members_without_a_vote_do_not_raise_their_own_allowance():
     counts = dict.fromkeys(range(6, 24), 5) | {0: 1, 1: 1}
     assert excess(counts, range(6)) == dict.fromkeys(range(6, 24), 3)
+
+
+def voters_beside_the_first_of_200_invited(voters, invited):
+    swarm = WatchedSwarm(voters, gradient=1, rules={"max_invitations": 1000})
+    swarm.advance(2)
+    swarm.feed(swarm.hosts[0], fx.Issued(200))
+    swarm.advance(2)
+    swarm.advance(6, [swarm.join(Profile(1)) for _ in range(invited)])
+    return swarm
+
+
+def test_members_without_a_vote_shed_no_more_batches_together_than_one_could(monkeypatch):
+    swarm, send = voters_beside_the_first_of_200_invited(4, 6), Contributor._send
+    disliked = {peer: swarm.step + peer for peer in range(4, 10)}
+
+    def withhold(own, stage, slices):
+        if stage.view.dues.batch(stage.ctx.me).step == disliked.get(stage.ctx.me):
+            return own._abstain(stage, slices)
+        return send(own, stage, slices)
+
+    monkeypatch.setattr(Contributor, "_send", withhold)
+    swarm.advance(KEEP_STEPS + 3 * LANES, seconds=600)
+    assert swarm.checker.view.state.training.waivers == {4: 1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each seat brings three places without a vote")
+def test_the_first_of_many_invited_never_outnumber_the_voters():
+    swarm = voters_beside_the_first_of_200_invited(6, 8)
+    work = [block.work for block in swarm.checker.blocks if block.work][-1]
+    assert sum(map(work.share_of, range(6))) > sum(map(work.share_of, range(6, 14)))

@@ -9,6 +9,7 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules.parts import speeds
 from swarmgrad.protocol.rules.parts.grid import USUAL_SPEED, Grid, draw_layout, most_hostile
+from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types.messages import Inspect, Part
 
 
@@ -77,3 +78,19 @@ def test_attackers_that_drop_or_delay_soon_lose_their_tiles_and_turns(attack):
         view = swarm.checker.view
         assert view.leader(0) not in hostile and not any(map(view.grid.tiles_owned, hostile))
         swarm.advance(1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one owner of three decides")
+def test_an_owner_cannot_make_a_member_of_its_row_look_slow(monkeypatch):
+    liar, clip = 19, TileOwner._clip
+
+    def slander(owner):
+        if owner._stage.ctx.me == liar and owner._timings:
+            owner._timings[min(owner._timings)] = speeds.Timing(255, 0)
+        clip(owner)
+
+    monkeypatch.setattr(TileOwner, "_clip", slander)
+    swarm = WatchedSwarm(20)
+    for _ in range(speeds.PERIOD_STEPS):
+        swarm.advance(1)
+        assert swarm.checker.view.state.training.speeds.laggards <= {liar}

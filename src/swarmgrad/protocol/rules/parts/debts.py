@@ -15,7 +15,6 @@ from operator import attrgetter, or_
 
 from msgspec import Struct
 
-from swarmgrad.protocol.rules.parts import forfeits
 from swarmgrad.protocol.rules.parts.grid import BUNDLE_GRADIENTS, Grid
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Work
@@ -227,7 +226,7 @@ class Dues:
         work: Work,
         state_hash: bytes,
         effort: Callable[[PeerId], int],
-        waivers: Mapping[PeerId, int],
+        doublings: Mapping[PeerId, int],
         roots: Mapping[PeerId, bytes],
     ) -> tuple[Lane, set[PeerId]]:
         """The lane after this step, and the members for which it has waived something.
@@ -238,7 +237,6 @@ class Dues:
         columns, later, missed = self._grid.columns, self._step + LANES, self._missed(work)
         kept, debts, waived = self._lane.kept.copy(), self._lane.debts.copy(), set()
         sources: dict[PeerId, Source] = {}
-        doublings = forfeits.excess(waivers, self._grid.voters)
         for peer in sorted((missed.keys() | kept.keys() | debts.keys()) & self.members - self.idle):
             unused, batch, factor = missed.get(peer, set()), self.batch(peer), 1 << doublings.get(peer, 0)
             owed = {column: debt for column, debt in debts.pop(peer, {}).items() if column in unused}

@@ -38,3 +38,11 @@ def excess(counts: Mapping[PeerId, int], voters: Collection[PeerId], spare: int 
     third = (len(voters) - 1) // 3
     allowance = spare + (2 * found[third] if third < len(found) else 0)
     return {peer: count - allowance for peer, count in counts.items() if count > allowance}
+
+
+def shared_by_the_voteless(
+    over: dict[PeerId, int], members: Iterable[PeerId], voters: Collection[PeerId]
+) -> dict[PeerId, int]:
+    """Each answers for the `excess` of all, present or not, since one attacker may hold all of their keys."""
+    total = sum(count for peer, count in over.items() if peer not in voters)
+    return over | {peer: total for peer in members if peer not in voters}
