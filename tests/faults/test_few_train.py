@@ -10,6 +10,8 @@ from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.schedules import FewSchedule
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.jobs import Queue
+from swarmgrad.protocol.rules.parts.lines import SPARE_MISSES
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import confirmations, gradients
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.planner import Planner
@@ -96,6 +98,16 @@ def test_whoever_leaves_out_gradients_by_choice_runs_out_of_turns(role, monkeypa
     assert (works[-1][0].effort(6) == 4) == bool(slow)
     unused = sum(not work.share_of(peer) for view, work in works for peer in view.authors)
     assert 3 < unused <= 16
+
+
+def test_what_hostile_leaders_alone_leave_out_costs_its_trainer_no_turn(monkeypatch):
+    monkeypatch.setattr(View, "leader", lambda view, round: (12, 1, 13, 2)[(view.height + round) % 4])
+    swarm, victim = swarm_of(14, options={"floats": 64}), 0
+    with choosing({12, 13}, lambda _, peer: -(peer == victim)):
+        swarm.advance(60)
+    works = list(simulated_records(swarm).works())
+    assert not any(view.withholders for view, _ in works)
+    assert sum(victim in view.authors and not work.share_of(victim) for view, work in works) > SPARE_MISSES
 
 
 @pytest.mark.parametrize("attack", ATTACKS)

@@ -414,7 +414,8 @@ class View:
     @cached_property
     def withholders(self) -> dict[PeerId, int]:
         """How many more of each member's gradients went unused than chance explains."""
-        return forfeits.excess(self.state.training.unused, self.grid.voters, SPARE_MISSES)
+        uncounted = self.state.follows(2) and self.hostile > 0  # The first may always be its leader's choice.
+        return forfeits.excess(self.state.training.unused, self.grid.voters, SPARE_MISSES - uncounted)
 
     @cached_property
     def retakes(self) -> dict[PeerId, PeerId]:

@@ -8,6 +8,8 @@ from collections.abc import Iterable
 from heapq import nlargest
 from itertools import filterfalse, islice
 
+from msgspec import UNSET
+
 from swarmgrad.protocol.rules.parts import forfeits
 from swarmgrad.protocol.rules.parts.lines import SLOW_ONE_IN
 from swarmgrad.protocol.rules.state.state import Silence, State
@@ -47,14 +49,23 @@ def owing(view: View, confirmed: Iterable[PeerId]) -> set[PeerId]:
     return set(authors.union(*fronts) & lines.regulars) - _slow(view, view.state)
 
 
+def _is_at_fault(view: View, state: State, trainer: PeerId, leader: PeerId) -> bool:
+    """Record who has left it out. Whatever f leaders have done may be their own choice."""
+    if (words := state.training.left_out_by) is UNSET:
+        return True
+    words[trainer], leaders = forfeits.heard(words.get(trainer, ()), leader)
+    return leaders > view.hostile or trainer == leader
+
+
 def count_unused(view: View, state: State, work: Work, leader: PeerId) -> list[PeerId]:
     """The trainers that a step lacks. Others round their batches afresh, so each miss may be a choice."""
     training = state.training
     unused = sorted(filterfalse(work.share_of, view.authors)) if view.few_train else []
-    forfeits.count(training.unused, unused)
+    forfeits.count(training.unused, [peer for peer in unused if _is_at_fault(view, state, peer, leader)])
     forfeits.count(training.omissions, [leader] * len(unused))
     if not training.step % (MEMORY_TURNS << len(view.grid.voters).bit_length()):
         training.unused, training.omissions = map(forfeits.halved, (training.unused, training.omissions))
+        training.left_out_by = UNSET if training.left_out_by is UNSET else {}
     return unused
 
 
