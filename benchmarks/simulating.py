@@ -44,17 +44,19 @@ def simulate(plan: Plan, cores: float = 0) -> tuple[Report, Simulation]:
     """Raises `BrokenPromise` if the swarm breaks one."""
     columns = column_count(plan.peers, committee_count(plan.peers, plan.peers))
     local_steps = plan.scenario.task.get("local_steps", 1)
-    precision = Precision().for_floats(plan.floats, fitted=local_steps > 1)
+    # The checks of a round go by the run's length.
+    steps = ROUNDS_IN_A_RUN if local_steps > 1 else ENDLESS
+    rules = _rules(plan, steps)
+    given = Precision() if local_steps > 1 else Precision().for_single_steps(few_train=bool(rules.few_train))
+    precision = given.for_floats(plan.floats, fitted=local_steps > 1)
     full = Codec(plan.floats, columns, precision)
     short = Codec(min(SLICE_FLOATS * columns, plan.floats), columns, precision)
     scale = full.size("input") / short.size("input")
-    # The checks of a round go by the run's length.
-    steps = ROUNDS_IN_A_RUN if local_steps > 1 else ENDLESS
     with _as_at_full_size(full, scale):
         simulation = Simulation(
             [_profile(plan, number) for number in range(plan.peers)], plan.seed, steps=steps,
             options={"floats": short.floats, "local_steps": min(local_steps, 2)}, scale=scale,
-            precision=precision, rules=_rules(plan, steps, precision), cores=cores,
+            precision=precision, rules=rules, cores=cores,
         )  # fmt: skip
         Checker(simulation, frozenset(plan.attackers()))
         trace = Trace(plan.attackers())
@@ -71,14 +73,14 @@ def simulate(plan: Plan, cores: float = 0) -> tuple[Report, Simulation]:
     return build_report(trace, replay(first, commits(witness.store)), {}, 0.0), simulation
 
 
-def _rules(plan: Plan, steps: int, precision: Precision) -> Rules:
+def _rules(plan: Plan, steps: int) -> Rules:
     """As founding would complete them."""
     rules, expected = plan.scenario.rules, plan.expectation()
     if rules.few_train is not None or not expected.peers:
         return rules
     tensors = [TensorSpec("parameters", (plan.floats,), "trained")]
     forecast = Forecast(expected, "internet", rules, TaskSpec("synthetic"), tensors)
-    return with_best_crews(forecast, steps, precision).rules
+    return with_best_crews(forecast, steps, Precision()).rules
 
 
 @contextmanager

@@ -20,11 +20,13 @@ from swarmgrad.lab.attacks.coalition import TACTICS
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.steering import PURE_NOISE, Steering, measure_shift, noisy_swarm
 from swarmgrad.node.setup import founding
+from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES
 from swarmgrad.tasks import BatchData, task_factory
 from swarmgrad.tasks.builtin.synthetic import SyntheticOptions, SyntheticTask
 
 TARGET = 0.04
+BITS = Precision(input_bits=4).for_single_steps(few_train=False)
 
 
 class DealtNoise(SyntheticTask):
@@ -44,19 +46,22 @@ def cut(files):
     return (BatchData(bytes(4096)) for _ in range(int(files[0].read_text())))
 
 
-def dealt_swarm(peers: int, steps: int, seed: int) -> Simulation:
+def dealt_swarm(peers: int, steps: int, seed: int, **settings) -> Simulation:
     """The run lasts less than an epoch."""
     profiles = [Profile() for _ in range(peers)]
     with tempfile.TemporaryDirectory() as folder, patch.object(founding, "Twin", lambda *_: None):
         (count := Path(folder, "batches")).write_text(str(peers * (steps + 128)))
-        swarm = Simulation(profiles, seed, steps=steps, task="steering:dealt_noise", options={}, data=[count])
+        swarm = Simulation(
+            profiles, seed, steps=steps, task="steering:dealt_noise", options={}, data=[count], **settings
+        )
     # A loaded task is searched for hidden state at every call, which is slow.
     swarm.task = DealtNoise(SyntheticOptions(**PURE_NOISE), seed)
     return swarm
 
 
 def measure(options: argparse.Namespace, tactic: str) -> Steering:
-    swarm = (dealt_swarm if options.dataset else noisy_swarm)(options.peers, options.steps, options.seed)
+    make = dealt_swarm if options.dataset else noisy_swarm
+    swarm = make(options.peers, options.steps, options.seed, precision=BITS)
     return measure_shift(swarm, TACTICS[tactic], options.settling)
 
 

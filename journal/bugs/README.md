@@ -34,7 +34,9 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Hurried beats leave no room for a step](hurried-beats-starve-steps.md)
 - [On slow uplinks, a calm swarm gives up its exchange or asks for blobs again and again](timers-assume-quick-uplinks.md)
 - [The organizer's pause frees no silent seat](pause-keeps-dead-seats.md)
-- [A redraw forgives every debt](redraw-forgives-debts.md)
+- [Choices among true values still drag the model a little](steering-by-choice.md)
+- [Members without a vote can be most of a step, and all hostile](voteless-are-most-of-a-step.md)
+- [A few leaders or owners can make an honest member look slow](few-words-make-a-member-slow.md)
 - [Damage to the event log can still end a start, or hold back exports](damaged-log-holds-back-exports.md)
 
 ## Limits of the design
@@ -65,7 +67,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [BLS signing is not strictly constant in time](signing-time-varies.md)
 - [A slow majority sets the pace](slow-majority-sets-the-pace.md)
 - [Spare invitations keep newcomers idle](spare-invitations-idle-newcomers.md)
-- [Choices among true values still drag the model a little](steering-by-choice.md)
 - [A true accusation can expire, and its accuser pays](true-accusation-expires.md)
 - [An unused invitation reads the data and the model without joining](unused-invitation-reads-the-run.md)
 - [A lost disk follows the ledger of a liar that once was the only voter](lost-disk-follows-a-past-only-voter.md)

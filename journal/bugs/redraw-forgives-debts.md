@@ -1,11 +1,13 @@
-# A redraw forgives every debt
+# A redraw forgave every debt
 
 **Found by** an independent test of the guards against liars, on real peers (H8).
 
 **How it showed.** A liar forced a redraw at its turns as leader, and owed nothing afterwards. Debts are what keeps a member from choosing among its true slices.
 
-**Cause.** A redraw empties the lanes, since what is owed may be the reason that no step comes.
+**Cause.** Each redraw emptied the lanes, since what is owed may be the reason that no step comes. [That way to force one](early-plan-lapses-the-honest.md) was closed first, but three hostile leaders in a row could still do it.
 
-**Open.** [That way to force a redraw](early-plan-lapses-the-honest.md) is closed, but any other redraw still clears the debts. They might be kept until the draw is renewed. That was not tried.
+**Fix.** From revision 2, debts, unused batches and their confirmed gradients stay until a redraw renews the draw. That is the third in a row, or the sixth with pledges.
 
-**Test.** `test_a_single_redraw_forgives_no_debt` in `tests/protocol/test_debts.py` is expected to fail.
+**Cost.** If most members have lost what they owe to one column, the step needs up to three redraws, where one did. The test's eight peers took two. A second redraw in a row has fewer committees, and where that gives another number of columns, only whole batches stay due. To force that takes six hostile leaders in a row.
+
+**Tests.** The three with `redraw` in their names that follow `deep_in_debt` in `tests/protocol/test_debts.py` fail without the fix. The next one shows the cost.

@@ -40,6 +40,32 @@ These are bytes for each float, in three alternating runs of `benchmarks/peer_me
 
 Both stay under the forecast of 12.9 and 30.5. At 1.3B parameters, the busiest member of such a small swarm would need up to 2.4 GB more memory, and each 3 GB more disk. Attesters keep their own carry, so a calm step uploads no more. The shift of a whole run of rounds is unmeasured.
 
-**Limit.** A member knows its value before anybody else, and a step must go on without a member that has crashed. So an attacker can always choose between a step with its value and one without. Counting the value later restores the sum but not the path, since the steps in between used other parameters. Only waiting for every member would remove that choice, and then one silent member would stop the run. This argues that some shift remains, and not that today's is the least.
+**At 100 peers** (Z6) the total still grew. [steering_sources.py](../steering_sources.py) splits it by cause, in deviations of one gradient. Each row is one run with all tactics, and the bits are those of inputs, tiles and slices.
 
-**Test.** `test_an_owner_gains_little_from_what_the_rounding_of_its_carry_loses` in `tests/lab/test_steering.py` failed on three columns, where an owner gained 20 times as much as on six. `test_a_link_has_room_for_the_fullest_tile_and_its_carry` is in `tests/protocol/test_carries.py`.
+| Peers | Bits | Steps | Total | Unused slices | Displaced | Chosen draws | Rounding and clipping |
+|---|---|---|---|---|---|---|---|
+| 100 | 4, 4, 4 | 250 | 5.7 | 1.8 | 0.3 | 1.8 | 1.9 |
+| 100 | 4, 8, 8 | 250 | 4.3 | 1.7 | 0.4 | 1.5 | 0.7 |
+| 20 | 4, 4, 4 | 1,000 | 3.0 | 2.7 | -1.4 | 1.1 | 0.5 |
+| 20 | 4, 8, 8 | 1,000 | 4.9 | 2.8 | 1.2 | 1.3 | -0.4 |
+
+In the first two rows the last column also has the inputs' own rounding. At 20 peers the chosen draws had ended by step 350, and displaced slices wandered both ways.
+A simulated step of 100 peers took about 4 s, so the long runs are of [steering_model.py](../steering_model.py). That has the real grids, debts and codec, but no messages, clipping or choice of draws.
+
+| 100 peers, after steps | 250 | 2,000 | 4,000 |
+|---|---|---|---|
+| Unused slices | 2.6 | 3.4 | 3.7 |
+| Rounding with 4, 4, 4 bits | 0.85 | 7.4 | 14.0 |
+| Rounding with 4, 8, 8 bits | 0.06 | 0.39 | 0.77 |
+
+So waivers do level off, although we had suspected them. Rounding does not: a carry is itself rounded, and each layout's end drops all carries.
+
+**Second fix.** Single steps default to 8 bits for tiles and slices in every task. Only the larger built-in ones had 4.
+
+**Its cost.** For those, tiles, slices and stored aggregates take nearly twice the bytes. The effect on speed is unmeasured.
+
+**Open.** Rounding still gains 0.0002 a step, where it gained 0.0035. Earlier runs keep their bits, and built-in local rounds keep 2 or 4. `test_no_rounding_error_is_dropped_as_a_layout_ends` in `tests/protocol/test_carries.py` is a strict expected failure.
+
+**What must remain.** A member knows its value before anybody else, and a step must go on without a member that has crashed. So an attacker can always choose between a step with its value and one without. Counting the value later restores the sum but not the path, since the steps in between used other parameters. Only waiting for every member would remove that choice, and then one silent member would stop the run. This argues that some shift remains, and not that today's is the least.
+
+**Tests.** `test_by_default_a_rounding_error_that_attackers_can_choose_and_drop_is_small` fails without the second fix. `test_an_owner_gains_little_from_what_the_rounding_of_its_carry_loses` in `tests/lab/test_steering.py` failed on three columns, where an owner gained 20 times as much as on six. `test_a_link_has_room_for_the_fullest_tile_and_its_carry` is in `tests/protocol/test_carries.py`.

@@ -20,7 +20,17 @@ At first that needed one of the f places for the silent. An independent attack f
 
 Simulated `home-attacked` made 20.5 and 18.0 batches a second with the first rule, and 19.6 and 18.5 without, in 60 steps of two seeds.
 
-**Open.** Attackers may still fail twice as often as honest members do. Each also has three gradients and a step's worth to spare, which in a swarm of 1,000 lasts its leaders some 3,000 steps. By our sum those gain 0.004 meanwhile.
-Leaders can also spend theirs on one honest member: eight omissions cut its turns to a third. `test_a_gradient_that_is_left_out_comes_back_with_its_rounding_error` is a strict expected failure.
+**Leaders could spend theirs on one honest member** (Z22): eight omissions cut its turns to a third. From revision 2 the ledger keeps who has left each trainer out, and does not count the f leaders who did so most often. A trainer has two misses to spare in place of three, since without that the test's trainer left out 17 gradients, against a limit of 16.
 
-**Test.** `test_whoever_leaves_out_gradients_by_choice_runs_out_of_turns` in `tests/faults/test_few_train.py`. In 500 steps a leader left out 58 gradients before and 6 now, and a trainer with a shrunk batch 160 and 13.
+**More bits** (Z10). Where few train in single steps, inputs now default to 8 bits in every task, at nearly twice the bytes for the larger built-in ones. These are the errors that 3 of 20 peers left out, in deviations of one batch, from one run each:
+
+| After steps | 200 | 400 | 600 | Gradients left out |
+|---|---|---|---|---|
+| Revision 1, 4 bits | 1.84 | 2.32 | 2.65 | 90 |
+| Revision 2, 8 bits | 0.11 | 0.14 | 0.14 | 85 |
+
+**Open.** Attackers may still fail twice as often as honest members do. Each also has three gradients and a step's worth to spare, which in a swarm of 1,000 lasts its leaders some 3,000 steps. By our sum those gain 0.004 meanwhile at 4 bits. Built-in local rounds still have 2 or 4.
+A trainer that withholds only under the same f leaders is now never charged, and they are. That leaves it about 15% of its choices while they lead, which we did not measure.
+`test_a_gradient_that_is_left_out_comes_back_with_its_rounding_error` is a strict expected failure.
+
+**Test.** `test_whoever_leaves_out_gradients_by_choice_runs_out_of_turns` in `tests/faults/test_few_train.py`. In 500 steps a leader left out 58 gradients before and 6 now, and a trainer with a shrunk batch 160 and 13. `test_what_hostile_leaders_alone_leave_out_costs_its_trainer_no_turn` follows it.

@@ -7,6 +7,7 @@ import pytest
 
 from swarmgrad.lab.attacks.coalition import TACTICS
 from swarmgrad.lab.steering import measure_shift, noisy_swarm
+from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules.parts import debts
@@ -39,3 +40,16 @@ def test_an_owner_gains_little_from_what_the_rounding_of_its_carry_loses(columns
             leans.append(lost @ aim / np.linalg.norm(aim))
         gains.append(max(leans))
     assert np.mean(gains) < 0.02
+
+
+@pytest.mark.parametrize(("few_train", "stage"), [(False, "tile"), (False, "slice"), (True, "input")])
+def test_by_default_a_rounding_error_that_attackers_can_choose_and_drop_is_small(few_train, stage):
+    """A layout's end drops those of tiles and slices, and an omission that of a trainer's input."""
+    rules, options = {"few_train": few_train}, {"floats": 20_000}
+    codec = WatchedSwarm(1, rules=rules, options=options, precision=Precision()).checker.view.codec()
+    gradient = np.random.default_rng(0).standard_normal(codec.floats, np.float32)
+    (given,) = codec.encode(gradient, b"")
+    tile = codec.tile(0, [given], 1e9, b"").data
+    packed = {"input": given, "tile": tile, "slice": codec.slice(0, [tile], [1], 1e9, b"").data}
+    values = [codec.take(0, gradient), *(codec.decode(name, 0, data) for name, data in packed.items())]
+    assert np.diff(values, axis=0)[list(packed).index(stage)].std() < 0.03

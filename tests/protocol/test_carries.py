@@ -114,3 +114,11 @@ def test_a_link_has_room_for_the_fullest_tile_and_its_carry(bits):
     for columns in range(2, 9):
         size, inputs = Codec(floats, columns, precision).size, BUNDLE_GRADIENTS * columns - (columns + 1) // 2
         assert inputs * size("input") + size("carry") <= largest_bundle(Codec(floats, 1, precision))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a residue stays with its owner")
+def test_no_rounding_error_is_dropped_as_a_layout_ends():
+    swarm = WatchedSwarm(12, rules={"layout_blocks": 4})
+    for _ in range(8):
+        swarm.advance(1)
+        assert swarm.checker.view.state.training.carries.tiles

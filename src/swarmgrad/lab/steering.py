@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from math import sqrt
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from unittest.mock import patch
 
 import numpy as np
@@ -114,8 +114,8 @@ class Steering(NamedTuple):
     """The sum of all shifts after each quarter of the run, as a multiple of what chance gives by then."""
 
 
-def noisy_swarm(peers: int, steps: int, seed: int = 0) -> Simulation:
-    return Simulation([Profile() for _ in range(peers)], seed, steps=steps, options=PURE_NOISE)
+def noisy_swarm(peers: int, steps: int, seed: int = 0, **settings: Any) -> Simulation:
+    return Simulation([Profile() for _ in range(peers)], seed, steps=steps, options=PURE_NOISE, **settings)
 
 
 def measure_shift(simulation: Simulation, tactic: Tactic, settling: int = 20) -> Steering:

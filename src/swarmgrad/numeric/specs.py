@@ -79,6 +79,10 @@ class Precision(Struct, frozen=True, forbid_unknown_fields=True):
         usual = 8 if delicate or floats <= SHORT_VECTOR_FLOATS else FITTED_BITS if fitted else 4
         return Precision(self.input_bits or usual, self.tile_bits or usual, self.slice_bits or usual)
 
+    def for_single_steps(self, *, few_train: bool) -> "Precision":
+        """With 8 bits wherever attackers can choose among rounding errors that no later step makes up."""
+        return Precision(self.input_bits or 8 * few_train, self.tile_bits or 8, self.slice_bits or 8)
+
 
 class Group(Struct, frozen=True, forbid_unknown_fields=True):
     """Tensors with settings of their own. What it leaves out is as for the whole run."""

@@ -208,7 +208,7 @@ def test_a_custom_tasks_gradients_get_eight_bits_since_nobody_has_measured_what_
 ):
     install("wide.py", WIDE.replace("SCALE", "1"))
     assert found_run("wide:make").precision == Precision(8, 8, 8)
-    assert found_run("synthetic", floats=20_000).precision == Precision(4, 4, 4)
+    assert found_run("synthetic", floats=20_000).precision == Precision(4, 8, 8)
 
 
 def test_so_do_its_rounds(found_run, install):

@@ -22,12 +22,16 @@ LONGEST_CHOSEN_ROUND = 128
 """It stays near what has been measured."""
 
 
+def bits_of(single: Forecast, given: Precision) -> Precision:
+    return given.for_single_steps(few_train=bool(single.rules.few_train))
+
+
 def with_best_crews(forecast: Forecast, steps: int, precision: Precision) -> Forecast:
-    """For single steps. They learn the same whether all train or few."""
+    """For single steps. They learn the same whether all train or few. `precision` is the organizer's."""
     ways = (
         dataclasses.replace(forecast, rules=replace(forecast.rules, few_train=few)) for few in (False, True)
     )
-    return min(ways, key=lambda way: way.step_seconds(1, steps, precision))
+    return min(ways, key=lambda way: way.step_seconds(1, steps, bits_of(way, precision)))
 
 
 def best_length(forecast: Forecast, gradients: int) -> int:
@@ -40,7 +44,8 @@ def best_length(forecast: Forecast, gradients: int) -> int:
         return 1
     fitted = Precision(FITTED_BITS, FITTED_BITS, FITTED_BITS)
     worth, length = max((rounds.worth(n, gradients // n, fitted), n) for n in range(2, longest + 1))
-    single = with_best_crews(forecast, gradients, Precision()).worth(1, gradients, Precision())
+    crews = with_best_crews(forecast, gradients, Precision())
+    single = crews.worth(1, gradients, bits_of(crews, Precision()))
     return length if worth >= UNCERTAINTY * single else 1
 
 
