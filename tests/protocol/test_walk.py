@@ -11,6 +11,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from itertools import count, product
+from pathlib import Path
 from types import FunctionType, ModuleType
 
 import pytest
@@ -32,13 +33,23 @@ from .walker import ENTRIES, MESSAGES, STATEMENTS, WAYS, Stage, as_sent, content
 WIDTH = int(os.environ.get("SWARMGRAD_WALK", "1"))
 SEED = WIDTH - 1
 GROUPS = 6
-OF_LATE_LINES = (
-    STATEMENTS
-    if WIDTH > 1
-    else [said.Input, said.Checked, said.CoinPart, said.Toss, said.Dealing, said.WrongShare, said.Proposal]
-)
 KINDS = MESSAGES + STATEMENTS
-SMALL_WAYS = [way for way in WAYS if way != "late lines"]
+ADDED_BY = {
+    "late lines": [said.Input, said.CoinPart, said.Toss, said.Dealing, said.WrongShare],
+    "beats": [said.Proposal, said.Vote, said.EntryBatch, said.Presence, said.Deferral, wire.Submit],
+    "data": [said.Input, said.Checked, said.Accusation, said.Amendment, wire.Want],
+}
+"""These swarms walk only the kinds that they give a new meaning, unless the walk is a wide one."""
+MAIN_WAYS = [way for way in WAYS if way not in ADDED_BY]
+
+
+@pytest.fixture(autouse=True)
+def records(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
+    (tmp_path / "data").write_bytes(random.Random(0).randbytes(400 << 10))
+    monkeypatch.setitem(WAYS["data"], "data", [tmp_path / "data"])
+    yield
+    (tmp_path / "data").unlink()
 
 
 def name_of(kind):
@@ -115,8 +126,7 @@ def barrage(swarm, sender, true, count):
 
 
 def cases(ways=WAYS, kinds=KINDS):
-    """Late lines need a large swarm, and add only statements."""
-    pairs = [(way, kind) for way in ways for kind in kinds if way != "late lines" or kind in OF_LATE_LINES]
+    pairs = [(way, kind) for way in ways for kind in kinds if WIDTH > 1 or kind in ADDED_BY.get(way, kinds)]
     return pytest.mark.parametrize(("way", "kind"), pairs, ids=name_of)
 
 
@@ -134,7 +144,7 @@ def test_a_members_odd_messages_beside_the_truth(way, kind):
 
 @pytest.mark.parametrize("group", range(GROUPS))
 @pytest.mark.parametrize("role", ["guest", "watcher"])
-@pytest.mark.parametrize("way", SMALL_WAYS)
+@pytest.mark.parametrize("way", MAIN_WAYS)
 def test_a_guests_odd_messages_and_those_of_its_ally(way, role, group):
     kinds, told = KINDS[group::GROUPS], 0
     while kinds:
@@ -177,16 +187,32 @@ def is_valid(view, lie):
 
 
 class Habits:
-    """In place of each message of some kinds, the liar sends one with the same odd field."""
+    """In place of each message of some kinds, the liar sends one with the same odd field.
+
+    For a third of the kinds it tells half of the peers the truth, and for another third all of them later.
+    """
 
     def __init__(self, swarm, kinds):
-        self.swarm, self.kinds, self.chosen = swarm, kinds, {}
-        sign = swarm.liar.peer.ctx.sign
-        swarm.liar.peer.ctx.sign = lambda statement: self._bend(sign(statement))
-        swarm.swap = self._swap
+        self.swarm, self.kinds, self.chosen, self._truths = swarm, kinds, {}, {}
+        self._manners = {kind: swarm.chance.choice(["steady", "two-faced", "sorry"]) for kind in KINDS}
+        swarm.liar.peer.ctx.sign, swarm.swap = partial(self._sign, swarm.liar.peer.ctx.sign), self._swap
+
+    def _sign(self, sign, statement):
+        lie = self._bend(true := sign(statement))
+        self._truths[lie] = true
+        return lie
 
     def _swap(self, send):
-        return send if isinstance(send.message, Signed) else replace(send, message=self._bend(send.message))
+        if isinstance(send.message, Signed):
+            true, lie = replace(send, message=self._truths.get(send.message, send.message)), send
+        else:
+            true, lie = send, replace(send, message=self._bend(send.message))
+        match true.message != lie.message and self._manners[type(content(true.message))]:
+            case "two-faced":
+                return [(0, replace(true, to=send.to[::2])), (0, replace(lie, to=send.to[1::2]))]
+            case "sorry":
+                return [(0, lie), (self.swarm.chance.choice([0, 0.03, 0.3]), true)]
+        return [(0, lie)]
 
     def _bend(self, true):
         swarm, kind = self.swarm, type(content(true))
@@ -224,14 +250,44 @@ def test_odd_messages_in_place_of_the_truth(way, seed):
 def test_a_leaders_odd_word_in_place_of_the_truth(way, seed):
     swarm = Stage(way, seed, trial=seed % 2)
     swarm.advance(2)
-    assert swarm.run_until(lambda: swarm.checker.view.leader(0) not in swarm.checker.hostile, 120)
+    assert swarm.run_until(
+        lambda: swarm.checker.view.leader(0) not in swarm.checker.hostile, 5 * swarm.patience
+    )
     swarm.turn(swarm.hosts[swarm.checker.view.leader(0)])
     own = [kind for kind in STATEMENTS if "round" in kind.__struct_fields__ and kind is not said.Vote]
     habits = Habits(swarm, {said.Proposal, swarm.chance.choice([*own, said.Certified])})
     with blaming(habits.chosen.values()):
         swarm.go_on(5)
-        assert swarm.run_until(lambda: habits.chosen, 120)
+        assert swarm.run_until(lambda: habits.chosen, 5 * swarm.patience)
         swarm.go_on(1)
+
+
+@pytest.mark.parametrize("habit", ["hasty", "choosy"])
+@cases(kinds=STATEMENTS)
+def test_true_looking_words_at_the_wrong_time(way, kind, habit):
+    """The hasty liar says at each height's start what was last said. The choosy one tells most peers late."""
+    swarm, begun = Stage(way, SEED), set()
+    swarm.advance(3)
+    swarm.await_one(kind)
+
+    def hurry(host, _):
+        if host is swarm.liar and (height := host.peer.ctx.view.height) not in begun:
+            begun.add(height)
+            send = fx.Send(
+                sorted(host.peer.ctx.links), swarm.forge.specimen(kind), swarm.blobs.get(kind), "step"
+            )
+            swarm.at(0.01, partial(swarm._carry_out, host, send))
+
+    def choose(send):
+        if not isinstance(content(getattr(send.message, "signed", send.message)), kind):
+            return [(0, send)]
+        return [(swarm.chance.choice([0, 0.05, 0.5, 5]), replace(send, to=[peer])) for peer in send.to]
+
+    if habit == "hasty":
+        swarm.observers.append(hurry)
+    else:
+        swarm.swap = choose
+    swarm.go_on(min(8 * WIDTH, 30))
 
 
 def valid_entries(swarm, kind):
@@ -341,7 +397,7 @@ def test_guests_that_have_gone_leave_nothing_behind():
     swarm.advance(3, swarm.hosts)
     visit(swarm, guest, host, iter(names))
     for other in swarm.hosts:
-        other.profile.gradient_seconds = 10
+        other.profile.gradient_seconds = 4
     swarm.go_on(8)
     visit(swarm, guest, host, count(names.stop))
     swarm.go_on(1)

@@ -44,6 +44,8 @@ WAYS = {
     "all train": {"peers": 8, "hidden": [5, 6, 7], "rules": QUICK | {"mesh_peers": 4}},
     "few train": {"peers": 14, "hidden": [11, 12], "rules": QUICK | {"few_train": True}},
     "rounds": {"peers": 8, "hidden": [7], "rules": QUICK, "options": {"floats": 64, "local_steps": 4}},
+    "beats": {"peers": 7, "gradient": 15, "rules": QUICK | {"admission": "open"}},
+    "data": {"peers": 7, "rules": QUICK | {"shuffle_batches": 16}, "task": "records:make", "options": {}},
     "late lines": {"peers": 28, "gradient": 0.3, "options": {"floats": 64}},
 }
 STRANGER, TICKET = FakeIdentity(b"s" * 32), FakeIdentity(b"t" * 32)
@@ -232,7 +234,9 @@ class Stage(WatchedSwarm):
     def __init__(self, way, seed=0, *, trial=False):
         options = dict(WAYS[way])
         ally = [13] if trial and options["peers"] >= 14 else []
-        self.liar, self.swap = None, lambda send: send
+        self.patience = 60 + 30 * options.get("gradient", 0)
+        """For one step."""
+        self.liar, self.swap = None, lambda send: [(0, send)]
         super().__init__(seed=seed, hostile=ally, attack="sign-flip", **options)
         self.liar, self.chance, self.guests = self.hosts[0], random.Random(seed), set()
         self.checker.hostile |= {0}
@@ -287,7 +291,9 @@ class Stage(WatchedSwarm):
 
     def _carry_out(self, host, effect):
         if host is self.liar and isinstance(effect, fx.Send):
-            effect = self.swap(effect)
+            for delay, send in self.swap(effect):
+                self.at(delay, partial(self._wires.send, host, send))
+            return
         if isinstance(effect, fx.Connect):  # A member that the liar has made up has no host.
             real = {other.identity.key for other in self.hosts}
             members = [member for member in effect.members if member.key in real]
@@ -315,7 +321,7 @@ class Stage(WatchedSwarm):
 
         if kind in self.seen:
             self.observers.append(observe)
-            self.run_until(lambda: found or self.step > last, 120)
+            self.run_until(lambda: found or self.step > last, 3 * self.patience)
             self.observers.remove(observe)
         return found[0] if found else self.forge.specimen(kind)
 
@@ -352,6 +358,9 @@ class Stage(WatchedSwarm):
         size = usual.size if usual else self.checker.view.codec().size("input")
         return self.chance.choice([*[usual] * 5, None, Blob.of(b""), Blob.of(b"\xff" * size)])
 
+    def advance(self, steps, hosts=(), seconds=0):
+        return super().advance(steps, hosts, seconds or max(steps, 1) * self.patience)
+
     def go_on(self, steps):
         """No honest peer stalls, exits or is punished. The simulator raises what a real one would log."""
         for _ in range(steps):
@@ -359,7 +368,8 @@ class Stage(WatchedSwarm):
             trials, members = self.checker.view.state.trials, self.checker.view.state.membership.members
             punished = {*trials.marks, *trials.vetoed, *trials.unfit}.union(*trials.suspensions.values())
             entries = [entry for block in self.checker.blocks for entry in block.entries]
-            punished |= {entry.owner for entry in entries if isinstance(entry, Lapse)}
+            restarted = {host.number for host in self.hosts if host.life > 1}
+            punished |= {entry.owner for entry in entries if isinstance(entry, Lapse)} - restarted
             keys = {members[peer].key for peer in punished}
             assert [host.number for host in self.honest if host.identity.key in keys] == [], "punished"
             assert [host.stop for host in self.honest if host.stop] == []
