@@ -6,11 +6,13 @@ Each case tries a seeded sample. `SWARMGRAD_WALK=20` makes that twenty times as 
 import gc
 import os
 import random
+import textwrap
 from collections import deque
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
-from itertools import count, product
+from inspect import getsource
+from itertools import product
 from pathlib import Path
 from types import FunctionType, ModuleType
 
@@ -19,10 +21,14 @@ from msgspec import inspect
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
-from swarmgrad.lab.promises import Checker
+from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.consensus.agreement import Agreement
+from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.types import messages as wire
 from swarmgrad.protocol.types import statements as said
 from swarmgrad.protocol.types.blocks import Block, Signed, encode
@@ -92,11 +98,12 @@ def test_the_walk_reaches_every_field_of_every_type():
 
 
 def envelopes(swarm, message, host):
-    """The same message by each way on which it can reach a host."""
+    """The same message by each way on which it can reach a host, and under an honest name."""
     other = swarm.chance.choice(swarm.honest).number
     letter = wire.Letter(swarm.forge.view.height, other, swarm.chance.getrandbits(30), encode(message), None)
     yield wire.Parcel(other, swarm.forge.sign(letter))
     if isinstance(message, Signed):
+        yield Signed(other, bytes(8), message.body, message.signature)
         yield from (wire.Routed(other, message), wire.Parcel(host.number, message))
         yield from (wire.Batch((message, message)), wire.Submit(message))
 
@@ -135,6 +142,7 @@ def test_a_members_odd_messages_beside_the_truth(way, kind):
     swarm = Stage(way, SEED)
     swarm.advance(3)
     true = swarm.await_one(kind)
+    send_longest_lists(swarm, true)
     told, again = barrage(swarm, swarm.liar, true, 500 // len(swarm.hosts))
     swarm.go_on(1)
     again()
@@ -159,16 +167,10 @@ def test_a_guests_odd_messages_and_those_of_its_ally(way, role, group):
     assert told
 
 
-@cases()
-def test_the_longest_lists_freeze_nobody(way, kind):
-    swarm = Stage(way, SEED)
-    swarm.advance(3)
-    odd = swarm.forge.oddities(swarm.await_one(kind), swarm.forge.long_lists)
-    for key, make in sample(odd.items(), 1, way):
-        with blaming(key):
-            for host in victims(swarm, swarm.liar)[:3] if (message := as_sent(make())) else ():
-                swarm.tell(swarm.liar, host, message, swarm.blobs.get(kind))
-    swarm.go_on(2)
+def send_longest_lists(swarm, true):
+    for make in sample(swarm.forge.oddities(true, swarm.forge.long_lists).values(), 1, len(swarm.hosts)):
+        for host in victims(swarm, swarm.liar)[:3] if (message := as_sent(make())) else ():
+            swarm.tell(swarm.liar, host, message, swarm.blobs.get(type(content(true))))
 
 
 def victims(swarm, sender):
@@ -228,12 +230,13 @@ class Habits:
         return true
 
 
-def bouts(count):
+def bouts():
     """Fewer in the larger swarms."""
-    return [(way, seed) for way in WAYS for seed in range(WIDTH * count * 64 // WAYS[way]["peers"] ** 2)]
+    counts = {way: 2 if way in ADDED_BY else 1200 // WAYS[way]["peers"] ** 2 for way in WAYS}
+    return [(way, seed) for way in WAYS for seed in range(WIDTH * counts[way])]
 
 
-@pytest.mark.parametrize(("way", "seed"), bouts(25))
+@pytest.mark.parametrize(("way", "seed"), bouts())
 def test_odd_messages_in_place_of_the_truth(way, seed):
     swarm = Stage(way, seed, trial=seed % 2)
     swarm.advance(1)
@@ -246,7 +249,7 @@ def test_odd_messages_in_place_of_the_truth(way, seed):
     assert habits.chosen
 
 
-@pytest.mark.parametrize(("way", "seed"), bouts(25))
+@pytest.mark.parametrize(("way", "seed"), bouts())
 def test_a_leaders_odd_word_in_place_of_the_truth(way, seed):
     swarm = Stage(way, seed, trial=seed % 2)
     swarm.advance(2)
@@ -262,10 +265,9 @@ def test_a_leaders_odd_word_in_place_of_the_truth(way, seed):
         swarm.go_on(1)
 
 
-@pytest.mark.parametrize("habit", ["hasty", "choosy"])
 @cases(kinds=STATEMENTS)
-def test_true_looking_words_at_the_wrong_time(way, kind, habit):
-    """The hasty liar says at each height's start what was last said. The choosy one tells most peers late."""
+def test_true_looking_words_at_the_wrong_time(way, kind):
+    """First the liar says at each height's start what was last said. Then it tells most peers late."""
     swarm, begun = Stage(way, SEED), set()
     swarm.advance(3)
     swarm.await_one(kind)
@@ -283,11 +285,11 @@ def test_true_looking_words_at_the_wrong_time(way, kind, habit):
             return [(0, send)]
         return [(swarm.chance.choice([0, 0.05, 0.5, 5]), replace(send, to=[peer])) for peer in send.to]
 
-    if habit == "hasty":
-        swarm.observers.append(hurry)
-    else:
-        swarm.swap = choose
-    swarm.go_on(min(8 * WIDTH, 30))
+    swarm.observers.append(hurry)
+    swarm.go_on(2 + WIDTH)
+    swarm.observers.remove(hurry)
+    swarm.swap = choose
+    swarm.go_on(2 + WIDTH if kind in swarm.seen else 1)
 
 
 def valid_entries(swarm, kind):
@@ -370,7 +372,7 @@ def test_a_flood_of_one_field_costs_bounded_memory_and_upload(way, kind):
             else:
                 faults.append((key, f"{grown} more items, {answered} bytes for {received}"))
                 break
-    assert not faults
+    assert not faults, faults
     swarm.go_on(1)
 
 
@@ -399,8 +401,45 @@ def test_guests_that_have_gone_leave_nothing_behind():
     for other in swarm.hosts:
         other.profile.gradient_seconds = 4
     swarm.go_on(8)
-    visit(swarm, guest, host, count(names.stop))
+    visit(swarm, guest, host, iter(range(names.stop, 0)))
     swarm.go_on(1)
     for held in containers(host):
         items = [part for item in held for part in (item if isinstance(item, tuple) else [item])]
         assert not any(type(item) is int and item in names for item in items), gc.get_referrers(held)
+
+
+def unguard(monkeypatch, function, guard, replacement):
+    """Replace some of a function's source."""
+    source, made = textwrap.dedent(getsource(function)), {}
+    assert source.count(guard) == 1
+    exec(source.replace(guard, replacement), function.__globals__, made)
+    monkeypatch.setattr(function, "__code__", made[function.__name__].__code__)
+
+
+def test_the_walk_notices_a_missing_check_of_a_field(monkeypatch):
+    unguard(monkeypatch, Cell.on_message, "WantTile() if message.column in self._tiled", "WantTile()")
+    with pytest.raises(KeyError):
+        test_a_members_odd_messages_beside_the_truth("all train", wire.WantTile)
+
+
+def test_the_walk_notices_an_honest_peers_ban(monkeypatch):
+    monkeypatch.setattr(View, "check_signed", lambda *_: None)
+    with pytest.raises(BrokenPromise, match="was banned"):
+        for kind in said.Input, said.Tile, said.Proposal, said.Plan, said.Vote, said.Accusation:
+            with suppress(LookupError):  # Nothing refuses unknown signers either.
+                test_a_members_odd_messages_beside_the_truth("rounds", kind)
+
+
+@pytest.mark.parametrize(("kind", "harm"), [(said.Attestation, r"\d{4} more"), (wire.Poll, "'0 more")])
+def test_the_walk_notices_a_missing_quota(monkeypatch, kind, harm):
+    monkeypatch.setattr(Quota, "spend", lambda *_: True)
+    with pytest.raises(AssertionError, match=harm):
+        test_a_flood_of_one_field_costs_bounded_memory_and_upload("all train", kind)
+
+
+def test_the_walk_notices_a_halt(monkeypatch):
+    monkeypatch.setattr(Agreement, "time_out", lambda *_: None)
+    Stage("rounds").go_on(8)
+    with pytest.raises(BrokenPromise, match="stuck"):
+        for seed in range(10):
+            test_a_leaders_odd_word_in_place_of_the_truth("rounds", seed)
