@@ -97,6 +97,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Attacking the rules of format 6](review-of-format-6-rules.md) | What did seals, and the new rules of trials and debts, break? | review or measurement |
 | [Library review](library-review.md) | Do we use SQLite, PyTorch and the cryptography as their manuals say? | review or measurement |
 | [Review of the fixes to optimizers](review-of-optimizer-fixes.md) | Do braking, rounds and the room for fitted models survive new tasks? | review or measurement |
+| [A walk through all messages](walk.md) | Can one liar do harm with any single field? | review or measurement |
 | [Review of the fixes to data and scripts](review-of-data-fixes.md) | Do ordinary corpora and scripts still work, and as fast? | review or measurement |
 | [Independent check](independent-check.md) | Do real processes keep the promises under faults? | review or measurement |
 | [Changed tests](changed-tests.md) | Is each changed or replaced test as strict as before? | review or measurement |

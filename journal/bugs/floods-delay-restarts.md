@@ -1,4 +1,4 @@
-# Floods delayed restarts and trials, and a neighbour can still take much of a processor
+# Floods delayed restarts and trials, and a neighbour could take much of a processor
 
 **Found by** the project's own records (K51), in [third-protocol-review.md](../third-protocol-review.md).
 
@@ -19,8 +19,21 @@ An answer that needs a second relay still shares that one's quota with others.
 - [Old claims](../protocol-review.md): any other claim of a member replaced its last, so a replay took a backer from a slice that was not settled yet. A leader now keeps a member's claim for each plan, up to 16 more than there are rows.
 - [An accuser's exhibit](../review-of-trials.md): a dialable accuser did not ask for its dialable jurors' links, so they shared 0.4 of a processor with any flood. It now asks for all. The delay itself was never reproduced.
 
-**Open.** `Turnstile` meters callers, visitors and distant members. A neighbour's use of the processor is still bounded only by its frames and by the protocol's quotas.
-No fix has been tried, and what a hostile neighbour can take was not measured. `test_a_neighbours_messages_are_charged_for_their_processor_time` in `tests/node/test_bounds.py` is expected to fail.
+**A neighbour's share of the processor (Z45).** `Turnstile` metered only callers, visitors and distant members. A neighbour could keep the event loop busy with large statements that were decoded and then dropped.
 
-**Tests.** `test_polls_that_lead_a_relays_heartbeat_cost_no_other_poller_its_answers` in `tests/faults/test_budgets.py`, `tests/protocol/test_planner.py`,
+Each neighbour now has a turnstile, which outlasts its link. Half of a processor is split evenly among all neighbours, and a quarter among those that need more, so liars within 15% of them get a third together. A busy honest one always gets as much as a liar, and its messages wait but are never dropped.
+A message that brings new blocks is free, since catching up takes all of a processor. One turnstile for all would have let a liar's long messages crowd out short honest ones.
+
+Real peers of `swarmgrad local --task synthetic` on four shared cores, old and new code in turn, three times each:
+
+| Swarm | Before | After |
+|---|---|---|
+| 7 peers, one of which floods another with statements of 480 kB: the victim's processor | 0.96, 0.97, 0.97 | 0.68, 0.69, 0.69 |
+| The same without a liar | 0.42, 0.43, 0.43 | 0.41, 0.41, 0.42 |
+| Its seconds for a step without a liar | 0.055, 0.067, 0.074 | 0.068, 0.071, 0.074 |
+| 3 peers with 10 million floats: seconds for a step | 0.138, 0.142, 0.166 | 0.141, 0.148, 0.155 |
+
+Larger swarms were not measured. Decrypting and hashing a neighbour's bytes is not charged, so only the download's speed bounds that. A relay pays for what it passes on, within its quotas for each sender.
+
+**Tests.** The last two of `tests/node/test_bounds.py`, `test_polls_that_lead_a_relays_heartbeat_cost_no_other_poller_its_answers` in `tests/faults/test_budgets.py`, `tests/protocol/test_planner.py`,
 and `test_an_accuser_asks_for_the_links_of_all_its_jurors` in `tests/protocol/test_exhibits.py`.

@@ -15,8 +15,8 @@
 - A drill's attacker kept a random seed.
 - A bad `SWARMGRAD_HASH_SEED` was a fatal error of Python's.
 
-**Cost.** Each command starts Python twice, which adds 44 ms. A hostile peer that knows the seed can [slow look-ups](../review-of-data-fixes.md#chosen-keys) in a table that it can fill.
+**Cost.** Each command starts Python twice, which adds 44 ms. A hostile peer that knows the seed can [slow look-ups](../review-of-data-fixes.md#chosen-keys) in a table that it can fill. The table of all members' keys, which an open run lets anybody fill, is therefore salted (Z50).
 
 **Limits of the fix.** A program that uses swarmgrad as a library must set `PYTHONHASHSEED=0` itself.
 
-**Test.** `tests/cli/test_hash_seed.py`.
+**Test.** `tests/cli/test_hash_seed.py`, and `tests/node/test_key_table.py` for the salt.

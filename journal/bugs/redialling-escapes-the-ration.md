@@ -1,4 +1,4 @@
-# A voter that keeps redialling escapes its ration of downloads
+# Redialling escaped the ration of downloads, and in an open run a new key still does
 
 **Found by** the project's own records (K49), in [independent-check.md](../independent-check.md).
 
@@ -14,6 +14,12 @@ Going by votes alone still gave it 33 chunks, since a certificate need not hold 
 
 That alone held up a voter that came back without its disk, which an existing test forbids. So once in 64 blocks a voter's word that it has no model is enough.
 
-**Cost.** A liar gets about three steps in 64 unrationed. A voter that restarts again so soon is rationed until a block shows its absence. A voter that withholds its votes and gradients still escapes the ration, since it cannot be told from one that is catching up. It is served behind the step's own traffic.
+**Cost.** A liar gets about three steps in 64 unrationed. A voter that restarts again so soon is rationed until a block shows its absence.
 
-**Test.** `test_a_voter_gets_no_more_than_its_ration` in `tests/faults/test_budgets.py`.
+**Second fix (Z45).** A voter that withheld its votes and gradients still escaped, as did any guest, since neither can be told from a peer that is catching up. But catching up ends. Each member or invitation now gets three times what an empty disk needs, and 64 MiB, at any speed, and then four rations in a step. An archive counts its whole history as needed. Such a liar got all 80 chunks that it asked for in the last five steps of the test, and now gets at most 30.
+
+A peer that loses its disk a fourth time in quick succession downloads more slowly.
+
+**Open.** In an open run keys are free, and each gets an allowance. One account for all strangers would let a liar starve newcomers, so that was not built. They are served behind the step's own traffic, and within the volunteer's caps.
+
+**Tests.** `test_a_voter_gets_no_more_than_its_ration` and `test_nobody_downloads_without_end_by_seeming_to_catch_up` in `tests/faults/test_budgets.py`. The second is expected to fail for a stranger.

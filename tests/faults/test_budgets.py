@@ -4,6 +4,7 @@ import pytest
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.simulator import Profile
+from swarmgrad.lab.simulator.fakes import FakeIdentity
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import bases, horizon
 from swarmgrad.protocol.effects import Disconnect, LinkUp, Received
@@ -44,13 +45,16 @@ def test_a_voter_gets_no_more_than_its_ration(redials):
     at_most(2 * steps, served)
 
 
-@pytest.mark.parametrize("role", ["silent voter", "guest"])
+FREE_KEYS = pytest.mark.xfail(strict=True, reason="journal/bugs/redialling-escapes-the-ration.md")
+
+
+@pytest.mark.parametrize("role", ["silent voter", "guest", pytest.param("stranger", marks=FREE_KEYS)])
 def test_nobody_downloads_without_end_by_seeming_to_catch_up(role):
-    swarm, steps = WatchedSwarm(7), 10
+    swarm, steps = WatchedSwarm(7, rules={"admission": "open" if role == "stranger" else "invitation"}), 10
     slow_down(swarm, 2)
     server = swarm.hosts[0]
-    greedy = swarm.join(Profile()) if role == "guest" else swarm.hosts[1]
-    swarm.advance(0 if role == "guest" else 2)
+    greedy = swarm.hosts[1] if (voter := role == "silent voter") else swarm.join(Profile())
+    swarm.advance(2 if voter else 0)
     greedy.peer._begun, greedy.peer._knock = 1 << 40, lambda: None
     swarm.advance(20)
     blobs = [Blob.of(bytes([number]) * CHUNK_BYTES) for number in range(64)]
@@ -60,10 +64,13 @@ def test_nobody_downloads_without_end_by_seeming_to_catch_up(role):
         swarm._carry_out(greedy, Disconnect(0, "to dial again"))
         swarm.wait(1)
         # Unlike the simulator, a real peer gives a guest a new name with each link.
-        name = -100 - step if role == "guest" else 1
-        if role == "guest":
-            swarm.feed(server, LinkUp(name, greedy.identity.key, True))
-            swarm.feed(server, Received(name, Apply(greedy.peer._guest_admission._application)))
+        name = 1 if voter else -100 - step
+        if not voter:
+            shown = greedy.peer._guest_admission._application
+            if role == "stranger":
+                shown = swarm.checker.view.domain.apply(FakeIdentity(bytes([step]) * 32), "", None)
+            swarm.feed(server, LinkUp(name, shown.member.key, True))
+            swarm.feed(server, Received(name, Apply(shown)))
         gifts.clear()
         for blob in blobs[step % 4 :: 4]:
             swarm.feed(server, Received(name, Want(blob.digest)))
