@@ -56,7 +56,8 @@ def test_nobody_downloads_without_end_by_seeming_to_catch_up(role):
     greedy = swarm.hosts[1] if (voter := role == "silent voter") else swarm.join(Profile())
     swarm.advance(2 if voter else 0)
     greedy.peer._begun, greedy.peer._knock = 1 << 40, lambda: None
-    swarm.advance(20)
+    swarm.advance(2)
+    assert swarm.run_until(lambda: not voter or 1 in swarm.checker.view.quiet, 120)
     blobs = [Blob.of(bytes([number]) * CHUNK_BYTES) for number in range(64)]
     server.store.write_pack("bait", 0, blobs)
     gifts, served = swarm.sent(Give), []
