@@ -5,7 +5,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 
 ## Open
 
-- [A liar that is the only dialable voter can keep newcomers out](lone-dialable-voter-drops-newcomers.md)
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
 - [Catching up from an archive can fill a small disk limit](catching-up-outgrows-the-disk.md)
 - [A successor stopped counting the invited, and a migration still does at first](successor-uncounts-the-invited.md)
@@ -15,7 +14,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [At revision 1, an amendment from a pause can pause the run again](amendment-outlasts-a-lifted-pause.md)
 - [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)
 - [A widened batch takes a float64 that comes through a local variable for float32](single-times-lose-their-digits.md)
-- [Floods delayed restarts and trials, and a neighbour can still take much of a processor](floods-delay-restarts.md)
+- [Redialling escaped the ration of downloads, and in an open run a new key still does](redialling-escapes-the-ration.md)
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
