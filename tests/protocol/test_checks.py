@@ -56,9 +56,13 @@ def test_in_a_calm_step_each_member_checks_as_many_gradients_as_the_lead(peers, 
 def test_a_member_sends_two_reports_and_reads_only_those_of_its_committees_arc():
     skirmish, reports, read = Skirmish(None, 60, 1, rules=Rules(mesh_peers=8), gradient_seconds=1), set(), []
 
-    def observe(_, effect):
+    def observe(host, effect):
         told = statement_in(effect.message) if isinstance(effect, Send) else None
-        reports.update([told] if isinstance(told, Checked) else ())
+        if (
+            isinstance(told, Checked)
+            and getattr(effect.message, "signed", effect.message).signer == host.number
+        ):
+            reports.add(told)
         read.extend([len(told.reports)] if isinstance(told, Proof) else ())
 
     skirmish.simulation.observers.append(observe)

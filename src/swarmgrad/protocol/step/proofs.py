@@ -8,6 +8,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import islice
 
+from swarmgrad.crypto import draws
+from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.rules.training import confirmations, credit, gradients, pledging
@@ -142,7 +144,8 @@ class Proofs:
             if author not in readers and checker not in (author, stage.ctx.me)
         ]
         if unread:
-            stage.router.to(*stage.ctx.random.choice(unread))
+            lot = derive("shown check", stage.ctx.options.secret, stage.height)
+            stage.router.to(*unread[draws.below(len(unread), lot)])
 
     def send(self, block: Block) -> None:
         """Call before I propose it, and again if the votes are overdue."""
