@@ -145,9 +145,9 @@ def test_a_member_that_only_checks_rounds_evaluates_after_its_check():
     assert len(jobs) == 1
 
 
-@pytest.mark.parametrize(("start", "jitter", "worse"), [(0, 2.009, 2.1), (100, 2.1, 2.4)])
+@pytest.mark.parametrize(("start", "jitter", "worse"), [(0, 2.009, 2.1), (100, 2.1, 2.4), (190, 2.4, 3.1)])
 def test_a_run_that_ends_a_little_worse_than_it_began_is_no_success(start, jitter, worse):
-    run = SimpleNamespace(start=start, calibration=SimpleNamespace(initial_loss=2.0))
+    run = SimpleNamespace(start=start, steps=200, calibration=SimpleNamespace(initial_loss=2.0))
     require_success(run, 200, jitter)
     with pytest.raises(UserError, match="worse than it began"):
         require_success(run, 200, worse)

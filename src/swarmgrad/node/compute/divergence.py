@@ -15,6 +15,8 @@ WORSE, WORSE_IF_TRAINED = 1.01, 1.1
 
 That loss is known to three digits. A successor may begin on a plateau, where the loss jitters.
 """
+WORSE_IF_SHORT = 1.5
+"""Within `PATIENCE_STEPS`, a sound run's running statistics and momentum have yet to settle."""
 SMALL_LOSS = 0.1
 """A first loss nearer to zero counts as this large, so that jitter around a perfect start is no blow-up."""
 PATIENCE_STEPS = 32
@@ -31,6 +33,8 @@ def has_blown_up(run: Run, loss: float) -> bool:
 
 
 def has_got_worse(run: Run, loss: float) -> bool:
+    if run.steps - run.start < PATIENCE_STEPS:
+        return has_grown(run.calibration.initial_loss, loss, WORSE_IF_SHORT)
     return has_grown(run.calibration.initial_loss, loss, WORSE_IF_TRAINED if run.start else WORSE)
 
 
