@@ -105,6 +105,19 @@ class Height:
         self._seconded = False
         """Another peer has proposed a block with my state hash."""
         self.dirty = True
+        self._put_off_reports()
+
+    def _put_off_reports(self) -> None:
+        """Call as a round begins."""
+        stage, self._reports_due_at = self.stage, self._beats.reports_due_at(self._round_began)
+        if (wait := self._reports_due_at - stage.ctx.now) > 0:
+            stage.voting.after(wait + TIMER_SLACK_SECONDS, self.touch)
+        self._hold_reports()
+
+    def _hold_reports(self) -> None:
+        stage, candidate = self.stage, self.agreement.candidate
+        beat = not candidate.block.state_hash if candidate else stage.ctx.now < self._reports_due_at
+        stage.outbox.hold_reports(holding=beat)
 
     def end(self) -> None:
         """Call once a block has been committed."""
@@ -350,6 +363,7 @@ class Height:
             )
         self._asked.clear()
         stage.ctx.note("round", height=stage.view.height, round=stage.round)
+        self._put_off_reports()
         self._cell.enter_round()
         for key in [key for key, kept in self._ahead.items() if kept[2].round <= stage.round]:
             with suppress(Invalid):
@@ -369,6 +383,7 @@ class Height:
         stage = self.stage
         if stage.round != self._round:
             self._enter_round()
+        self._hold_reports()
         self._cell.review()
         candidate = self.agreement.candidate
         if candidate and (work := candidate.block.work) and not self._aggregate_store.saved(stage.step, work):

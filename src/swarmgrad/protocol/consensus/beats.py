@@ -11,7 +11,7 @@ from swarmgrad.protocol.consensus.pacemaker import IDLE_SECONDS
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.rules.membership import shortage
 from swarmgrad.protocol.rules.membership.membership import layout_is_ready
-from swarmgrad.protocol.rules.state import roll
+from swarmgrad.protocol.rules.state import clock, roll
 from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS, SLACK_SECONDS
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Block
@@ -31,14 +31,49 @@ CALL_ROUNDS = 8
 class Beats:
     def __init__(self, stage: Stage, departures: Departures) -> None:
         self._stage, self._ctx, self._departures = stage, stage.ctx, departures
+        self._seats_a_layout = layout_is_ready(stage.view)
 
     def due_at(self, began: float) -> float:
         """When the leader of a round that `began` then owes a beat. Entries need a moment to reach it."""
-        asleep = self._stage.settled and not roll.awaits_clock(self._stage.view.state)
         view = self._stage.view
         reading = len(view.grid.voters) / VOTERS_PER_SECOND if view.height == view.opened else 0
-        usual = inf if asleep else self._ctx.committed_at + max(BEAT_SECONDS, reading)
-        return max(min(usual, self._departures.hurried_since + GRACE_SECONDS), began + IDLE_SECONDS)
+        usual = inf if self._are_needless else self._ctx.committed_at + max(BEAT_SECONDS, reading)
+        return max(min(usual, self._hurried_at), began + IDLE_SECONDS)
+
+    @property
+    def _are_needless(self) -> bool:
+        """The organizer's pause has beats only to free seats, and only if they expire nobody."""
+        state = self._stage.view.state
+        if not self._stage.settled or roll.awaits_clock(state):
+            return False
+        return not (clock.stands(state) and self._departures.has_silent_seats)
+
+    @property
+    def _hurried_at(self) -> float:
+        """A handover's interludes come at once. Its last beat would end the exchange."""
+        spared = self._spared_until if self._seats_a_layout else -inf
+        return max(self._departures.hurried_since + GRACE_SECONDS, spared)
+
+    @property
+    def _spared_until(self) -> float:
+        """For how long a handover gives way to a step that is near, whose block would seat the layout too."""
+        stage, ctx = self._stage, self._ctx
+        if not self._departures.hurried:
+            return inf
+        if not stage.training or stage.waits.failures > 1:
+            return -inf
+        limit = self._departures.can_wait_until
+        return limit if stage.started + ctx.step_seconds <= limit else -inf
+
+    @property
+    def _are_urgent(self) -> bool:
+        return self._ctx.now >= self._spared_until
+
+    def reports_due_at(self, began: float) -> float:
+        """They would only delay a hurried interlude's votes. But its leader may know of no hurry."""
+        if self._seats_a_layout or self._hurried_at > began + IDLE_SECONDS:
+            return -inf
+        return began + IDLE_SECONDS + GRACE_SECONDS + 2 * self._ctx.round_trip_seconds
 
     def overdue_at(self, began: float) -> float:
         patience = LEADER_SECONDS + 2 * self._ctx.round_trip_seconds
@@ -47,7 +82,7 @@ class Beats:
     @property
     def overtake_steps(self) -> bool:
         """Leavers cannot wait for the slices of a step that has been proposed."""
-        return self._departures.hurried and self._stage.round < CALL_ROUNDS
+        return self._are_urgent and self._stage.round < CALL_ROUNDS
 
     @property
     def are_held_up(self) -> bool:
@@ -55,16 +90,13 @@ class Beats:
 
     @property
     def are_hurried(self) -> bool:
-        return self._ctx.now >= self._departures.hurried_since + GRACE_SECONDS
+        return self._ctx.now >= self._hurried_at
 
     def may_regroup(self, *, under_way: bool) -> bool:
         """As leader. An exchange that is `under_way` gives way only if the quorum or the step is at stake."""
         view = self._stage.view
-        return (
-            not under_way
-            or (self._departures.hurried and layout_is_ready(view))
-            or shortage.rules_out_a_step(view)
-        )
+        urgent = self._seats_a_layout and self._are_urgent
+        return not under_way or urgent or shortage.rules_out_a_step(view)
 
     def accepts(self, beat: Block, after: View, *, under_way: bool) -> bool:
         """On the terms on which I would propose it, so that hostile leaders cannot crowd steps out."""

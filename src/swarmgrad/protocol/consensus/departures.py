@@ -25,6 +25,8 @@ QUICK_SECONDS = 10.0
 """While blocks come quickly it stays up to this long for its seat to go, in case others are dead."""
 GRACE_SECONDS = 1.0
 """Quick steps free the seats by themselves, so no hurried beat comes sooner than this."""
+STAY_SECONDS = 30.0
+"""So much of a leaver's minute may go on a step. The rest is for the handover's last two blocks."""
 FREE_HANDOVERS, RESPITE = 3, 1 / 3
 """Each handover restarts the exchange. After so many, a step is left alone for this share of its age."""
 
@@ -44,6 +46,8 @@ class Departures:
         self._unanswered: Set[PeerId] = frozenset()
         self._due_since: float | None = None
         self._due_height = 0
+        self._seated_at = -inf
+        """When the present layout began."""
         self._after_hurried_beat = False
         self._handovers, self._step_began, self._respite = 0, ctx.view.state.clock, -inf
         """The times are on the ledger's clock, so that voters agree on them."""
@@ -74,12 +78,36 @@ class Departures:
         return self._due_since is not None
 
     @property
+    def can_wait_until(self) -> float:
+        """A handover can wait while leavers still vote, unless two thirds of the spare votes are silent."""
+        view, lost = self._ctx.view, self._lost()
+        voters, coming = view.grid.voters, view.state.membership.next_layout
+        seats = set(coming.seats) if coming else voters - lost
+        spare, silent = len(voters) - view.quorum, len(voters & lost)
+        gains = len(seats - lost) - quorum(len(seats)) > spare - silent
+        if (gains and 3 * silent >= 2 * spare) or view.grid.lacks_a_committee(lost):
+            return -inf
+        # It goes by the first leaver that the quorum cannot spare, so a few who never go change nothing.
+        staying = sorted(map(self._heard_at.__getitem__, self.gone() & voters & self._heard_at.keys() - lost))
+        needed = staying[max(0, spare // 2 - silent) :]
+        return min([max(self.hurried_since, self._seated_at), *needed]) + STAY_SECONDS
+
+    @property
+    def has_silent_seats(self) -> bool:
+        """Beats would free them, or are in the middle of that."""
+        view = self._ctx.view
+        silent = self._lost() & view.grid.voters - view.state.membership.away
+        return bool(silent) or membership.awaits_layout(view)
+
+    @property
     def hurried_since(self) -> float:
         return inf if self._due_since is None else self._due_since
 
     def learn(self, block: Block) -> None:
         self._after_hurried_beat = not block.state_hash and (self.hurried or not block.seconds)
         state = self._ctx.view.state
+        if state.membership.layout_since == state.height:
+            self._seated_at = self._ctx.now
         if not state.training.cast:
             self._handovers, self._step_began, self._respite = 0, state.clock, -inf
         elif self._after_hurried_beat and state.membership.layout_since == state.height:

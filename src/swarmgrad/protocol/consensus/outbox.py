@@ -11,7 +11,7 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Message
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Claim, EntryBatch, Holdings, Statement, Vote
+from swarmgrad.protocol.types.statements import Checked, Claim, EntryBatch, Holdings, Statement, Vote
 
 
 class Outbox:
@@ -24,6 +24,8 @@ class Outbox:
         self._for_leader: dict[tuple[type[Statement], int], Signed] = {}
         self._voted = False
         """On the proposal of the leader that I last told everything."""
+        self._holding = self._held = False
+        """A beat is being decided, and I have put off repeating my reports."""
 
     def post(
         self, to: Iterable[PeerId], message: Message, blob: Blob | None = None, *, relay: bool = False
@@ -54,9 +56,17 @@ class Outbox:
     def retell_leader(self, *, detour: bool) -> None:
         """A `detour` is for a slow leader. Once it has proposed, the swarm's reports would only bury it."""
         self._voted &= detour
+        self._held = self._holding
+        spared = (Holdings, Claim, Checked) if self._holding else (Holdings, Claim) if self._voted else ()
         for (kind, _), signed in self._for_leader.items():
-            if not (self._voted and kind in (Holdings, Claim)):
+            if kind not in spared:
                 self._report(signed, detour=detour)
+
+    def hold_reports(self, *, holding: bool) -> None:
+        """Meanwhile they are not repeated. A leader that has missed them for that gets them afterwards."""
+        self._holding = holding
+        if self._held and not holding:
+            self.retell_leader(detour=False)
 
     def _report(self, signed: Signed, *, detour: bool) -> None:
         ctx, leader = self._ctx, self._leader()
@@ -69,6 +79,7 @@ class Outbox:
 
     def end_height(self) -> None:
         """The exchange goes on, so the next height's leader is to get my reports on it."""
+        self._held = False
         for kind in Vote, EntryBatch:
             self.forget(kind, 0)
 
