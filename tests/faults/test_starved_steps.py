@@ -32,7 +32,7 @@ def set_uplinks(swarm, mbit):
         host.profile.upload_bytes_per_second = mbit * 1e6 / 8
 
 
-@pytest.mark.parametrize("sleeping", [False, known(True, "hurried beats come before any plan")])
+@pytest.mark.parametrize("sleeping", [False, True])
 def test_distant_members_that_sleep_in_turn_keep_a_third_of_their_pace(sleeping):
     rules, options = {"few_train": True}, {"floats": 64}
     swarm = WatchedSwarm(20, hidden=range(4, 20), delay=0.3, gradient=0.2, rules=rules, options=options)
@@ -67,7 +67,7 @@ def test_slower_uplinks_carry_hardly_more_bytes_for_a_step(mbit):
     assert sent(mbit) < 1.5 * sent(20)
 
 
-@pytest.mark.parametrize("leavers", [0, known(2, "a checker with few inputs is not under way")])
+@pytest.mark.parametrize("leavers", [0, 2])
 def test_checkers_that_leave_restart_no_exchange_whose_inputs_are_travelling(leavers):
     swarm = with_two_million_floats(20, gradient=60, few_train=True)
     set_uplinks(swarm, 20)
@@ -92,7 +92,7 @@ def test_checkers_that_leave_restart_no_exchange_whose_inputs_are_travelling(lea
     assert all(beat.interlude for beat in beats)
 
 
-@pytest.mark.parametrize("paused", [False, known(True, "a pause has no beats, and seats go by them")])
+@pytest.mark.parametrize("paused", [False, True])
 def test_voters_that_die_minutes_apart_do_not_take_the_quorum(paused):
     swarm = WatchedSwarm(5, gradient=20, options={"floats": 64})
     swarm.advance(2, seconds=600)

@@ -94,7 +94,7 @@ class Height:
         self._pacemaker = Pacemaker(stage, self.agreement, self._nudge, ask)
         self._leader = Leader(stage, parent, self.agreement, cell)
         self._slices = cell.slices
-        self._beats, self._alarm = Beats(stage, departures), inf
+        self._beats, self._alarm = Beats(stage, departures, lambda: cell.under_way), inf
         self._plan: tuple[Signed, Plan] | None = None
         self._round, self._round_began = stage.round, stage.ctx.now
         self._asked: set[str] = set()
@@ -239,7 +239,7 @@ class Height:
             return False
         self._cell.proofs.show_an_author(block)
         if not block.state_hash:
-            return repeated or self._beats.accepts(block, candidate.after, under_way=self._cell.under_way)
+            return repeated or self._beats.accepts(block, candidate.after)
         vetoes = cases.justifies_veto(block.entries)
         if block.interlude:
             return repeated or (stage.training and (vetoes or bool(block.pledges)))

@@ -4,6 +4,7 @@ A *beat* publishes no state hash, and so waits for nobody's model. Most beats ar
 *regroups*: it may begin a layout, and the exchange starts again from the same gradients. All this is policy.
 """
 
+from collections.abc import Callable
 from math import inf
 
 from swarmgrad.protocol.consensus.departures import GRACE_SECONDS, Departures
@@ -29,9 +30,10 @@ CALL_ROUNDS = 8
 
 
 class Beats:
-    def __init__(self, stage: Stage, departures: Departures) -> None:
+    def __init__(self, stage: Stage, departures: Departures, under_way: Callable[[], bool]) -> None:
+        """`under_way` tells whether a new exchange would have to send anything again."""
         self._stage, self._ctx, self._departures = stage, stage.ctx, departures
-        self._seats_a_layout = layout_is_ready(stage.view)
+        self._under_way, self._seats_a_layout = under_way, layout_is_ready(stage.view)
 
     def due_at(self, began: float) -> float:
         """When the leader of a round that `began` then owes a beat. Entries need a moment to reach it."""
@@ -60,7 +62,7 @@ class Beats:
         stage, ctx = self._stage, self._ctx
         if not self._departures.hurried:
             return inf
-        if not stage.training or stage.waits.failures > 1:
+        if not (stage.training and self._under_way()) or stage.waits.failures > 1:
             return -inf
         limit = self._departures.can_wait_until
         return limit if stage.started + ctx.step_seconds <= limit else -inf
@@ -98,9 +100,9 @@ class Beats:
         urgent = self._seats_a_layout and self._are_urgent
         return not under_way or urgent or shortage.rules_out_a_step(view)
 
-    def accepts(self, beat: Block, after: View, *, under_way: bool) -> bool:
+    def accepts(self, beat: Block, after: View) -> bool:
         """On the terms on which I would propose it, so that hostile leaders cannot crowd steps out."""
         ctx, patient = self._ctx, self._ctx.committed_at + MIN_TICK_SECONDS - SLACK_SECONDS
         timely = bool(beat.seconds) or ctx.now >= patient
-        harmless = beat.interlude or self.may_regroup(under_way=under_way)
+        harmless = beat.interlude or self.may_regroup(under_way=self._under_way())
         return (timely and harmless) or self._departures.allows_hurry(after, interlude=beat.interlude)

@@ -94,6 +94,13 @@ class Intake:
         for author, makers in self._makers.items():
             if stage.ctx.me not in makers and author not in stage.ctx.down:
                 self._want(author)
+        self.follow()
+
+    def follow(self) -> None:
+        """Call after each beat. Without a link, only the ledger tells me that a trainer has gone."""
+        stage = self._stage
+        for author in stage.view.authors & stage.view.state.membership.away if stage.is_long else ():
+            self._gather.excuse(_duty(author))
 
     def _want(self, author: PeerId, version: bytes = b"", *, due: bool = False) -> None:
         stage, word = self._stage, next(iter(self._words.get(author, {}).values()), None)
