@@ -163,7 +163,8 @@ def test_two_members_that_take_turns_at_a_seat_do_not_stop_a_thin_swarm(monkeypa
     monkeypatch.setattr(Mempool, "_own", take_turns)
     swarm.start(last)
     assert swarm.run_until(lambda: len(swarm.checker.view.state.membership.returned_at) == 2, 2 * usual)
-    swarm.advance(2, seconds=8 * usual)
+    for _ in range(2):
+        swarm.advance(2, seconds=8 * usual)
     assert len(swarm.noted("readmitted", swarm.hosts[0])) > 8, "they did not take turns"
 
 

@@ -4,11 +4,15 @@ Each test also runs without its trigger, and then passes.
 """
 
 from functools import partial
+from statistics import mean
 
 import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.rules.membership.membership import layout_is_ready
+from swarmgrad.protocol.rules.state import roll
+from swarmgrad.protocol.types.statements import Holdings
 
 
 def known(value, reason):
@@ -46,6 +50,46 @@ def test_distant_members_that_sleep_in_turn_keep_a_third_of_their_pace(sleeping)
     if len(swarm.checker.blocks) - blocks < 60 / calm / 2:
         pytest.fail("blocks have stopped too")
     assert swarm.step - first >= 60 / calm / 3
+
+
+def distant(way, seed):
+    """The swarm, and the seconds of its calm step."""
+    rules, options = {"few_train": way == "few"}, {"floats": 64, "local_steps": 4 if way == "rounds" else 1}
+    swarm = WatchedSwarm(
+        20, hidden=range(4, 20), delay=0.3, gradient=0.2, seed=seed, rules=rules, options=options
+    )
+    swarm.advance(2)
+    return swarm, swarm.advance(4) / 4
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("way", ["all", "few", "rounds"])
+def test_one_handover_after_another_adds_little_to_each_step(way, seed):
+    """A beat takes about half of such a step, and most handovers need one."""
+    swarm, calm = distant(way, seed)
+    blocks, seatings, steps = len(swarm.checker.blocks), set(), []
+    for turn in range(25):
+        host = swarm.hosts[4 + turn % 16]
+        swarm.at(3 * turn, partial(swarm.feed, host, fx.Leave()))
+        swarm.at(3 * turn + 20, partial(swarm.restart, [host]))
+    while sum(steps) < 70:
+        steps.append(swarm.advance(1))
+        seatings.add(swarm.checker.view.grid.voters)
+    restarts = sum(not (block.work or block.interlude) for block in swarm.checker.blocks[blocks:])
+    assert max(steps) < 3 * calm and mean(steps) < 2 * calm
+    assert restarts <= 2 and len(seatings) >= 5
+
+
+def test_hurried_interludes_repeat_no_reports():
+    swarm = WatchedSwarm(20, delay=0.04, gradient=60, rules={"few_train": False}, options={"floats": 64})
+    assert swarm.run_until(lambda: len(swarm.noted("computed")) == 20, 100)
+    swarm.wait(5)
+    reports, blocks = swarm.sent(Holdings), len(swarm.checker.blocks)
+    for host in swarm.hosts[-4:]:
+        swarm.feed(host, fx.Leave())
+    assert swarm.run_until(lambda: layout_is_ready(swarm.checker.view), 5)
+    assert len(swarm.checker.blocks) - blocks >= 2
+    assert len({host for host, _, _ in reports}) <= 1, "only the last leader is at the next height"
 
 
 @pytest.mark.parametrize("mbit", [20, known(0.4, "the first guess at a step ignores the uplink")])
@@ -104,3 +148,18 @@ def test_voters_that_die_minutes_apart_do_not_take_the_quorum(paused):
         swarm.crash(host, power=True)
         swarm.wait(300)
     assert swarm.checker.view.is_quorum(range(3))
+
+
+def test_a_pause_behind_nat_frees_silent_seats_expires_nobody_and_comes_to_rest():
+    rules = {"expiry_days": 100 / roll.DAY_SECONDS}
+    swarm = WatchedSwarm(10, hidden=range(2, 10), rules=rules, options={"floats": 64})
+    swarm.advance(2)
+    swarm.propose(then="pause")
+    assert swarm.run_until(lambda: swarm.checker.view.state.amendments.paused_at, 600)
+    for host in swarm.hosts[7:]:
+        swarm.crash(host, power=True)
+        swarm.wait(300)
+    view = swarm.checker.view
+    assert view.grid.voters == set(range(7)) and roll.size(view.state) == 10
+    swarm.wait(300)
+    assert swarm.checker.view.height == view.height

@@ -13,6 +13,8 @@ from swarmgrad.protocol.types.messages import Message
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Checked, Claim, EntryBatch, Holdings, Statement, Vote
 
+REPORTS = Holdings, Claim, Checked
+
 
 class Outbox:
     def __init__(
@@ -48,7 +50,11 @@ class Outbox:
 
         Only its first copy goes `through` the given collectors.
         """
-        signed = self._for_leader[type(statement), column] = self._ctx.sign(statement)
+        told = self._for_leader.get(key := (type(statement), column))
+        signed = self._for_leader[key] = self._ctx.sign(statement)
+        if self._holding and signed == told and isinstance(statement, REPORTS):
+            self._held = True
+            return signed
         self._voted |= isinstance(statement, Vote)
         self._ctx.send(through, signed) if through else self._report(signed, detour=False)
         return signed
@@ -57,7 +63,7 @@ class Outbox:
         """A `detour` is for a slow leader. Once it has proposed, the swarm's reports would only bury it."""
         self._voted &= detour
         self._held = self._holding
-        spared = (Holdings, Claim, Checked) if self._holding else (Holdings, Claim) if self._voted else ()
+        spared = REPORTS if self._holding else (Holdings, Claim) if self._voted else ()
         for (kind, _), signed in self._for_leader.items():
             if kind not in spared:
                 self._report(signed, detour=detour)
