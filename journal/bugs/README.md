@@ -29,10 +29,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A flipped bit in a record's length can deafen a link for minutes](flipped-length-deafens-a-link.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
-- [Where few train, members that come and go restart a slow exchange](leavers-restart-a-slow-exchange.md)
-- [Hurried beats leave no room for a step](hurried-beats-starve-steps.md)
 - [On slow uplinks, a calm swarm gives up its exchange or asks for blobs again and again](timers-assume-quick-uplinks.md)
-- [The organizer's pause frees no silent seat](pause-keeps-dead-seats.md)
 - [Choices among true values still drag the model a little](steering-by-choice.md)
 - [Members without a vote can be most of a step, and all hostile](voteless-are-most-of-a-step.md)
 - [A few leaders or owners can make an honest member look slow](few-words-make-a-member-slow.md)

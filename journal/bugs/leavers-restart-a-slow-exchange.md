@@ -6,6 +6,8 @@
 
 **Cause.** Any absence lets the next beat open a new exchange, unless voters are `under_way`. Most voters are checkers, and those count as such only once they hold half of the inputs.
 
-**Open.** In a trial, a checker was under way once enough trainers had given their word, and real peers had no more restarts. That changes when seats can be handed over. It was not tried on real peers under attack, and is not in the code.
+**Fix.** A member is under way once it has any trainer's word. In a long step it also stops waiting for the word of a trainer that the ledger shows as away.
 
-**Test.** `test_checkers_that_leave_restart_no_exchange_whose_inputs_are_travelling` in `tests/faults/test_starved_steps.py` is expected to fail.
+**Cost.** From the first word on, a change of seats that is not urgent waits for the step. A hostile trainer can give its word early, which gains it nothing else.
+
+**Test.** `test_checkers_that_leave_restart_no_exchange_whose_inputs_are_travelling` in `tests/faults/test_starved_steps.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** A paused run has no beats, and a silent voter loses its seat only by their ticks.
 
-**Open.** A pause loses its quorum once a third of the voters have gone without notice, however slowly. Only their return or a successor helps. Beats that go on while a voter is silent might mend it, if they expire nobody. That was not tried.
+**Fix.** A pause has beats while a voter is known to be silent, and until a layout without it has begun. The clock [stands meanwhile](pause-expires-sleepers.md), so nobody expires.
 
-**Test.** `test_voters_that_die_minutes_apart_do_not_take_the_quorum` in `tests/faults/test_starved_steps.py` is expected to fail in a pause.
+**Cost.** About ten blocks for each voter that dies. At revision 1 beats would advance the clock, so a run keeps the fault until it has upgraded.
+
+**Tests.** `test_voters_that_die_minutes_apart_do_not_take_the_quorum` and `test_a_pause_behind_nat_frees_silent_seats_expires_nobody_and_comes_to_rest` in `tests/faults/test_starved_steps.py`.
