@@ -1,5 +1,6 @@
 """The parts of a link that need no socket: Noise, the greeting, frames and records."""
 
+import random
 import struct
 from contextlib import suppress
 from math import inf
@@ -14,7 +15,7 @@ from noise.connection import Keypair, NoiseConnection
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import Invalid
-from swarmgrad.node.net.frames import BATCH, MAX_PIECE_BYTES, MAX_RECORD_BYTES, Inbox, Lane, Outbox
+from swarmgrad.node.net.frames import BATCH, MAX_PIECE_BYTES, MAX_RECORD_BYTES, PREFIX, Inbox, Lane, Outbox
 from swarmgrad.node.net.greeting import Credentials, Greeting
 from swarmgrad.node.net.link import FRAMES_PER_S, Hub, Link
 from swarmgrad.node.net.noise import HandshakeState
@@ -130,9 +131,6 @@ def test_a_changed_byte_stops_the_stream_and_delivers_nothing_wrong(bad_turn, of
     assert len(delivered) < (len(MESSAGES) if bad_turn == 4 else 1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a length is checked only with its whole record"
-)
 def test_a_link_closes_soon_after_a_flipped_bit_has_lengthened_a_record():
     alice, bob = End(ALICE, BOB.key), End(BOB)
 
@@ -151,6 +149,19 @@ def test_a_link_closes_soon_after_a_flipped_bit_has_lengthened_a_record():
         alice.link.tick()
         bob.link.tick()
     assert bob.link.reason
+
+
+def test_a_record_that_trickles_in_for_minutes_is_not_taken_for_a_damaged_one():
+    alice, bob = End(ALICE, BOB.key), End(BOB)
+    for speaker, hearer in [(alice, bob), (bob, alice)] * 2:
+        hearer.hear(memoryview(bytes(speaker.sent)), 1448)
+        speaker.sent.clear()
+    bob.link.set_wanted(True)
+    bob.hear(memoryview(PREFIX.pack(MAX_PIECE_BYTES)), 1448)
+    for second in range(600):
+        bob.hear(memoryview(random.Random(second).randbytes(400)), 1448)
+        bob.link.tick()
+    assert not bob.link.reason
 
 
 @given(st.binary(min_size=54, max_size=300), st.sampled_from([b"", b"SWGR\x00\x01"]))

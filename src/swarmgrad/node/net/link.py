@@ -24,6 +24,7 @@ from swarmgrad.node.net.frames import (
     Lane,
     Outbox,
     Signal,
+    ends_with_a_batch,
     record_size,
 )
 from swarmgrad.node.net.gauge import DISTANT_S, prefer_bbr, progress
@@ -44,6 +45,8 @@ _SLOW_WRITE_S = 0.1
 _KEEPALIVE_TICKS = 5
 _UNWANTED_TICKS = 5
 _DEAD_TICKS = 14
+_FALSE_ENDS = 2
+"""An unfinished record may look so often as if it ended with another."""
 _FAREWELLS = {farewell.value: Cause[farewell.name] for farewell in Farewell}
 
 Endpoint = tuple[str, int]
@@ -90,6 +93,8 @@ class Link(asyncio.BufferedProtocol):
         self._throttled = False
         self._partial: memoryview | None = None
         self._filled = self._needed = 0
+        self._ends: set[int] = set()
+        """Where later records have seemed to end within the unfinished one."""
         self._piece_bytes = 4 * _MIN_PIECE_BYTES
         self._blocked_at = 0.0
         self._tcp: socket.socket | None = None
@@ -128,10 +133,18 @@ class Link(asyncio.BufferedProtocol):
             self._heard_at += 1
         if now - (self._heard_at if self.up else 0) >= _DEAD_TICKS:
             self.close(Cause.SILENT)
+        elif self._swallows_records():
+            self.close(LinkError(Cause.BROKEN_RULE, "a record's length is damaged"))
         elif now - self._wanted_at >= _UNWANTED_TICKS and self._is_idle():
             self.dismiss(Farewell.UNWANTED)
         elif now - self._spoke_at >= _KEEPALIVE_TICKS and self.up:
             self.signal(Signal.WANT, self.wanted)
+
+    def _swallows_records(self) -> bool:
+        """A length is authenticated only with its record, which takes minutes if damage has raised it."""
+        if self._partial is not None and ends_with_a_batch(self._partial[: self._filled]):
+            self._ends.add(self._filled)
+        return len(self._ends) > _FALSE_ENDS
 
     def _is_idle(self) -> bool:
         return self.up and not self.inbox.unfinished and self.outbox.first_lane() is None
@@ -228,6 +241,7 @@ class Link(asyncio.BufferedProtocol):
         self._filled += nbytes
         if self._filled >= self._needed:
             data, self._partial = self._partial[: self._filled], None
+            self._ends.clear()
             self._consume(data)
 
     def _consume(self, data: memoryview) -> None:
