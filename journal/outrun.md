@@ -34,4 +34,4 @@ On real processes, a newcomer 0.3 s from a founder with steps of 33 to 46 ms too
 
 ## What is left
 
-A swarm that needs nobody does not wait. A newcomer cannot follow it if it takes over 64 steps in a round trip, if all its peers prune within two round trips, or if the link cannot carry the aggregates.
+Only [a lone voter](bugs/newcomer-never-catches-up.md) waits for a newcomer that it does not need. A newcomer cannot follow any other swarm if it takes over 64 steps in a round trip, if all its peers prune within two round trips, or if the link cannot carry the aggregates.

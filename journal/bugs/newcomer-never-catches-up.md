@@ -17,7 +17,9 @@ A first version had no limit in seconds. Wiped peers were then sent old aggregat
 
 **Cost.** Up to 32 MB, which the forecast of memory counts.
 
-**Limit.** A link that cannot carry the aggregates, or a swarm that takes over 64 steps in a round trip, still leaves the newcomer behind. Only slowing down for strangers would help. A snapshot spares it the old blocks, and none of the aggregates. The threat model says so.
-It has shown on real peers: a lone voter that took 14 steps a second on a capped uplink outran 6 of 13 newcomers until it was paused.
+**A lone voter (Z36).** On real peers, one that took 14 steps a second on a capped uplink still outran 6 of 13 newcomers until it was paused. It now rests 0.5 s after each block while an admitted guest, or a member without a place, has been fetching from it for over 10 s. Watchers do not count.
+All of them share an allowance of about two minutes, which comes back at a tenth of the time, so one that only pretends takes a tenth of the pace. A newcomer that gets a vote in this way then slows the run as any slow voter does.
 
-**Test.** `test_a_distant_newcomer_gets_the_model_of_a_quick_swarm` in `tests/faults/test_delays.py`. The bounds are tested in `tests/faults/test_narrow_links.py`.
+**Limit.** Two or more voters do not slow down for a newcomer whose link cannot carry their aggregates, since it could not use a seat among them.
+
+**Test.** `test_a_distant_newcomer_gets_the_model_of_a_quick_swarm` in `tests/faults/test_delays.py`. The bounds, and `test_a_lone_voter_slows_down_for_a_newcomer_that_it_outruns`, are in `tests/faults/test_narrow_links.py`.

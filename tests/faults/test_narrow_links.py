@@ -8,6 +8,7 @@ from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import leftovers
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.sync import giving_way
 
 
 def narrow(swarm, victim, seconds):
@@ -33,6 +34,23 @@ def test_a_newcomer_asks_for_a_seat_only_once_its_link_carries_the_steps():
     assert not swarm.noted("asking")
     seconds[0] = 0
     assert swarm.run_until(lambda: swarm.contributed(newcomer), 60)
+
+
+@pytest.mark.parametrize("archive", [True, False])
+def test_a_lone_voter_slows_down_for_a_newcomer_that_it_outruns(archive):
+    swarm = WatchedSwarm(1, gradient=0.02, archive=archive)
+    swarm.advance(30)
+    narrow(swarm, newcomer := swarm.join(Profile()), [0.15])
+    assert swarm.run_until(lambda: swarm.contributed(newcomer), 90)
+
+
+def test_a_newcomer_that_never_gets_there_takes_little_of_a_lone_voters_time(monkeypatch):
+    monkeypatch.setattr(giving_way, "MOST_SECONDS", 5)
+    swarm = WatchedSwarm(1, archive=True)
+    usual = swarm.advance(200)
+    narrow(swarm, swarm.join(Profile()), [2])
+    swarm.wait(30)
+    assert 1.05 * usual < swarm.advance(200) < 1.15 * usual and not swarm.noted("asking")
 
 
 def test_a_distant_newcomer_that_is_always_some_steps_behind_asks_for_a_seat():

@@ -559,7 +559,6 @@ def test_an_only_voter_returns_although_it_crashed_before_saving_its_handover():
     assert takes_part(swarm, voter) and swarm.contributed(heir)
 
 
-@pytest.mark.xfail(strict=True, reason="under seven members, a sleeper stores every block that it has missed")
 def test_a_sleeper_stores_few_of_the_blocks_that_an_archive_has(monkeypatch):
     monkeypatch.setattr(snapshots, "FAR_BLOCKS", 16)
     swarm = WatchedSwarm(2, rules=RULES, archive=True)
@@ -569,8 +568,21 @@ def test_a_sleeper_stores_few_of_the_blocks_that_an_archive_has(monkeypatch):
     swarm.archive, held = False, []
     swarm.observers.append(lambda *_: held.append(sleeper.store.height() - sleeper.store.first()))
     swarm.start(sleeper)
-    takes_part(swarm, sleeper)
-    assert max(held) < 300
+    assert takes_part(swarm, sleeper)
+    assert max(held) < 300 and not swarm.noted("snapshot")
+
+
+def test_a_sleeper_does_not_wait_for_old_models_that_an_archive_lacks(monkeypatch):
+    monkeypatch.setattr(snapshots, "FAR_BLOCKS", 16)
+    swarm = WatchedSwarm(2, rules=RULES, archive=True)
+    swarm.advance(5, swarm.hosts)
+    swarm.leave([sleeper := swarm.hosts[1]], 30)
+    swarm.advance(400)
+    for kind in "checkpoint", "aggregate":
+        swarm.hosts[0].store.delete_packs(kind, 380)
+    swarm.archive = False
+    swarm.start(sleeper)
+    assert takes_part(swarm, sleeper)
 
 
 def test_a_pruned_ledger_knows_its_run():

@@ -186,6 +186,12 @@ def ledger_needed(run: Run) -> int:
     return max(LEAST_LEDGER_ROOM, ledger_size.most_bytes(run, lines.expected_peers(run)))
 
 
+def spare_steps(run: Run, settings: Settings) -> int:
+    """How much longer than usual the ledger may be."""
+    room = max(settings.disk_bytes - history_needed(run, settings), 0) + settings.ledger_bytes
+    return max(room - ledger_needed(run), 0) // ledger_size.kept_bytes(run, lines.expected_peers(run))
+
+
 def written_bytes(run: Run, settings: Settings) -> int:
     """In a step: its aggregate, data, the ledger, a part of a checkpoint, and mapped files."""
     floats, peers = run.calibration.floats, lines.expected_peers(run)

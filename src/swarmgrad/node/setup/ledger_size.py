@@ -34,6 +34,11 @@ def step_bytes(run: Run, peers: int) -> int:
     return own + pledges + _blocks_per_step(run) * (400 + 5 * peers // 8)
 
 
+def kept_bytes(run: Run, peers: int) -> int:
+    """What a step adds until it is pruned."""
+    return ceil(step_bytes(run, peers) / PAGES_FILLED + state_bytes(run, peers) / run.rules.checkpoint_steps)
+
+
 def most_bytes(run: Run, peers: int) -> int:
     """Without the evidence of bans."""
     interval = run.rules.checkpoint_steps

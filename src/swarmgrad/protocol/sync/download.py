@@ -69,9 +69,12 @@ class Download:
                 self._fetcher.hedge(self._awaited[self._probes - 1])
                 self._probe_later()
 
+    def has_gained_within(self, seconds: float) -> bool:
+        return self._ctx.now - self._progress_at <= seconds
+
     def stuck_for(self, seconds: float) -> bool:
         """Another checkpoint is no cure for a slow disk."""
-        return bool(self._awaited) and self._ctx.now - self._progress_at > seconds
+        return bool(self._awaited) and not self.has_gained_within(seconds)
 
     def _store(self, blob: Blob) -> None:
         self._progress_at = self._ctx.now

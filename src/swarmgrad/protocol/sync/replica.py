@@ -41,9 +41,12 @@ class Replica:
         tail: Iterable[Block],
         on_current: Callable[[], None],
         is_abreast: Callable[[], bool],
+        steps_at_once: Callable[[], int | None],
     ) -> None:
         """`tail` holds the saved blocks since the first step of the last published checkpoint."""
-        self._is_abreast = is_abreast
+        self._is_abreast, self._steps_at_once = is_abreast, steps_at_once
+        self._halfway: Download | None = None
+        """The last that I began only so that the blocks before it can be pruned."""
         self._ctx, self._fetcher, self._aggregate_store, self._on_current = (
             ctx,
             fetcher,
@@ -98,6 +101,23 @@ class Replica:
     @property
     def _patience(self) -> float:
         return max(STALLED_SECONDS, 2 * self._ctx.step_seconds, 2 * self._fetcher.bulk_patience())
+
+    @property
+    def _is_overdue(self) -> bool:
+        """Blocks are pruned only up to my model, so on a long way that must follow them now and then."""
+        view = self._ctx.view
+        behind = view.state.training.step - self.model.step if self.model else 0
+        far = behind > max(LIMITATION_BLOCKS, 2 * view.run.rules.checkpoint_steps)
+        return far and (most := self._steps_at_once()) is not None and behind > most
+
+    @property
+    def holds_up_blocks(self) -> bool:
+        """Only while my model gains, since what it lacks may be gone."""
+        download = self._download if self._download is self._halfway else None
+        if not (download or self._is_overdue):
+            return False
+        gaining = self._busy or self._tidying or self._ctx.now <= self._held_at + self._patience
+        return gaining or (download is not None and download.has_gained_within(self._patience))
 
     def keeps_up(self) -> bool:
         """Call now and then while my ledger is abreast. A lap ends where the ledger stood as it began.
@@ -162,7 +182,9 @@ class Replica:
             self._load(self._saved.training.checkpoint)
         self._count_held()
         if not self._busy and (checkpoint := self._better_checkpoint()):
+            halfway = self._is_overdue
             self._load(checkpoint)
+            self._halfway = self._download if halfway else None
             self._reached = self._saved.training.step
         self._collect()
         free = not self._busy and not self._tidying
@@ -193,6 +215,8 @@ class Replica:
     def _better_checkpoint(self) -> tuple[int, bytes] | None:
         """Work in hand is given up only if it is stuck, or hopelessly far behind."""
         ctx, state, download, run = self._ctx, self._saved, self._download, self._ctx.view.run
+        if self._is_overdue and state.height == ctx.view.state.height:
+            return state.training.checkpoint
         if state.training.checkpoint[0] <= (download.step if download else self._held):
             return None
         patience = self._patience

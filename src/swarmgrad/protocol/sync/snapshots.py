@@ -162,10 +162,15 @@ class Snapshots:
     """I ask a few peers for the latest base that my roll proves. An older one gives me a later roll."""
 
     def __init__(
-        self, ctx: Context, fetcher: Fetcher, jump: Callable[[SaveBase], None], freshness: Freshness
+        self,
+        ctx: Context,
+        fetcher: Fetcher,
+        jump: Callable[[SaveBase], None],
+        freshness: Freshness,
+        spare_steps: int,
     ) -> None:
         self._ctx, self._fetcher, self._jump, self._freshness = ctx, fetcher, jump, freshness
-        self._new = not ctx.view.state.height
+        self._new, self._spare_steps = not ctx.view.state.height, spare_steps
         self._stuck = (0, 0.0)
         """The height at which I last met a pruned block, and when."""
         self._heard: dict[PeerId, Status] = {}
@@ -220,6 +225,18 @@ class Snapshots:
             return False
         return self._are_most(self._ahead(FAR_BLOCKS) | self._pruners)
 
+    @property
+    def _prefers_blocks(self) -> bool:
+        """Where nobody may be hostile, few signers prove a base."""
+        return not (self._new or self._ctx.view.hostile)
+
+    def steps_at_once(self) -> int | None:
+        """How far my ledger may lead my model, if I am replaying more blocks than may fit on my disk."""
+        replays = self._prefers_blocks and not self._ctx.options.archive
+        # A stretch is pruned only as the next ends, and all of the rest must fit beside the last two.
+        stretch = self._spare_steps // 3
+        return stretch if replays and self._are_most(self._ahead(max(FAR_BLOCKS, stretch))) else None
+
     def _are_most(self, peers: set[PeerId]) -> bool:
         asked = {peer for peer in self._heard if peer >= 0 or peer not in self._callers}
         return 2 * len(asked & peers) > len(asked)
@@ -268,8 +285,7 @@ class Snapshots:
             lambda: quorum_is_level() or (not self._freshness.expired and self._are_most(level()))
         )
         sources = self._ahead(FAR_BLOCKS)
-        # Where nobody may be hostile few signers prove a base, so a member prefers blocks.
-        if ctx.options.archive or not (self._new or view.hostile):
+        if ctx.options.archive or self._prefers_blocks:
             sources = set()
         still = ARCHIVE_STILL_SECONDS if ctx.options.archive else STILL_SECONDS
         self._stuck = (
