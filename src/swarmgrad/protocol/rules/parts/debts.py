@@ -9,7 +9,7 @@ only if they lead four steps in a row.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from functools import cached_property, reduce
 from operator import attrgetter, or_
 
@@ -228,11 +228,12 @@ class Dues:
         effort: Callable[[PeerId], int],
         doublings: Mapping[PeerId, int],
         roots: Mapping[PeerId, bytes],
+        unfit: Container[PeerId] = (),
     ) -> tuple[Lane, set[PeerId]]:
         """The lane after this step, and the members for which it has waived something.
 
-        What a member without a seat owes waits for its return. Only the gradients with confirmed
-        `roots` make debts, since nobody checks one after its step.
+        What a member without a seat owes waits for its return, and so do the batches of the `unfit`.
+        Only the gradients with confirmed `roots` make debts, since nobody checks one after its step.
         """
         columns, later, missed = self._grid.columns, self._step + LANES, self._missed(work)
         kept, debts, waived = self._lane.kept.copy(), self._lane.debts.copy(), set()
@@ -249,7 +250,7 @@ class Dues:
             # A repeated batch always makes debts, since only those move on to other owners.
             if fresh and (len(fresh) < columns - len(batch.displaced) or peer in self.repeats):
                 owed |= dict.fromkeys(sorted(fresh), source)
-            elif fresh and later - batch.step < KEEP_STEPS * factor:
+            elif fresh and (later - batch.step < KEEP_STEPS * factor or peer in unfit):
                 kept[peer] = batch
                 sources |= {peer: source} if source.root else {}
             elif fresh:
