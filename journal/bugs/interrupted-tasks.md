@@ -9,6 +9,6 @@ If its factory called `torch.set_num_interop_threads`, which works only once, tw
 
 **Fix.** The mechanism is gone, and a wait simply lasts until the file comes. Marking the thread, and dropping whatever such a call returned, would have cured only the first case. A task that retries in a loop would have spun.
 
-**Cost.** A peer that waits for a file does not vote, as in 0.1.0.
+**Cost.** A peer that waited for a file did not vote, until [steps learnt to pass the wait](waiting-for-data-stops-votes.md).
 
 **Test.** `test_a_task_notices_nothing_of_a_late_file` in `tests/cli/test_missing_file.py`.

@@ -12,6 +12,12 @@ No trial at founding can see every batch, and the task has no right answer to gi
 
 **What we tried.** For a short while the peer skipped such a batch, and stopped only at 8 in 32. That was undone: a kind of example that is in a tenth of the batches would never be learnt, and every peer would exit with 0. That is [a wrong model](empty-selection-skipped.md), which is worse than a stop.
 
-**Limit.** The peer whose batch it is stops, names the operator or the tensor, and says what to change. A successor with `arithmetic = "plain"` learns from the batches that lacked an operator. [Its checkers do not stop](hidden-state-stops-a-checker.md), so a liar gains nothing from such a batch. This is a limit of the design.
+**Fix.** The peer reports itself unfit, names the operator or the tensor, and goes on voting and applying steps. It exits with 2 and the same words when it ends.
+That alone skipped the batch silently, as the new test showed: the ledger waived a seated member's unused batch after 32 steps. Revision 2 keeps an unfit member's batches due, like those of a member without a seat.
+The peer still stops if its seat would hold up the steps: when each gradient is needed, or too many are unfit. It also stops at revision 1.
 
-**Tests.** `test_a_sound_batch_that_the_task_refuses_is_never_skipped` in `tests/faults/test_bad_batches.py`, and `test_an_operator_that_one_batch_in_a_million_needs_is_named_and_stops_no_checker` in `tests/tasks/exact/test_founding.py`.
+**Cost.** The peer computes nothing until it is restarted. Any member can hold back its four due batches by reporting itself unfit, as it could by leaving.
+
+**Limit.** The model lacks that batch, and the other peers do not fail for it. Where few train, the batch goes on to other trainers, and is waived after it has made four of them unfit. A successor with `arithmetic = "plain"` learns from the batches that lacked an operator. [Checkers do not stop](hidden-state-stops-a-checker.md), so a liar gains nothing from such a batch.
+
+**Tests.** `test_a_peer_whose_batch_is_refused_votes_on_and_the_batch_stays_due` and `test_a_sound_batch_that_the_task_refuses_is_never_skipped` in `tests/faults/test_bad_batches.py`, and on real peers `test_a_peer_whose_task_refuses_a_batch_votes_on_and_ends_with_the_cause` in `tests/cli/test_missing_file.py`.

@@ -9,10 +9,15 @@
 It also showed in the simulator. One of seven peers, whose gradient waited from step 2 on, stayed at that step and sent no vote in steps 7 to 12, with each of six seeds.
 Batches of a dataset are not affected, since a gradient begins only once its batch is there.
 
-**Open.** One fix was made and undone. Once a file was 2 s late, the wait raised an exception, the job went back into its queue, and the task was built anew.
+**What failed.** Once a file was 2 s late, the wait raised an exception, the job went back into its queue, and the task was built anew.
 That kept the peer voting, but it [got honest peers banned and ended volunteers](interrupted-tasks.md).
 
-The other way is to apply steps while the call waits. It was weighed and not built. A step overwrites the buffer that the call reads, or reuses it for the next preview, so the call would need a copy that no plan of memory allows for.
-The protocol also counts on the model's jobs ending in order, and an evaluation reads the model itself. A mistake in any of these ends in a wrong signature, whereas the wait costs only time.
+**Fix.** The call goes on waiting, and notices nothing. Once its file is 0.5 s late, the jobs that never call the task pass it on another thread: applying a step, and keeping parameters for a trial. The task's own threads may wait too.
+The first such step copies the parameters and goes on in the copy, so the call still reads what it was given. The copy takes the room of the spare buffer, and no step is previewed meanwhile.
+The call's job goes on only once the passing job has ended. A gradient of a step that is over is not sent, and an evaluation is reported for the step that it read.
 
-**Test.** `test_a_peer_whose_task_waits_for_a_file_goes_on_voting` in `tests/cli/test_missing_file.py` is expected to fail. It runs real processes, since the simulator cannot block a thread.
+**Cost.** One copy and one checksum of the parameters for each late file. A peer that maps its model has no spare, so its copy takes new room. An evaluation that steps have passed cannot become the run's best step, and evaluations that pile up are made once.
+
+**Limit.** A peer that must load a checkpoint, at a start or far behind, still waits for the call, since a load may need the task. A task that blocks on anything but the swarm's files is not passed.
+
+**Tests.** `test_a_peer_whose_task_waits_for_a_file_goes_on_voting` in `tests/cli/test_missing_file.py`, on real processes, and `test_steps_leave_alone_what_a_waiting_task_reads` in `tests/node/test_versions.py`.

@@ -9,8 +9,10 @@ from swarmgrad.node.home import Home
 
 TASK = """
 import os
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 import numpy as np
+from swarmgrad.errors import Inexact
 from swarmgrad.tasks import Task, task_factory
 
 HABIT, BUILT, CACHE = os.environ.get("HABIT"), [], {}
@@ -25,8 +27,13 @@ class Reading(Task):
         return np.zeros(256, np.float32)
 
     def contribution(self, parameters, seed, effort, step):
+        if HABIT == "refuses":
+            Path(__file__).with_name("asked").touch()
+            raise Inexact("it needs a rare operator")
         if HABIT:
             Path(__file__).with_name("asked").touch()
+            if HABIT == "reads on a thread":
+                ThreadPoolExecutor().submit(self.setup.machine.shard, self.setup.shards[0]).result()
             try:
                 if HABIT != "fills a cache" or not CACHE:
                     CACHE["rows"] = []
@@ -91,9 +98,9 @@ class Stalled(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=Stalled, reason="the wait holds the thread that applies steps")
-def test_a_peer_whose_task_waits_for_a_file_goes_on_voting(collective):
-    (organizer, waiting, _, third), bring_back = one_waits(collective, "reads")
+@pytest.mark.parametrize("habit", ["reads", "reads on a thread"])
+def test_a_peer_whose_task_waits_for_a_file_goes_on_voting(collective, habit):
+    (organizer, waiting, _, third), bring_back = one_waits(collective, habit)
     target, deadline = waiting.step + 5, time.monotonic() + 20
     waiting.until(lambda: waiting.step >= target or time.monotonic() > deadline)
     if waiting.step < target:
@@ -105,3 +112,15 @@ def test_a_peer_whose_task_waits_for_a_file_goes_on_voting(collective):
     bring_back()
     waiting.until(lambda: waiting.events("computed"))
     assert not waiting.events("skipped") and not organizer.events("accused")
+
+
+def test_a_peer_whose_task_refuses_a_batch_votes_on_and_ends_with_the_cause(collective):
+    (organizer, refusing, _, third), _ = one_waits(collective, "refuses")
+    third.process.kill()
+    third.wait()
+    refusing.advances(5)
+    assert "a rare operator" in refusing.events("unfit")[0]["reason"] and not organizer.events("suspended")
+    refusing.process.terminate()
+    refusing.until(lambda: refusing.events("signalled"))
+    refusing.process.terminate()
+    assert refusing.process.wait(90) == 2

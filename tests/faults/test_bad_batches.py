@@ -197,6 +197,40 @@ def test_a_sound_batch_that_the_task_refuses_is_never_skipped(spoil, fault):
     assert not swarm.noted("skipped")
 
 
+def one_refuses(**options):
+    """Also returns the batch that the last of four peers has drawn, and that nobody can compute."""
+    swarm, rare = WatchedSwarm(4, **options), []
+    swarm.advance(2, swarm.hosts)
+    for host in swarm.hosts:
+
+        def gradient(parameters, spec, sound=host.engine.gradient):
+            if spec.peer == 3 and not rare:
+                rare.append(spec)
+            if rare and spec.batch_seed == rare[0].batch_seed:
+                raise Inexact("it needs a rare operator")
+            return sound(parameters, spec)
+
+        host.engine.gradient = gradient
+    return swarm, rare
+
+
+def test_a_peer_whose_batch_is_refused_votes_on_and_the_batch_stays_due():
+    swarm, rare = one_refuses()
+    swarm.advance(80, swarm.hosts)
+    (note,), training = swarm.noted("unfit"), swarm.checker.view.state.training
+    assert "a rare operator" in note["reason"] and "a rare operator" in swarm.hosts[3].engine.refusal
+    assert rare[0].draw in [lane.kept[3].draw for lane in training.lanes] and 3 not in training.waivers
+    assert not any(swarm.noted(event) for event in ("skipped", "suspect", "suspended", "banned"))
+    assert not swarm.checker.view.state.trials.marks
+    swarm.crash(swarm.hosts[2])  # No block has a quorum without the last peer now.
+    swarm.advance(5, [swarm.hosts[3]])
+
+
+def test_a_refused_batch_stops_its_peer_under_rules_that_would_waive_it():
+    with pytest.raises(UserError, match="a rare operator"):
+        one_refuses(revision=1)[0].advance(5)
+
+
 def test_the_first_gradient_is_let_go_before_it_is_computed_again():
     results, held = [], []
 

@@ -81,3 +81,22 @@ def test_two_buffers_take_turns_and_a_pin_spares_a_replay(past):
         assert versions.model.parameters is buffers[-1]
     assert buffers[0] is buffers[2] and buffers[1] is buffers[3]
     assert versions.recall(3).parameters is buffers[2] and versions.recall(5) and not past.replays
+
+
+@pytest.mark.parametrize("mapped_bytes", [0, 4 * FLOATS])
+@pytest.mark.parametrize("pinned", [0, 1, 2])
+@pytest.mark.parametrize("previewed", [None, 3, 1000])
+def test_steps_leave_alone_what_a_waiting_task_reads(past, previewed, pinned, mapped_bytes, tmp_path):
+    past.mapper = Mapper(tmp_path, mapped_bytes)
+    versions = Versions(past.at(1), past, Precision(4, 4, 4))
+    versions.preview(*aggregate(2))
+    versions.apply(*aggregate(2))
+    versions.pin(pinned)
+    if previewed:
+        versions.preview(*aggregate(previewed))
+    read = list(filter(None, map(versions.held, [1, 2])))
+    with versions.lending():
+        for step in range(3, 7):
+            assert versions.apply(*aggregate(step))
+            assert versions.current.state_hash == past.at(step).state_hash()
+    assert all(version.is_intact() for version in read)

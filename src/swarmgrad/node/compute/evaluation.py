@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from math import inf, nan
 
+from swarmgrad.errors import UserError
 from swarmgrad.node.compute.divergence import PATIENCE_STEPS, Watch, blown_up, is_finite, require_success
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.workers import Workers
@@ -41,6 +42,7 @@ class Evaluator:
         self._watch = Watch(engine.run)
         self._pause: asyncio.TimerHandle | None = None
         self._deserted = False
+        self._newest: dict[type[Evaluate], Evaluate] = {}
 
     def consider(self, reached: Reached) -> None:
         """Between the set times it follows my gradient or my one check, which must not queue behind it."""
@@ -71,7 +73,9 @@ class Evaluator:
         self._submit(Evaluate())
 
     def _submit(self, job: Evaluate) -> None:
-        self._workers.submit(Perform(job, self._measured, lambda: True))
+        """Those that pile up behind a long job would all measure the same step."""
+        self._newest[type(job)] = job
+        self._workers.submit(Perform(job, self._measured, lambda: self._newest[type(job)] is job))
 
     def measure(self) -> Measurement | None:
         """Runs on the model's thread. Raises `Diverged` once the run has."""
@@ -99,5 +103,7 @@ class Evaluator:
 
     def require_success(self) -> None:
         """For when the peer has served the others, who need the final model however it has turned out."""
+        if self._engine.refusal:
+            raise UserError(self._engine.refusal)
         if self._loss is not None and self.step == self._engine.run.steps:
             require_success(self._engine.run, self.step, self._loss)

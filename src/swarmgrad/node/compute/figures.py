@@ -13,15 +13,19 @@ Figures = dict[str, float]
 
 
 def to_export(run: Run, model: Model, task: Task) -> tuple[Vector, Figures]:
+    return better_of(run, model.parameters, model.averaged(), task)
+
+
+def better_of(run: Run, parameters: Vector, average: Vector, task: Task) -> tuple[Vector, Figures]:
     """The moving average, unless it is worse than the run's start and the step's own parameters are better.
 
     It plays no part in training, and can lag far behind the running statistics that it is paired with.
     """
-    found = figures(task, average := model.averaged())
-    if found and average is not model.parameters and has_got_worse(run, found["loss"]):
-        own = figures(task, model.parameters)
+    found = figures(task, average)
+    if found and average is not parameters and has_got_worse(run, found["loss"]):
+        own = figures(task, parameters)
         if own and not own["loss"] >= found["loss"]:
-            return model.parameters, own
+            return parameters, own
     return average, found
 
 

@@ -1,6 +1,7 @@
 """The versions of the parameters that a peer holds in memory: the model's, and at most two others."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
@@ -45,6 +46,16 @@ class Versions:
         self._spare: Version | None = None if self._mapper.limit else self._copy_of(self.current)
         self._pinned: Version | None = None
         self._preview: tuple[tuple[bytes, ...], tuple[float, ...], Preview] | None = None
+        self._lent: Version | None = None
+
+    @contextmanager
+    def lending(self) -> Iterator[None]:
+        """No step that is applied meanwhile writes to the versions that are held now. A preview would."""
+        self._lent = self.current
+        try:
+            yield
+        finally:
+            self._lent = None
 
     def _copy_of(self, version: Version) -> Version:
         parameters = self._mapper.zeros(len(version.parameters), np.float32)
@@ -89,7 +100,12 @@ class Versions:
             model.adopt(preview)
             state_hash, self._spare = preview.state_hash, last
         else:
-            if self._pinned is last:
+            if self._lent is last:
+                model.settle()
+                self._spare = self._preview = None  # The copy takes its room.
+                self.current, self._lent = self._copy_of(last), None
+                model.parameters = self.current.parameters
+            elif self._pinned is last:
                 self._pinned = self._copy_of(last)
             if (applied := self._history.advance(model, work, slices)) is None:
                 return False

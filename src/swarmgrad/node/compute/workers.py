@@ -1,11 +1,14 @@
 """One thread for each queue of jobs, so that arithmetic and disk never hold up the network."""
 
 import asyncio
+import os
 import queue
 import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import Any
 
 from swarmgrad.errors import DiskError
@@ -14,6 +17,7 @@ from swarmgrad.protocol.effects import Perform
 from swarmgrad.protocol.jobs import Job, Queue
 
 RETRY_SECONDS = 1.0
+POLL_SECONDS = 0.05
 
 
 class _Backlog:
@@ -27,9 +31,14 @@ class _Backlog:
         (self._deferrable if request.job.deferrable else self._urgent).append(request)
         self._tokens.put(None)
 
-    def take(self) -> Perform:
-        self._tokens.get()
+    def take(self, timeout: float | None = None) -> Perform:
+        self._tokens.get(timeout=timeout)
         return (self._urgent or self._deferrable).popleft()
+
+    def put_back(self, requests: list[Perform]) -> None:
+        for request in reversed(requests):
+            (self._deferrable if request.job.deferrable else self._urgent).appendleft(request)
+            self._tokens.put(None)
 
 
 class Workers:
@@ -44,7 +53,7 @@ class Workers:
         self._loop = asyncio.get_running_loop()
         self._perform, self._done, self._disk_failed, self._crashed = perform, done, disk_failed, crashed
         self._queues: dict[Queue, _Backlog] = {}
-        self._stopped = False
+        self._stopped, self._process = False, os.getpid()
         self._stuck: set[Queue] = set()
 
     def submit(self, request: Perform) -> None:
@@ -58,13 +67,35 @@ class Workers:
         """Jobs under way are abandoned, which the store survives as it does a crash."""
         self._stopped = True
 
+    def pass_until(self, over: Callable[[], bool]) -> None:
+        """Let the taskless jobs pass the model's present one, which must not end meanwhile.
+
+        They get a thread of their own, since the task's modes and watchers hold on the caller's.
+        """
+        if os.getpid() == self._process:  # A child of the task has a copy of the queue, and my very files.
+            with ThreadPoolExecutor(1, "passing") as pool:
+                pool.submit(self._pass, over).result()
+
+    def _pass(self, over: Callable[[], bool]) -> None:
+        backlog, passed = self._queues[Queue.MODEL], list[Perform]()
+        while not (over() or self._stopped):
+            with suppress(queue.Empty):
+                if (request := backlog.take(POLL_SECONDS)).job.taskless:
+                    self._finish(request)
+                else:
+                    passed = [each for each in (*passed, request) if each.wanted()]
+        backlog.put_back(passed)
+
     def _work(self, name: Queue) -> None:
         while not self._stopped:
-            self._attempt(self._queues[name].take())
-            if name in self._stuck:
-                self._stuck.remove(name)
-                if not self._stuck:
-                    self._call(self._disk_failed, None)
+            self._finish(self._queues[name].take())
+
+    def _finish(self, request: Perform) -> None:
+        self._attempt(request)
+        if request.job.queue in self._stuck:
+            self._stuck.remove(request.job.queue)
+            if not self._stuck:
+                self._call(self._disk_failed, None)
 
     def _attempt(self, request: Perform) -> None:
         while request.wanted() and not self._stopped:

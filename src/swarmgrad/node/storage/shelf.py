@@ -4,7 +4,7 @@ import os
 import threading
 from collections import OrderedDict
 from collections.abc import Callable, Collection, Iterable, Iterator
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from contextlib import suppress
 from functools import cached_property
 from itertools import chain
@@ -23,6 +23,7 @@ from swarmgrad.tasks.registry import load_task
 BLOCK_BYTES = 4096
 """A file takes whole blocks of the disk."""
 RECENT_BATCHES, RECENT_BYTES = 16, 4 * MAX_BATCH_BYTES
+LATE_SECONDS = 0.5
 DRAFT = ".partial"
 """One name for all writes, so that crashes leave no litter."""
 
@@ -80,6 +81,8 @@ class Shelf:
         self._fresh_loans: set[bytes] = set()
         self._spoilt = False
         self.fetched_bytes = 0
+        self.meanwhile: Callable[[Callable[[], bool]], None] = lambda _: None
+        """Runs on the thread that waits for a late file, and is given a test of whether that has come."""
         self.share([shared] if shared else [], limit)
 
     def share(self, specs: Collection[TaskSpec], limit: int | None) -> None:
@@ -261,6 +264,8 @@ class Shelf:
         with self._lock:
             arrival = self._awaited.setdefault(name, Future())
         self._request(name)
+        while wait([arrival], LATE_SECONDS).not_done:
+            self.meanwhile(arrival.done)
         return arrival.result()
 
     def _put(self, name: bytes, data: Buffer, needed: bool) -> list[bytes]:

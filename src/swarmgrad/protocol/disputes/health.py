@@ -2,8 +2,10 @@
 
 from collections.abc import Callable, Sequence
 
+from swarmgrad.errors import UserError
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.jobs import Retest, Unsteady
+from swarmgrad.protocol.rules.membership import shortage
 from swarmgrad.protocol.rules.state.state import Case, Mark
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.trials import cases, evidence, ladder
@@ -32,6 +34,7 @@ class Health:
         self._mark: Mark | None = None
         self._has_begun, self._sampling = False, 0
         self._on_notice = False
+        self._refusal = ""
 
     @property
     def can_judge(self) -> bool:
@@ -45,8 +48,23 @@ class Health:
     def on_unsteady(self, reason: str) -> None:
         self._give_up(f"{reason}. {UNSTEADY}")
 
+    def on_refusal(self, reason: str) -> None:
+        """My batch is sound. If I skipped such batches, the model would never learn their kind."""
+        self._refusal = reason
+        self._stop_unless_of_use()
+        self._give_up(reason)
+
+    def _stop_unless_of_use(self) -> None:
+        """A seat that holds up the steps is better given up. Revision 1 would also waive my batch."""
+        view = self._ctx.view
+        needed = len(view.grid.place) <= view.min_contributors or shortage.awaits_restarts(view)
+        if needed or not view.state.follows(2):
+            raise UserError(self._refusal)
+
     def begin(self) -> None:
         """Call as an exchange begins."""
+        if self._refusal:
+            self._stop_unless_of_use()
         mark = self._ctx.view.state.trials.marks.get(self._ctx.me)
         if mark and mark.case and mark != self._mark and self._sound and self._is_of_a_root(mark.case):
             self._retest(mark.case, restarted=not self._has_begun)
