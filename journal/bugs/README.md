@@ -6,7 +6,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 ## Open
 
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
-- [Catching up from an archive can fill a small disk limit](catching-up-outgrows-the-disk.md)
 - [A successor stopped counting the invited, and a migration still does at first](successor-uncounts-the-invited.md)
 - [With spare invitations, an upgrade or a successor seats members who have gone](upgrade-seats-the-departed.md)
 - [An upgrade can miss expired invitations that still admit](upgrade-misses-expired-lines.md)
@@ -21,12 +20,10 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
 - [Training resumes slowly after faults](slow-resumption.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
-- [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
 - [Where few train, attackers can supply most of a step's inputs](hostile-trainers-are-most-of-a-step.md)
 - [Where few train, attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
 - [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
-- [A flipped bit in a record's length can deafen a link for minutes](flipped-length-deafens-a-link.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
 - [On slow uplinks, a calm swarm gives up its exchange or asks for blobs again and again](timers-assume-quick-uplinks.md)
@@ -56,6 +53,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Past voters can sign a second ledger for an empty disk (a limit of the design)](past-voters-sign-another-ledger.md)
 - [The swarm pauses for good after many lost disks and one silent voter](pause-after-many-lost-disks.md)
 - [A rare batch can stop a peer](rare-batch-stops-a-peer.md)
+- [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
 - [An honest peer was banned when both of its passes erred alike](both-passes-err-alike.md)
 - [Rare hidden state in a task escapes founding](rare-hidden-state.md)
 - [One reboot during a handover stopped a run whose voters were all up](reboot-during-a-handover.md)
