@@ -106,14 +106,14 @@ def test_redraws_waive_no_sound_batch(streaming, steps, redraws):
 @pytest.fixture
 def one_epoch(streaming, monkeypatch):
     """Forty steps, of which the 28th fails more often than there are steps left."""
-    monkeypatch.setattr(watched, "ENDLESS", 40)
 
-    def train(peers, bad=()):
+    def train(peers, bad=(), steps=40):
+        monkeypatch.setattr(watched, "ENDLESS", steps)
         swarm = streaming(peers, 40 * peers, few_train=False)
         ctx = swarm.hosts[0].peer.ctx
         fail(swarm, lambda spec: spec.step == 28 and ctx.view.state.membership.redraws < 20)
         fail(swarm, lambda spec: set(bad).intersection(numbers_of(swarm, spec)))
-        swarm.advance(40, swarm.hosts, seconds=100_000)
+        swarm.advance(steps, swarm.hosts, seconds=100_000)
         return uses(swarm)
 
     return train
@@ -122,6 +122,16 @@ def one_epoch(streaming, monkeypatch):
 @pytest.mark.parametrize("peers", [1, 4])
 def test_an_outage_near_the_end_costs_only_one_steps_batches(one_epoch, peers):
     assert len(one_epoch(peers)) >= 39 * peers
+
+
+@pytest.mark.parametrize(("peers", "steps"), [(1, 44), (1, 55), (1, 75), (4, 50)])
+def test_an_outage_costs_no_batch_if_the_run_is_longer_than_its_epoch(one_epoch, peers, steps):
+    assert len(one_epoch(peers, steps=steps)) == 40 * peers
+
+
+@pytest.mark.parametrize("peers", [1, 4])
+def test_bad_batches_do_not_stop_a_run_in_its_last_epoch(one_epoch, peers):
+    assert one_epoch(peers, bad=range(0, 40 * peers, 3), steps=75).total() >= 75
 
 
 def test_bad_batches_that_are_drawn_first_after_an_outage_do_not_stop_the_run(one_epoch):

@@ -219,10 +219,21 @@ def bring_back(run: Run, state: State, before: Lane, picks: Picks) -> None:
         for end in (drawn | _waiting_in(before)) - _waiting_in(training.lanes[-1]):
             training.setbacks.pop(end[-_NUMBER.itemsize :], None)
     back, each = training.postponed.pop(training.step, b""), sum(map(len, picks.values()))
-    if 0 < (run.steps - training.step) * each * _NUMBER.itemsize <= len(back):
+    if back and each and _ends_in_a_later_epoch(run, state, back, each):
         _put_first(state, back, each)
     else:
         training.returned += back
+
+
+def _ends_in_a_later_epoch(run: Run, state: State, back: bytes, each: int) -> bool:
+    """Whether the run ends before this epoch does, while what comes `back` may be owed to an earlier one."""
+    training, dataset = state.training, run.task.dataset
+    if dataset is None or training.dealt <= dataset.shards:
+        return False
+    leftovers = sum(len(lane.left) for lane in training.lanes)
+    dealt = sum(map(len, (back, training.returned, *training.hands.values()))) // _NUMBER.itemsize
+    undealt = (-training.dealt % dataset.shards) << dataset.shard_level
+    return 0 < (run.steps - training.step) * each <= leftovers + dealt + undealt
 
 
 def _put_first(state: State, packed: bytes, each: int) -> None:
