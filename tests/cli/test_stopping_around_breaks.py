@@ -66,3 +66,9 @@ def test_a_sigterm_that_another_thread_has_just_taken_ends_the_peer(collective, 
     peer = pause(collective, cli, "at exec")
     peer.until(lambda: peer.process.poll() is not None or "Taking a break" in peer.output)
     assert "Taking a break" not in peer.output and peer.wait() == -signal.SIGTERM, peer.output
+
+
+def test_ctrl_c_ends_a_break_cleanly(collective, cli):
+    peer = pause(collective, cli, "never")
+    peer.until(lambda: "Taking a break" in peer.output)
+    peer.leave(signal.SIGINT)

@@ -138,7 +138,7 @@ class Narrator:
                 reason_to_ask(self._settings, new_data=not same)
             )
         if name in ("amended", "resumed") and ctx.view.state.amendments.paused_at:
-            return f"At step {event['step']:,} {PAUSED}."
+            return f"At step {ctx.view.state.training.step:,} {PAUSED}."
         if name == "upgrading":
             return f"Upgrade: {news_of_rules(ctx.view)}."
         if name == "expecting":

@@ -9,8 +9,14 @@ _PIPE = "SWARMGRAD_SIGNALS"
 
 
 def exit_on_sigterm() -> None:
-    """For a peer that has no seat to give up."""
     signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
+
+
+def exit_when_stopped() -> None:
+    """For a peer that has no seat to give up."""
+    exit_on_sigterm()
+    if signal.getsignal(signal.SIGINT) != signal.SIG_IGN:
+        signal.signal(signal.SIGINT, lambda *_: os._exit(0))
 
 
 class Relay:
@@ -40,7 +46,7 @@ class Relay:
 
 
 def take_over() -> None:
-    exit_on_sigterm()
+    exit_when_stopped()
     if reader := os.environ.pop(_PIPE, None):
         with suppress(BlockingIOError):
             for number in set(os.read(int(reader), 1 << 16)).intersection(STOPS):

@@ -100,7 +100,7 @@ def take_part(arguments: Namespace) -> NoReturn:
         steward = _once_there_is_room(
             lambda: Steward(
                 home,
-                observers,
+                list(map(harmless, observers)),
                 explain,
                 leave_at=arguments.steps,
                 stay=arguments.stay,
@@ -175,6 +175,21 @@ def _tell(text: str) -> None:
     outlet_of(sys.stdout).write(inert(text) + "\n")
 
 
+def harmless(observer: Callable[[Event], None]) -> Callable[[Event], None]:
+    """The swarm may need this peer's vote, so an error in showing or recording an event must not end it."""
+    told: set[str] = set()
+
+    def observe(event: Event) -> None:
+        try:
+            observer(event)
+        except Exception as error:
+            if (name := event["event"]) not in told:
+                told.add(name)
+                _tell(f"Warning: the event {name!r} was not shown or recorded: {describe(error)}.")
+
+    return observe
+
+
 @contextmanager
 def _open_port(home: Home) -> Iterator[Callable[[], str] | None]:
     """If the volunteer has asked for that. It yields what tells an open port's present address."""
@@ -206,7 +221,7 @@ def _sit_out(home: Home, why: Callable[[], str]) -> None:
     """Wait for a break's end. Meanwhile the folder is held, and `status` gives the reason."""
     if not (reason := why()):
         return
-    signals.exit_on_sigterm()
+    signals.exit_when_stopped()
     with home.locked():
         _once_there_is_room(home.mark_running)
         with home.pid_file.open():
