@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from swarmgrad.errors import UserError
 from swarmgrad.node.setup import register
 from swarmgrad.node.succession.changes import changed_records
+from swarmgrad.node.succession.outset import rules_to_go_on
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import admission
 from swarmgrad.protocol.rules.state import roll
@@ -235,6 +236,21 @@ def test_another_organizers_successor_begins_without_the_members_who_were_waitin
     run = replace(people.view.run, origin=replace(people.view.run.origin, step=trained, passes=()))
     view = ledger.genesis(run, bytes(32), people.view.verifier)
     assert roll.planned_size(view.state) == 7 and view.voters_to_begin == len(view.grid.voters) == 2
+
+
+@pytest.mark.parametrize("same_organizer", [True, False])
+def test_a_successor_begins_without_the_waiting_although_they_made_up_its_first_peers(same_organizer):
+    people = Society(2, 2, min_peers=2)
+    for ticket in people.invite(20)[:2]:
+        people.join(ticket)
+    people.crash([2, 3])
+    assert people.state.membership.waiting == {2, 3}
+    rules = rules_to_go_on(replace(people.view.run.rules, min_peers=4), people.state, ())
+    people.found_successor()
+    origin = replace(people.view.run.origin, step=10, passes=people.view.run.passes * same_organizer)
+    run = replace(people.view.run, rules=rules, origin=origin)
+    view = ledger.genesis(run, bytes(32), people.view.verifier)
+    assert view.voters_to_begin == len(view.grid.voters) == 2
 
 
 def test_a_successor_awaits_nobody_whom_it_leaves_out_or_who_stays_away_too_long():

@@ -37,8 +37,10 @@ def rules_to_go_on(rules: Rules, state: State, without: Collection[int]) -> Rule
     membership = state.membership
     came = len(membership.members)
     staying = max(1, len({*roll.members(state), *membership.waiting}.difference(membership.banned, without)))
-    if staying < rules.min_peers <= came:
-        rules = replace(rules, min_peers=staying)
+    # The voteless must first show again that they are there, and a successor does not wait for that.
+    voting = max(1, len(roll.members(state).difference(without)))
+    if voting < rules.min_peers <= came:
+        rules = replace(rules, min_peers=voting)
     if staying < roll.floor_of(rules, rules.planned_peers) <= came:
         rules = replace(rules, planned_peers=staying)
     return rules
