@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.cli.main import main
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.local.chronicle import UNKNOWN, Chronicler, read_chronicle
@@ -20,6 +21,7 @@ from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.node.compute import bases, horizon
 from swarmgrad.node.compute.history import SNAPSHOT, History, remember
+from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import offline, verification
@@ -309,3 +311,16 @@ def test_a_reader_follows_a_ledger_whose_start_has_moved_since_it_was_opened(tmp
         assert swarm.run_until(lambda: store.first() > 1, 120)
         store.put(SNAPSHOT, b"")  # A peer that has just taken a snapshot has cached no later state.
         assert reader.view().state.height == store.height()
+
+
+def test_unfinished_downloads_never_displace_the_last_whole_model(swarm, home):
+    for step in 200, 280, 360:
+        with closing(Store(home.path)) as store:
+            keeper = Keeper(store, swarm.run, History(store, swarm.run, lambda: None), 0)
+            keeper.saved = remember(store, swarm.run, swarm.run_id, FakeVerifier()).view
+            assert keeper.restore(step, bytes(32)) == [bytes(32)]
+            keeper.tidy(step - 64)
+            store.write_pack("checkpoint", step, [Blob.of(b"a piece of %d" % step)])
+    assert not list(home.packs.glob("checkpoint.200.*"))
+    with closing(Reader(home)) as reader:
+        assert reader.latest().model.step == STEPS

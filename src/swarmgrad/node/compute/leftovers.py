@@ -1,5 +1,7 @@
 """Pruned history that stays in memory for a while, since a quick swarm could outrun a distant newcomer."""
 
+from collections.abc import Container
+
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.node.storage.store import Store
 
@@ -33,7 +35,7 @@ class Leftovers:
             self._until, self._used_at = self._step + STEPS, now
         return blob
 
-    def prune(self, kind: str, below: int, kept: range = range(0)) -> None:
+    def prune(self, kind: str, below: int, kept: Container[int] = ()) -> None:
         store, wanted = self._store, self._step <= self._until
         for number, size in store.packs(kind) if wanted else ():
             if number < below and number not in kept and size <= MOST_BYTES:

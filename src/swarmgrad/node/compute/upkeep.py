@@ -42,6 +42,7 @@ class Keeper:
         self._unsaved: tuple[int, list[Blob]] | None = None
         self._latest = run.start
         """The checkpoint that I am writing or fetching."""
+        self._downloading = False
         self._recorded = read_lowest(store)
         self._contest = Contest(self._recorded)
         self._pruning = threading.Lock()
@@ -117,7 +118,7 @@ class Keeper:
 
         No wrong round counts, whether or not it is tried. So in a run of rounds the volunteer's limit comes
         before `keep_from`, and only the last two checkpoints are sure to stay. The step with the lowest
-        loss always stays.
+        loss always stays, and so does my last model until a download has replaced it.
         """
         if self.disk_bytes is None:
             return
@@ -128,7 +129,13 @@ class Keeper:
             )
         if self._latest > run.start and store.size() + coming > self.disk_bytes:
             store.delete_earlier_history()
-        kept, steps = self._contest.lowest.packs(run), [step for step, _ in store.packs("checkpoint")]
+        steps = [step for step, _ in store.packs("checkpoint")]
+        kept = {kind: set(packs) for kind, packs in self._contest.lowest.packs(run).items()}
+        whole = next(filter(self._is_whole, reversed(steps)), None) if self._downloading else None
+        if whole is not None:
+            first = first_needed(run, whole)["aggregate"]
+            kept["checkpoint"].add(whole)
+            kept["aggregate"].update(range(first, whole + run.rules.checkpoint_steps + 1))
         # By count, so that a peer that returns keeps its old checkpoints until it has newer ones.
         old = steps[: -max(2, ceil(HISTORY_STEPS / run.rules.checkpoint_steps))]
         aged = max((step for step in old if step <= keep_from), default=-1)
@@ -138,10 +145,16 @@ class Keeper:
             delete = store.delete_packs if step == aged else self.leftovers.prune
             for kind, below in first_needed(run, step).items():
                 delete(kind, below, kept[kind])
-            if self.saved:
+            if self.saved and (whole is None or step <= whole):
                 # On a full disk, the packs that go next make the room that this takes.
                 with suppress(OSError, Invalid):
                     self._horizon.advance(self.saved, step, self._contest.lowest)
+
+    def _is_whole(self, step: int) -> bool:
+        with suppress(Invalid):
+            stored, first = self._history.published(step), stripes.first_step(self._run, step)
+            return bool(stored and not stored.missing() and self._history.holds(first + 1, step))
+        return False
 
     def _coming(self) -> int:
         """The bytes that will be written before the next pruning."""
@@ -156,12 +169,12 @@ class Keeper:
         self.leftovers.published(step, manifest)
         target = Checkpoint(self._store, self._run, step, manifest)
         # First, since it is the load that finds a damaged piece.
-        if model := target.load(self._history.replay):
-            return model
-        if target.missing() and (source := self._best_source(target)):
+        model = target.load(self._history.replay)
+        if not model and target.missing() and (source := self._best_source(target)):
             self._carry(source, target)
             target = Checkpoint(self._store, self._run, step, manifest)
             model = target.load(self._history.replay)
+        self._downloading = not model
         return model or target.missing()
 
     def _best_source(self, target: Checkpoint) -> Checkpoint | None:
