@@ -1,4 +1,4 @@
-# Damage to the event log can still end a start, or hold back exports
+# Damage to the event log held back exports, and can still end a start
 
 **Found by** an independent test of the fixes.
 
@@ -7,10 +7,10 @@ With a read error in either file of the log, `join`, `join --repair` and `export
 
 **Cause.** A peer logged each step up to the highest in its log as `replayed`, and the exporter waits for `applied`. Most readers of the log outlast only a missing file.
 
-**Fix.** The peer goes by the log's latest `applied` line.
+**Fix.** The peer goes by the log's latest `applied` line, and the exporter heeds replayed steps too.
 
 **Cost.** None.
 
-**Open.** Damage to that one line still holds back exports, and a read error still ends those commands. No fix was tried. To skip an unreadable log is not plainly safe, since it also says whether a run was given up or undone.
+**Open.** A read error still ends those commands. No fix was tried. To skip an unreadable log is not plainly safe, since it also says whether a run was given up or undone.
 
-**Tests.** `test_a_step_that_damage_has_raised_in_the_log_hides_no_later_one` in `tests/cli/test_one_damaged_file.py`. Its second case and `test_an_unreadable_old_log_stops_no_start` are expected to fail.
+**Tests.** `test_a_step_that_damage_has_raised_in_the_log_hides_no_later_one` in `tests/cli/test_one_damaged_file.py`. `test_an_unreadable_old_log_stops_no_start` is expected to fail.

@@ -8,6 +8,7 @@ from contextlib import closing
 
 import pytest
 from safetensors import safe_open
+from safetensors.numpy import save_file
 
 from swarmgrad.cli.exporter import RECORD, Exporter
 from swarmgrad.node.home import Home
@@ -154,3 +155,33 @@ def test_a_step_of_the_run_before_a_successor_is_exported(collective, cli, tmp_p
     collective.succeed("init", tmp_path / "run.toml", "--from", peer.home)
     cli("export", peer.home, target := tmp_path / "step-5.safetensors", "--step", 5)
     assert facts(target) == (5, hashes(peer)[5]) and runs_in(tmp_path) == {5: old}
+
+
+@pytest.mark.parametrize("event", ["replayed", "loaded"])
+def test_a_missed_export_is_made_up_although_no_new_step_comes(collective, tmp_path, event):
+    collective.found(steps=12)
+    peer = collective.join("organizer")
+    assert peer.wait() == 0
+    for name, step in ("applied", 1), (event, 10):
+        exporter = Exporter(Home(peer.home), 10, tmp_path / "models", [], str(tmp_path), print)
+        exporter({"event": name, "step": step})
+        exporter.finish()
+    assert runs_in(tmp_path / "models").keys() == {10}
+
+
+@pytest.mark.parametrize("known_from", ["the record", "the file"])
+def test_exports_of_another_course_move_aside_as_their_steps_come_again(collective, tmp_path, known_from):
+    """As after a restore. A command may have taken the file away, and 0.3.0 recorded no hash."""
+    collective.found(steps=25)
+    (folder := tmp_path / "models").mkdir()
+    record = {"run": Home(tmp_path / "organizer").run_blob().digest.hex(), "exported": 25}
+    record["hashes"], stale = ({10: "ab"}, [20, 25]) if known_from == "the record" else ({}, [10, 20, 25])
+    (folder / RECORD).write_text(json.dumps(record))
+    for step in stale:
+        save_file({}, folder / f"step-{step:08}.safetensors", {"step": str(step), "state_hash": "ab"})
+    peer = collective.join("organizer", "--export-every", 10, folder)
+    assert peer.wait() == 0
+    right = {step: hashes(peer)[step] for step in (10, 20, 25)}
+    assert dict(map(facts, folder.glob("step-*"))) == right
+    assert dict(map(facts, folder.glob("given-up-ab/*"))) == dict.fromkeys(stale, "ab")
+    assert list(json.loads((folder / RECORD).read_text())["hashes"].values()) == list(right.values())

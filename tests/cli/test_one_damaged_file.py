@@ -29,9 +29,7 @@ def test_a_damaged_run_file_is_named_and_does_not_make_the_disk_count_as_lost(co
     assert peer.wait() == 0 and peer.step == 12, peer.output
 
 
-@pytest.mark.parametrize(
-    "step", [3, pytest.param(6, marks=pytest.mark.xfail(strict=True, reason="the last line is believed"))]
-)
+@pytest.mark.parametrize("step", [3, 6])
 def test_a_step_that_damage_has_raised_in_the_log_hides_no_later_one(collective, stopped, tmp_path, step):
     log = stopped / "events.jsonl"
     log.write_bytes(log.read_bytes().replace(b'"applied","step":%d' % step, b'"applied","step":93'))

@@ -24,6 +24,7 @@ from swarmgrad.node.succession.checks import lineage_of
 
 RECORD = ".swarmgrad-exports.json"
 NICENESS = 10
+KEPT_HASHES = 1024
 
 
 class _Progress(msgspec.Struct):
@@ -37,6 +38,8 @@ class _Progress(msgspec.Struct):
     """The last step whose export has been begun."""
     unhandled: list[int] = []
     """The exports on which the command has not yet ended."""
+    hashes: dict[int, str] = {}
+    """The state hashes of the latest steps that were due."""
 
 
 def command_words(command: str | None) -> list[str]:
@@ -63,7 +66,8 @@ class Exporter:
         self._queued = self._progress.exported or 0
         self._due, self._written = self._worker(self._export), self._worker(self._handle)
         self._skip_below = 0
-        self._stopped = False
+        self._last_hash: dict[int, str] = {}
+        self._begun = self._stopped = False
         for step in list(self._progress.unhandled) if command else ():
             self._written.put(step)
 
@@ -82,8 +86,7 @@ class Exporter:
     def _take_over(self) -> None:
         """The folder may have served this run or an ancestor, whose given-up steps then move aside."""
         progress, run_id = self._progress, self._home.run_blob().digest.hex()
-        named = {path: path.name[5:].partition(".")[0] for path in self._folder.glob("step-*")}
-        exports = {path: int(step) for path, step in named.items() if step.isdecimal()}
+        exports = self._exports()
         models = (path for path in exports if path.suffixes == [".safetensors"])
         files = sorted(models, key=exports.__getitem__)
         earlier = progress.run or (facts_of(files[-1]).get("run") if files else None)
@@ -92,18 +95,44 @@ class Exporter:
         if earlier not in (run_id, *kept) and (earlier or (progress.exported or 0) > reached):
             raise UserError(f"{self._folder} has the exports of another run: choose another folder")
         if earlier in kept:
-            last, aside = kept[earlier], self._folder / f"given-up-{earlier[:12]}"
-            for path in (path for path, step in exports.items() if step > last):
-                aside.mkdir(exist_ok=True)
-                path.rename(aside / path.name)
-            progress.exported = progress.exported and min(progress.exported, last)
+            self._give_up(last := kept[earlier], earlier)
             progress.unhandled = [step for step in progress.unhandled if step <= last]
         progress.run = run_id
 
+    def _exports(self) -> dict[Path, int]:
+        named = {path: path.name[5:].partition(".")[0] for path in self._folder.glob("step-*")}
+        return {path: int(step) for path, step in named.items() if step.isdecimal()}
+
+    def _give_up(self, last: int, name: str) -> None:
+        """The exports after step `last` move aside, and are due again."""
+        progress, aside = self._progress, self._folder / f"given-up-{name[:12]}"
+        for path in (path for path, step in self._exports().items() if step > last):
+            aside.mkdir(exist_ok=True)
+            path.rename(aside / path.name)
+        progress.exported = progress.exported and min(progress.exported, last)
+        progress.hashes = {step: each for step, each in progress.hashes.items() if step <= last}
+
+    def _compare(self, step: int, state_hash: str) -> None:
+        """A folder that was restored from a backup may have taken another course since."""
+        self._last_hash, path = {step: state_hash}, self._path(step)
+        if step > self._queued:
+            return
+        known = self._progress.hashes.get(step) or (path.is_file() and facts_of(path).get("state_hash"))
+        if known and known != state_hash:
+            with self._lock:
+                self._give_up(step - 1, known)
+                self._queued, self._skip_below = step - 1, 0
+                self._save()
+            self._tell(f"The exports from step {step} on were of another model, and have been moved aside.")
+
     def __call__(self, event: Event) -> None:
         """Observes the peer. A folder with no export yet begins at the present step."""
-        if event["event"] in ("applied", "finished"):
+        self._begun |= event["event"] == "resumed" or self._progress.exported is not None
+        again = self._begun and event["event"] in ("loaded", "replayed")
+        if again or event["event"] in ("applied", "finished"):
             step = event["step"]
+            if state_hash := event.get("state_hash"):
+                self._compare(step, state_hash)
             if self._progress.exported is None:
                 with self._lock, suppress(OSError):
                     self._queued = self._progress.exported = step - 1
@@ -112,6 +141,9 @@ class Exporter:
             due = list(range(after - after % self._every + self._every, step + 1, self._every))
             if event["event"] == "finished" and max([after, *due]) < step:
                 due.append(step)
+            if step in due:
+                hashes = self._progress.hashes | self._last_hash
+                self._progress.hashes = dict(sorted(hashes.items())[-KEPT_HASHES:])
             for self._queued in due:
                 self._due.put(self._queued)
 
