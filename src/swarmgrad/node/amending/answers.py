@@ -12,7 +12,7 @@ from swarmgrad.node.storage.files import disk_errors, write_durably
 from swarmgrad.protocol.rules.amending import Basis
 from swarmgrad.protocol.types.amendments import Motion
 
-ANSWERS, MOTION = "answers.json", "motion"
+ANSWERS, MOTION, BASIS = "answers.json", "motion", "motion.basis"
 
 
 class Answers(Struct, frozen=True):
@@ -46,13 +46,15 @@ def save_answers(home: Home, answers: Answers) -> None:
 def offering(home: Home, motion: Motion, basis: Basis) -> Iterator[None]:
     """The peer proposes it only while this process holds the file, so a killed command leaves no order."""
     with disk_errors(), (home.path / MOTION).open("wb") as file:
-        file.write(msgspec.msgpack.encode((motion, basis)))
+        (home.path / BASIS).write_bytes(msgspec.msgpack.encode((motion, basis)))
+        file.write(msgspec.msgpack.encode(motion))  # The running peer may be of the release before.
         file.flush()
         fcntl.flock(file, fcntl.LOCK_EX)
         try:
             yield
         finally:
-            (home.path / MOTION).unlink(missing_ok=True)
+            for name in MOTION, BASIS:
+                (home.path / name).unlink(missing_ok=True)
 
 
 def offered(home: Home, basis: Basis) -> Motion | None:
@@ -60,6 +62,7 @@ def offered(home: Home, basis: Basis) -> Motion | None:
         try:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BlockingIOError:
-            motion, drafted = msgspec.msgpack.decode(file.read(), type=tuple[Motion, Basis])
+            data = (home.path / BASIS).read_bytes()
+            motion, drafted = msgspec.msgpack.decode(data, type=tuple[Motion, Basis])
             return motion if drafted == basis else None
     return None
