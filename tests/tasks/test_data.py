@@ -359,3 +359,9 @@ def test_what_python_writes_in_an_unused_field_does_no_harm(shards_of, odd):
 def test_nan_inside_a_conversation_is_refused_with_its_line(shards_of, record):
     with pytest.raises(UserError, match=r"line 1 of .* has NaN"):
         shards_of("chats.jsonl", json.dumps(record))
+
+
+def test_compressed_tokens_are_refused_with_the_remedy(shards_of, tmp_path):
+    np.save(plain := tmp_path / "a.npy", np.arange(200))
+    with pytest.raises(UserError, match="unpack it"):
+        shards_of("a.npy.gz", gzip.compress(plain.read_bytes()))

@@ -111,6 +111,8 @@ def _read_file(path: Path, field: str, source: Source) -> Iterator[Passage]:
                 passages = _records(_json_values(text, path, field), field, source)
             case _ if kind in _TABLES:
                 passages = _records(_table_values(file, kind, path, field), field, source)
+            case ".npy" if packed:
+                raise UserError(f"{str(path)!r} is compressed, and tokens are read in place: unpack it")
             case ".npy":
                 passages = _token_file(path)
             case ".bin":
