@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.net.addresses import runner
-from swarmgrad.node.setup.bootstrap import fetch_run
+from swarmgrad.node.setup.bootstrap import Superseded, fetch_run
 from swarmgrad.node.setup.invitations import read_invite
 from swarmgrad.node.succession.continuation import follow
 from swarmgrad.signup import invitation
@@ -56,3 +56,33 @@ def test_only_the_organizer_can_send_a_newcomer_to_a_successor(collective):
     member.until(lambda: member.events("started"))
     with runner("machine") as loop, pytest.raises(UserError, match="no contact"):
         loop.run(fetch_run(invite.run_id, invite.callees, seconds=4))
+
+
+def test_a_newcomer_keeps_the_address_at_which_it_has_reached_the_organizer(collective):
+    collective.found(steps=3)
+    invite = read_invite(*collective.invite())
+    assert collective.join("organizer").wait() == 0
+    continued(collective, "organizer")
+    (home := Home(collective.folder / "organizer")).save_settings(
+        replace(home.settings(), address="0.0.0.0:1")
+    )
+    (organizer := collective.join("organizer")).until(lambda: organizer.events("started"))
+    with runner("machine") as loop, pytest.raises(Superseded) as news:
+        loop.run(fetch_run(invite.run_id, invite.callees))
+    assert news.value.invite.contacts == invite.contacts
+
+
+def test_one_who_came_too_late_for_a_run_follows_its_successor_from_the_same_folder(collective):
+    collective.found(steps=5, min_peers=2)
+    used, *lines = collective.invite(4)
+    assert [peer.wait() for peer in (collective.join("organizer"), collective.join("m", used))] == [0, 0]
+    (organizer := collective.join("organizer", "--stay")).until(lambda: organizer.events("lingering"))
+    assert [peer.wait() for peer in list(map(collective.join, "abc", lines))] == [0, 0, 0]
+    organizer.leave()
+    link = continued(collective, "organizer")
+    assert len(Home(organizer.home).run().founders) == 2
+    collective.join("m", link)
+    collective.join("organizer").advances()
+    renewed = collective.succeed("invite", "--renew", lines[2], "--home", organizer.home).split()[0]
+    for peer in list(map(collective.join, "abc", [lines[0], link, renewed])):
+        peer.takes_part().until(lambda peer=peer: peer.step > 5)

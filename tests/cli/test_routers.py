@@ -165,3 +165,13 @@ def test_a_router_that_cannot_help_is_left_as_it_was(quirk):
         with inside(house.machine), closing(Forwarding()) as forwarding:
             assert forwarding.failure and not forwarding.address
             assert not router.mappings
+
+
+def test_the_same_command_asks_for_the_same_port(collective):
+    with internet([Line(), Line("drop")]) as houses, upnp_router(houses[1], taken=[USUAL_PORT]) as router:
+        _, volunteer = start(collective, houses, "--open-port")
+        (port,) = router.mappings
+        volunteer.leave()
+        collective.join(houses[1].address, "--temporary", "--open-port", prefix=houses[1].prefix).takes_part()
+        assert list(router.mappings) == [port]
+        collective.close()

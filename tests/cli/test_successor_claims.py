@@ -107,3 +107,20 @@ def test_a_watcher_goes_on_with_its_run_if_it_cannot_follow_the_organizers_succe
     watcher.leave()
     (watcher := collective.start("watch", "w")).advances()
     assert "does not follow" in watcher.output and not Home(watcher.home).run().origin
+
+
+def test_a_watcher_can_follow_a_successor_that_gives_up_steps(collective):
+    collective.found(steps=20)
+    assert collective.join("organizer", "--steps", 5).wait() == 0
+    backup = shutil.copytree(home := collective.folder / "organizer", collective.folder / "backup")
+    line = collective.succeed("invite", "--watch", "--home", home).strip()
+    organizer = collective.join("organizer", "--stay")
+    organizer.until(lambda: organizer.events("lingering"))
+    assert collective.start("watch", "w", line).wait() == 0
+    organizer.leave()
+    shutil.rmtree(home)
+    backup.rename(home)
+    continued(collective, "steps = 200_000")
+    collective.join("organizer").advances()
+    watcher = collective.start("watch", "w", "--at-step", Home(home).run().start)
+    watcher.until(lambda: watcher.step > 20)

@@ -53,7 +53,7 @@ def enrol(arguments: Namespace) -> None:
         resuming = not invite or invite.run_id == home.run_blob().digest or continues(home, invite.run_id)
         if resuming:
             migrate_if_safe(home)
-            successor = _successor_to_watch(home, invite)
+            successor = _unannounced_successor(home, invite)
     with exclusive(home) if home.run_file.exists() else vacant(home):
         try:
             if not (successor and _moves_on(home, arguments, successor)):
@@ -68,10 +68,19 @@ def enrol(arguments: Namespace) -> None:
         say("Checked every pack and data shard, and dropped whatever was damaged.")
 
 
-def _successor_to_watch(home: Home, invite: Invite | None) -> Invite | None:
-    """Nobody sends watchers a new line, so they ask the organizer whether it has gone on."""
+def _view_from_outside(home: Home) -> View | None:
+    """The folder's last, if no block has admitted its key. Such a peer needs a pass for a successor too."""
+    view = stored_view(home) if home.run_file.exists() and home.key_file.exists() else None
+    listed = view and home.identity().key in {member.key for member in view.state.membership.members}
+    return None if listed else view
+
+
+def _unannounced_successor(home: Home, invite: Invite | None) -> Invite | None:
+    """Nobody sends a new line to watchers or to those who came too late, so they ask the organizer."""
     if not (settings := home.settings()).watching:
-        return None
+        view = _view_from_outside(home) if settings.invitation else None
+        if view is None or view.state.training.step < view.run.steps:
+            return None
     run, known = home.run(), (*settings.contacts, *(invite.callees if invite else ()))
     organizer = [each for each in known if each.key == run.inviter]
     with addresses.runner(network := addresses.run_network(settings, run)) as runner:
@@ -84,7 +93,8 @@ def _moves_on(home: Home, arguments: Namespace, successor: Invite) -> bool:
     try:
         _prepare(home, arguments, successor)
     except UserError as error:
-        say(f"The organizer has founded a successor, which this watcher does not follow: {error}.")
+        who = "watcher" if arguments.watching else "peer"
+        say(f"The organizer has founded a successor, which this {who} does not follow: {error}.")
         return False
     return True
 
@@ -115,11 +125,12 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
     settings = replace(_with_options(settings, arguments), invitation=settings.invitation or earlier_pass)
     resuming = invite and not new and invite.run_id == home.run_blob().digest
     if invite:
+        keeps_pass = resuming or settings.watching or _view_from_outside(home)
         settings = replace(
             settings,
             network=invite.network,
             contacts=invite.callees,
-            invitation=invite.entry_pass or (settings.invitation if resuming or settings.watching else None),
+            invitation=invite.entry_pass or (settings.invitation if keeps_pass else None),
             anchor=invite.anchor,
             trust=invite.trust,
             invited_at=invite.made_at,
@@ -228,6 +239,7 @@ def _with_options(settings: Settings, arguments: Namespace) -> Settings:
         )
     if arguments.open_port or chosen:
         changes["open_port"] = arguments.open_port
+    if chosen:  # --open-port asks for the last port again, since that is where the others dial.
         changes["address"], changes["listen"] = addresses.endpoints(arguments.address, arguments.listen)
     return replace(settings, stop_at=None, watching=arguments.watching, **changes)
 
@@ -237,7 +249,8 @@ def _run_file(home: Home, invite: Invite | None, settings: Settings) -> bytes:
         blob = home.run_blob()
         if invite is None or invite.run_id == blob.digest:
             return bytes(blob.data)
-        if invite.secret and not settings.watching:  # A successor's members need no pass.
+        # A successor's members need no pass.
+        if invite.secret and not (settings.watching or _view_from_outside(home)):
             raise UserError(f"{home.path} belongs to another run: choose another --home")
     if invite is None:
         raise UserError(f"{home.path} holds no run: give an invitation, or the --home of a peer to resume")

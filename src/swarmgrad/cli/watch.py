@@ -4,7 +4,18 @@ from argparse import ArgumentParser, Namespace
 
 from swarmgrad.cli import join
 
-SHARED = "invite", "home", "disk_gb", "archive", "steps", "dashboard", "tensorboard", "export_every", "then"
+SHARED = (
+    "invite",
+    "home",
+    "disk_gb",
+    "archive",
+    "steps",
+    "at_step",
+    "dashboard",
+    "tensorboard",
+    "export_every",
+    "then",
+)
 """The options of `join` that mean something to a watcher."""
 
 

@@ -7,6 +7,7 @@ from contextlib import suppress
 from typing import Any, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob, derive, digest
 from swarmgrad.crypto.keys import Identity
@@ -133,12 +134,14 @@ class _Inquirer(_Caller):
     def __init__(self, run_id: bytes, asker: Asker) -> None:
         super().__init__(successor_id(run_id), (), asker=asker)
         self._earlier, self._open = run_id, set[bytes]()
+        self._dialled: dict[bytes, str] = {}
         self.directions: dict[bytes, Directions] = {}
         self.organizers: asyncio.Future[Invite] = asyncio.get_running_loop().create_future()
 
     def begin(self, contacts: Sequence[Contact]) -> None:
         self._open = {contact.key for contact in contacts} - self.directions.keys()
-        self.transport.want({contact.key: contact.address for contact in contacts})
+        self._dialled |= (wanted := {contact.key: contact.address for contact in contacts})
+        self.transport.want(wanted)
         self._close(b"")
 
     def _close(self, key: bytes) -> None:
@@ -155,7 +158,11 @@ class _Inquirer(_Caller):
                 self.refusals[key] = message.reason
         if blob:
             with suppress(Invalid, UserError):
-                self.directions[key] = told = parse(msgspec.msgpack.Decoder(Directions), bytes(blob.data))
+                told = parse(msgspec.msgpack.Decoder(Directions), bytes(blob.data))
+                # The sender may not know the address at which it has just been reached.
+                known = ((who, self._dialled[key] if who == key else at) for who, at in told.invite.contacts)
+                told = replace(told, invite=replace(told.invite, contacts=tuple(known)))
+                self.directions[key] = told
                 if not told.earlier and key not in self._shown:
                     self._ask_by_right(key, told.invite.run_id)
                 genuine = digest(told.earlier) == self._earlier and inviter_of(told.earlier) == key
