@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession import continuation
 
@@ -31,7 +32,9 @@ def found_successor(collective, cli):
         # No later checkpoint comes soon, which the member might rightly download.
         tables = "[rules]\ncheckpoint_steps = 1024\n[expect]\ngradient_seconds = 600\n"
         (more := collective.folder / "more.toml").write_text(f'name = "test"\nsteps = 200000\n{tables}')
-        line = re.search(r"swarmgrad1-\S+", cli("init", more, "--from", organizer.home, *words))[0]
+        # It may have voted for one more step.
+        last = "--at-step", stored_view(Home(organizer.home)).state.training.step
+        line = re.search(r"swarmgrad1-\S+", cli("init", more, "--from", organizer.home, *last, *words))[0]
         founder = collective.join("organizer")
         founder.until(lambda: founder.events("committed" if words else "started"))
         return line

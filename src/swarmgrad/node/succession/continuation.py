@@ -29,6 +29,7 @@ from swarmgrad.node.succession.changes import (
 from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, predecessor
 from swarmgrad.node.succession.endorsement import is_endorsed
 from swarmgrad.node.succession.last_steps import catch_up
+from swarmgrad.node.succession.last_vote import check_last_vote
 from swarmgrad.node.succession.outset import rules_to_go_on, view_after, with_shipped_tensors
 from swarmgrad.node.succession.passes import inherit_register, passes_of
 from swarmgrad.node.succession.room import make_room
@@ -123,6 +124,7 @@ def found_successor(
     inheritance = Inheritance(origin, parameters, moments, key, run.task.tensors)
     successor, first_checkpoint = found(charter, home.shards, members, inheritance, tell)
     _check_same_model(reader, successor, home, parameters)
+    check_last_vote(old, view, successor, at_step)
     tell("saving the first state")
     # They belong to the earlier run, and the successor's peer would be held to them.
     home.save_settings(replace(settings.uninvited(), contacts=()))
@@ -267,6 +269,7 @@ def follow(
                 f"nobody has proved that run's model of step {run.start:,} to this peer: try again once "
                 f"more members train in it, or if you trust its founder with it, add --at-step {left_at}"
             )
+    check_last_vote(old, view, run, at_step)
     told = [starting_point(run, checked=proved), *changed_settings(accepted(view), run)]
     told += changed_roll(run, len(state.membership.members), len(state.membership.banned))
     told += changed_records(view.run, run, state)
