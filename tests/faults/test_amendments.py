@@ -248,20 +248,39 @@ def test_long_steps_take_an_amendment_in_their_beats():
     assert [edition.after for edition in record(swarm).editions] == [3]
 
 
-OUTLASTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="revision 1 keeps the motion")
-
-
-@pytest.mark.parametrize("revision", [pytest.param(1, marks=OUTLASTS), revisions.KNOWN])
-def test_what_was_proposed_in_a_pause_lapses_when_the_members_end_that(revision):
+def pause_ended_over_a_motion(revision, *, deserted=False):
     swarm = WatchedSwarm(4, revision=revision)
     paused(swarm)
     for host in swarm.hosts:
         host.profile.consents = False
     swarm.propose(new_rate(swarm), then="pause")
-    for host in swarm.hosts:
+    if deserted:
+        swarm.crash(swarm.hosts[0])
+    for host in swarm.hosts[deserted:]:
         swarm.wish(host, lifts=record(swarm).paused_at)
     swarm.advance(2)
-    assert (record(swarm).count, record(swarm).enacted, record(swarm).pending) == (2, 1, None)
+    return swarm
+
+
+@pytest.mark.parametrize(("revision", "motions"), [(1, 3), (revisions.KNOWN, 2)])
+def test_what_was_proposed_in_a_pause_lapses_when_the_members_end_that(revision, motions):
+    swarm = pause_ended_over_a_motion(revision)
+    assert (record(swarm).count, record(swarm).enacted, record(swarm).pending) == (motions, 1, None)
+
+
+OUTLASTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="revision 1 keeps the motion")
+
+
+@pytest.mark.parametrize("restarted", [False, pytest.param(True, marks=OUTLASTS)])
+def test_members_do_not_agree_to_it_while_the_organizer_is_gone(restarted):
+    swarm = pause_ended_over_a_motion(1, deserted=True)
+    swarm.restart(swarm.hosts[1:] * restarted)
+    for host in swarm.hosts[1:]:
+        host.profile.consents = True
+        swarm.wish(host)
+    target = swarm.step + 20
+    swarm.run_until(lambda: swarm.step >= target or record(swarm).paused_at, 600)
+    assert swarm.step >= target and record(swarm).enacted == 1
 
 
 def test_a_peer_withholds_its_gradients_from_a_shunned_amendment_until_its_owner_agrees():

@@ -9,6 +9,7 @@ from swarmgrad.protocol.jobs import Confirm, Contribute, Recompute, Repeat
 from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.state.state import Amendments
+from swarmgrad.protocol.types.amendments import NO_CHANGE, Motion
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Amendment, Consent, Release, Resumption, Statement
 
@@ -25,6 +26,8 @@ class Stance:
         self._sampling = ctx.forever.child()
         self._sampled = b""
         """The pending amendment, once I have seen that any data of it can be had."""
+        self._outlived = 0
+        """The amendment that was drafted to keep a pause, which the members have ended since."""
         self._waiting = ctx.forever.child()
         self._waited = False
         """The organizer's answer to those who want to resume is due, or overdue if I am not it."""
@@ -76,6 +79,9 @@ class Stance:
         """Call whenever my view has moved, before any job that may need the new settings."""
         ctx, before, state = self._ctx, self._record, self._ctx.view.state
         self._record = record = state.amendments
+        lifted = before.paused_at and not record.paused_at and before.count == record.count
+        if lifted and record.pending and record.pending.motion.then == "pause":
+            self._outlived = record.count  # Revision 1 lets it stand.
         if first or amending.stage_of(record) != amending.stage_of(before):
             # A signature binds a motion to one block. My host offers it again if its basis still holds.
             self._wishes = replace(self._wishes, motion=None)
@@ -116,9 +122,12 @@ class Stance:
     def statements(self) -> Iterator[Statement]:
         ctx, view, wishes = self._ctx, self._ctx.view, self._wishes
         record, revision, voting = view.state.amendments, view.state.revision, ctx.me in view.grid.voters
+        outlived = record.pending and record.count == self._outlived
         if wishes.motion and wishes.motion.number > record.count:
             yield Amendment(view.height, wishes.motion)
-        awaited = record.pending and not record.pending.passed and ctx.me not in record.agreed
+        elif outlived and amending.is_organizer(view, ctx.me):
+            yield Amendment(view.height, Motion(record.count + 1, NO_CHANGE, None, "train"))
+        awaited = record.pending and not (outlived or record.pending.passed) and ctx.me not in record.agreed
         if voting and awaited and record.pending and record.pending.name == wishes.agrees == self._sampled:
             yield Consent(view.height, wishes.agrees)
         if record.paused_at and ctx.me not in record.lifting:
