@@ -30,7 +30,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Choices among true values still drag the model a little](steering-by-choice.md)
 - [Members without a vote can be most of a step, and all hostile](voteless-are-most-of-a-step.md)
 - [A few leaders or owners can make an honest member look slow](few-words-make-a-member-slow.md)
-- [Damage to the event log can still end a start, or hold back exports](damaged-log-holds-back-exports.md)
+- [Damage to the event log held back exports, and can still end a start](damaged-log-holds-back-exports.md)
 
 ## Limits of the design
 
