@@ -24,6 +24,7 @@ Hurrying at a quarter saved none of three such runs. Hurrying for each member th
 
 To hurry at a quarter of the spare votes would help, but the hostile alone hold that many. It might be free just after a step, while gradients are computed. That was not tried.
 To discount voters that show themselves only by entries (fd27792e) changed nothing among the 300, and was dropped. Most likely a late sign of life still reaches the same height's block.
+To poll all voters as soon as one is found dead saved seven of eight simulated runs at 7 s, against six, and none at 5 s. It was dropped too.
 `init` counts how many are awake, but not how quickly they change.
 
 **Test.** `test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute` in `tests/faults/test_nights.py` passes with one death in 15 s, and is expected to fail with one in 10 s.

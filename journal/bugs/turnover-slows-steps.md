@@ -6,7 +6,9 @@
 [Spare checkers](../crews.md#a-silent-or-departed-checker) mend that once members have kept going for a few steps. The first departure from a calm swarm, and any where there is room for only three lines, still costs a turn.
 
 With 11 of 20 awake and one relieved every 5 s, steps of about 20 s came once or never in four minutes. Nearly every change then needs new seats, which begins the exchange again and loses the reports of those who have gone.
-With a change every 15 s, steps go on.
+With a change every 15 s, steps go on. Since [handovers wait for a near step](hurried-beats-starve-steps.md), three seeds have 4, 4 and 6 steps in the time of 9, where they had 2, 2 and 1.
+A handover cannot wait for a long step. Where few of 20 train, with steps of 145 s and a leaver every 40 s, one or two steps come in the time of six, as before. Words and checks name their exchange, so those of members who have gone are lost with it.
+A whole cure needs an exchange that outlasts a change of voters.
 
 Where members are awake for a sixth of the day, `init` allows few hostile, so committees have four to six members. Steps of 9 s then had gaps of up to 9 steps, which ended with a redraw.
 Most likely a committee had lost its majority, which members without links to it learn only by timeouts. A test of that alone gives 2.4 to 3.2 steps, so the rest is not explained.

@@ -163,3 +163,26 @@ def test_a_pause_behind_nat_frees_silent_seats_expires_nobody_and_comes_to_rest(
     assert view.grid.voters == set(range(7)) and roll.size(view.state) == 10
     swarm.wait(300)
     assert swarm.checker.view.height == view.height
+
+
+@pytest.mark.parametrize("seed", [0, 5, known(10, "only timeouts tell who is dead")])
+def test_beats_do_not_keep_a_bare_quorum_from_its_redraw(seed, monkeypatch):
+    """A committee has lost its majority, and no round can end without its own leader's vote."""
+    monkeypatch.undo()
+    swarm = WatchedSwarm(7, hidden=range(2, 7), seed=seed)
+    swarm.advance(2, swarm.hosts)
+    swarm.leave(swarm.hosts[:5], 60)
+    for host in swarm.hosts[5:]:
+        swarm.crash(host)
+    for host in swarm.hosts[:5]:
+        swarm.start(host)
+    goal = swarm.step + 3
+    assert swarm.run_until(lambda: swarm.step >= goal, 90)
+
+
+def test_leavers_stay_beyond_their_minute_for_a_handover_whose_blocks_still_come(monkeypatch):
+    monkeypatch.undo()
+    swarm = WatchedSwarm(14, gradient=3600, delay=2, options={"floats": 64})
+    swarm.wait(150)
+    assert swarm.leave(swarm.hosts[8:], 120) > 60
+    assert swarm.checker.view.is_quorum(range(8))

@@ -105,7 +105,7 @@ class Attendance:
         self.wait = self._wait(course)
         if self.wait is None:
             self.turn(Turn.DONE)
-        elif ctx.now >= self._since + LEAVE_SECONDS + (course is Course.LEAVING) * self.leaver.extra_seconds:
+        elif ctx.now >= self._since + LEAVE_SECONDS + (course is Course.LEAVING) * self.leaver.overtime:
             self.turn(Turn.OVERDUE)
         elif self.wait not in self._told and (
             self.wait is Wait.DATA or ctx.now >= self._since + NOTICEABLE_SECONDS

@@ -49,6 +49,12 @@ class Leaver:
         return LEAVE_SECONDS if self._passes_the_run and asked else 0
 
     @property
+    def overtime(self) -> float:
+        """Beyond my minute. A handover whose blocks are still coming would stop without my vote."""
+        moving = self._departures.hurried and self._ctx.now < self._ctx.committed_at + LEAVE_SECONDS / 2
+        return LEAVE_SECONDS if moving else self.extra_seconds
+
+    @property
     def _awaits_new_voters(self) -> bool:
         return self._had_a_vote and self.voters_are_new
 
