@@ -60,3 +60,17 @@ def test_promise_5_without_two_thirds_the_swarm_pauses_and_then_resumes(mesh_pee
     assert swarm.checker.view.height == height and "are needed" in swarm.noted("paused")[-1]["reason"]
     swarm.start(swarm.hosts[0])
     assert swarm.advance(3) < 15
+
+
+@pytest.mark.parametrize("seed", range(4, 8))
+def test_the_voter_that_completes_a_quorum_takes_a_beat_that_is_long_overdue(seed):
+    swarm = WatchedSwarm(12, rules={"mesh_peers": 4}, seed=seed)
+    swarm.advance(3)
+    for host in swarm.hosts[:4]:
+        swarm.crash(host)
+    swarm.wait(60)
+    view = swarm.checker.view
+    swarm.start(swarm.hosts[0])
+    assert swarm.run_until(lambda: swarm.checker.view.height > view.height, 60)
+    # It must sit out the first two rounds.
+    assert swarm.checker.blocks[-1].round == next(r for r in range(2, 20) if view.leader(r) not in (1, 2, 3))

@@ -110,7 +110,7 @@ def test_jurors_earn_a_check_unless_they_vote_without_computing(monkeypatch, len
     cast, lazy = Juror._cast, []
 
     def guess(self, trial, tag, finding):
-        lazy[:] = lazy or [self._ctx.me]
+        lazy[:] = lazy or {self._ctx.me} - {*trial.case.accused}
         cast(self, trial, bytes(len(tag)) if self._ctx.me in lazy else tag, finding)
 
     monkeypatch.setattr(Juror, "_cast", guess)

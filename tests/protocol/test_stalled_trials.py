@@ -27,6 +27,9 @@ def refutation(court, accuser, liar):
 def test_an_accuser_with_an_open_case_or_a_suspension_may_still_refute(rounds_court, suspended):
     court = rounds_court
     accuser, liar, other = sorted(court.view.authors)[:3]
+    if suspended:  # A first expiry is free.
+        accuse_of_slice(court, accuser, liar)
+        court.wait(cases.TERMS * cases.TERM_BLOCKS)
     earlier = accuse_of_slice(court, accuser, liar)
     if suspended:
         court.wait(cases.TERMS * cases.TERM_BLOCKS)

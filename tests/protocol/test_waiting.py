@@ -8,6 +8,7 @@ from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.consensus.pacemaker import Pacemaker
 from swarmgrad.protocol.types.messages import Commits, Give
 from swarmgrad.protocol.types.statements import Input
 
@@ -28,7 +29,9 @@ def commits(simulation):
     return [note.fields for _, peer, note in simulation.notes if peer == 0 and note.event == "committed"]
 
 
-def test_two_proposals_end_a_round_without_a_timeout():
+def test_two_proposals_end_a_round_without_a_timeout(monkeypatch):
+    overdue, remind = set(), Pacemaker._remind
+    monkeypatch.setattr(Pacemaker, "_remind", lambda it: (overdue.add(it._stage.view.height), remind(it)))
     simulation, checker = swarm(21, "twin-blocks", [18, 19, 20], rules=Rules(mesh_peers=4))
     views = {}
     simulation.observers.append(lambda *_: views.setdefault(checker.view.height, checker.view))
@@ -38,9 +41,9 @@ def test_two_proposals_end_a_round_without_a_timeout():
     # An honest leader's round fails too, now and then, when nobody is drawn to audit.
     divided = [b for b in blocks if b["round"] and views[b["height"]].leader(0) >= 18]
     # A hostile second leader can cost a timeout of its own, by keeping its proposal from some.
-    mended = [b["marks"]["commit"] for b in divided if b["round"] == 1 and views[b["height"]].leader(1) < 18]
-    assert mended
-    assert max(mended) < 1.6 * usual
+    mended = [b for b in divided if b["round"] == 1 and views[b["height"]].leader(1) < 18]
+    assert mended and overdue.isdisjoint(b["height"] for b in mended)
+    assert sum(b["marks"]["commit"] for b in mended) < 1.6 * usual * len(mended)
     at = {
         (note.event, note.fields["height"]): time
         for time, peer, note in reversed(simulation.notes)

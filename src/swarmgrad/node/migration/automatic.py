@@ -181,7 +181,7 @@ async def _catch_up(home: Home, search: Search) -> bool:
     """Returns whether a few of those who have migrated had later blocks of the old run."""
     sources = [(run_id, each) for run_id, members in (await search.poll())[1].items() for each in members]
     gained = False
-    for run_id, holder in random.sample(sources, min(SOURCES, len(sources))):
+    for run_id, holder in random.SystemRandom().sample(sources, min(SOURCES, len(sources))):
         with lock_directory(home.path, f"another command is changing {home.path}"):
             with open_old(home, home) as old:
                 if old.damage:

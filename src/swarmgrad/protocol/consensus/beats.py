@@ -103,6 +103,8 @@ class Beats:
     def accepts(self, beat: Block, after: View) -> bool:
         """On the terms on which I would propose it, so that hostile leaders cannot crowd steps out."""
         ctx, patient = self._ctx, self._ctx.committed_at + MIN_TICK_SECONDS - SLACK_SECONDS
-        timely = bool(beat.seconds) or ctx.now >= patient
+        # I cannot tell how long the others have waited at the height at which I resume.
+        retried = self._stage.round > 0 and 0 < ctx.resumed_height == self._stage.view.state.height
+        timely = bool(beat.seconds) or ctx.now >= patient or retried
         harmless = beat.interlude or self.may_regroup(under_way=self._under_way())
         return (timely and harmless) or self._departures.allows_hurry(after, interlude=beat.interlude)
