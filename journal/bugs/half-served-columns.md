@@ -10,6 +10,8 @@
 
 **Failed attempts.** After a failed round, we let the leader plan the tiles that a third hold, and then also plan without a quorum of reports. The seed still took over 400 s and 272 s, so neither was kept.
 
+**It came back** when an unrelated message changed the test's random draw. Members asked around only once they held over a quarter of the tiles, and in one committee the only honest owner of four has exactly a quarter. They now ask whatever they hold. With one committee, one of the test's six seeds stalled before that.
+
 **Cost.** After two redraws a tile may be sent several times. Such owners still cost those redraws: the slowest of 32 seeds took 65 s for three steps.
 
 **Test.** `tests/faults/test_half_served_columns.py`, and the trial of hostile relays in `tests/faults/test_stand_ins.py`.

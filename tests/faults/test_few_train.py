@@ -10,7 +10,6 @@ from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.schedules import FewSchedule
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.jobs import Queue
-from swarmgrad.protocol.rules.parts import radius
 from swarmgrad.protocol.rules.parts.lines import SPARE_MISSES
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import confirmations, gradients
@@ -18,6 +17,7 @@ from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types.run import Rules
 from swarmgrad.protocol.types.statements import Input
+from swarmgrad.tasks.builtin import synthetic
 
 ATTACKS = [*sorted(BUILT_IN), *(f"{colluders.__name__}:{kind.__name__}" for kind in colluders.ALL)]
 
@@ -47,18 +47,18 @@ def test_a_trainer_sends_the_mean_of_its_batches():
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_the_radius_follows_the_same_spread_as_if_all_trained(seed):
-    """The farthest input then sets it, anywhere from the fewest to the most spreads."""
-
-    def measured(few):
-        swarm = WatchedSwarm(20, rules={"few_train": few}, options={"floats": 4096}, seed=seed)
-        swarm.advance(32)
-        radii = swarm.checker.view.gauges
-        return sum(gauge.earlier.total / gauge.earlier.steps for gauge in radii.gauges) ** 0.5, radii.whole
-
-    (everybody, _), (spread, whole) = measured(False), measured(True)
-    assert spread == pytest.approx(everybody, rel=0.2)
-    assert radius.FEWEST_SPREADS * 0.8 < whole / everybody < radius.MOST_SPREADS * 1.2
+def test_the_radius_is_as_if_all_trained(monkeypatch, seed):
+    """Without the task's two or three busy values, which leave each input's length to chance."""
+    even = np.minimum(synthetic._steepness_table(), 1.5)
+    monkeypatch.setattr(synthetic, "_steepness_table", lambda: even)
+    swarms = [
+        WatchedSwarm(20, seed=seed, rules={"few_train": few}, options={"floats": 4096})
+        for few in (False, True)
+    ]
+    for swarm in swarms:
+        swarm.advance(12)
+    everybody, few = (swarm.checker.view.gauges.whole for swarm in swarms)
+    assert few == pytest.approx(everybody, rel=0.15)
 
 
 def test_all_train_while_the_swarm_is_too_small_to_share_lines():

@@ -10,7 +10,11 @@ from swarmgrad.protocol.types.statements import Attestation, Tile
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_steps_go_on_while_most_owners_serve_a_bare_majority_of_their_column(seed, monkeypatch):
+@pytest.mark.parametrize("narrow", [False, True], ids=["any committees", "one committee"])
+def test_steps_go_on_while_most_owners_serve_a_bare_majority_of_their_column(seed, narrow, monkeypatch):
+    """In one committee, the only honest owner has just a quarter of the tiles."""
+    if narrow:
+        monkeypatch.setattr("swarmgrad.protocol.rules.parts.grid.committee_count", lambda *_: 1)
     hostile, unserved = {17, 18, 19}, range(8)
     swarm = WatchedSwarm(20, hidden=range(1, 17), seed=seed)
     swarm.advance(3)
