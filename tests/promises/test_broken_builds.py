@@ -122,8 +122,7 @@ MUTANTS = {
             ),
             # A ban takes two convictions of one peer, which must not stop computing after the first.
             Edit("protocol/disputes/health.py", "if mark and mark.case and", "if False and"),
-            Edit("protocol/rules/trials/ladder.py", "        _serve_notice(state, peer)", "        pass"),
-            Edit("protocol/rules/trials/ladder.py", "return unwarned or ", "return "),
+            Edit("protocol/disputes/health.py", "self._on_notice = step <= last", "self._on_notice = False"),
             Edit(
                 "lab/attacks/accusers.py",
                 "if self._hoard and self._hoard[-1][0] == height:",
