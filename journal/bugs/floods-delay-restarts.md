@@ -33,7 +33,7 @@ Real peers of `swarmgrad local --task synthetic` on four shared cores, old and n
 | Its seconds for a step without a liar | 0.055, 0.067, 0.074 | 0.068, 0.071, 0.074 |
 | 3 peers with 10 million floats: seconds for a step | 0.138, 0.142, 0.166 | 0.141, 0.148, 0.155 |
 
-Larger swarms were not measured. Decrypting and hashing a neighbour's bytes is not charged, so only the download's speed bounds that. A relay pays for what it passes on, within its quotas for each sender.
+Larger honest swarms were not measured, and at first [four liars escaped the bound](four-flooders-are-never-busy.md). Decrypting and hashing a neighbour's bytes is not charged, so only the download's speed bounds that. A relay pays for what it passes on, within its quotas for each sender.
 
-**Tests.** The last two of `tests/node/test_bounds.py`, `test_polls_that_lead_a_relays_heartbeat_cost_no_other_poller_its_answers` in `tests/faults/test_budgets.py`, `tests/protocol/test_planner.py`,
+**Tests.** The last three of `tests/node/test_bounds.py`, `test_polls_that_lead_a_relays_heartbeat_cost_no_other_poller_its_answers` in `tests/faults/test_budgets.py`, `tests/protocol/test_planner.py`,
 and `test_an_accuser_asks_for_the_links_of_all_its_jurors` in `tests/protocol/test_exhibits.py`.

@@ -239,3 +239,22 @@ async def test_flooding_neighbours_get_a_third_of_the_processor_and_starve_no_bu
     meter.heard.clear()
     await pass_seconds(5)
     assert meter.heard[b"work"] > 0.9 * meter.heard[b"junk"] / liars > 30
+
+
+@pytest.mark.parametrize(("neighbours", "liars"), [(27, 4), (60, 9)])
+def test_liars_who_fill_the_processor_between_them_are_held_to_a_third(monkeypatch, neighbours, liars):
+    """Only one is heard at a time, so at first none of them can use up its own share."""
+    clock = SimpleNamespace(now=1000.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(pacing, "time", clock)
+    links = [SimpleNamespace(key=bytes([name]), up=True, wanted=True) for name in range(neighbours)]
+    host = crowd.Crowd({link.key: link for link in links}, bool, bool, None)
+    waiting, heard = [host.turnstile(link) for link in links[:liars]], Counter()
+    for second in range(30):
+        host.share_out()
+        for _ in range(100):
+            clock.now += 0.01
+            if turns := next((each for each in waiting if each.admits()), None):
+                turns.charge(0.01)
+                waiting.append(waiting.pop(waiting.index(turns)))
+                heard[second // 10] += 1
+    assert 200 < heard[1] + heard[2] < 2000 / 3 + 10

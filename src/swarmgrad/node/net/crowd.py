@@ -56,10 +56,11 @@ class Crowd:
     def share_out(self) -> None:
         """Call each second. A debt outlasts its link."""
         linked = {key for key, link in self._links.items() if link.wanted}
+        even = NEIGHBOURS_SHARE / (len(linked) or 1)
+        for turns in self._neighbour_turns.values():
+            turns.forgive(even)
         busy = {key for key, turns in self._neighbour_turns.items() if turns.overdrawn}
-        self._neighbour_share = NEIGHBOURS_SHARE / (len(linked) or 1) + BUSY_NEIGHBOURS_SHARE / (
-            len(busy) or 1
-        )
+        self._neighbour_share = even + BUSY_NEIGHBOURS_SHARE / (len(busy) or 1)
         for key in self._neighbour_turns.keys() - linked - busy:
             if not self._is_wanted(key):
                 del self._neighbour_turns[key]

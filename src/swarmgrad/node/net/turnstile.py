@@ -7,6 +7,8 @@ from collections.abc import Callable
 
 from swarmgrad.node.net.pacing import TIMER_S, Pace
 
+_EXCESS_S = 0.5
+
 
 class Turnstile:
     """Lets a group of links have `share` of a processor between them, one record at a time and in turn."""
@@ -16,11 +18,19 @@ class Turnstile:
         self._pace, self._burst_s = Pace(share), burst_s
         self._waiting: deque[Callable[[], None]] = deque()
         self._has_turn = self._scheduled = False
+        self._excess_s = 0.0
+        """What they have lately used beyond what `forgive` has granted."""
 
     @property
     def overdrawn(self) -> bool:
-        """They have used more than half of what they may save up."""
-        return self._pace.wait_s(self._burst_s) > -self._burst_s / 2
+        """They keep using more than is forgiven, or have used half of what they may save up.
+
+        The second alone would miss groups that fill the processor before any has reached its share.
+        """
+        return self._excess_s > _EXCESS_S or self._pace.wait_s(self._burst_s) > -self._burst_s / 2
+
+    def forgive(self, seconds: float) -> None:
+        self._excess_s = min(max(self._excess_s - seconds, 0), 2 * _EXCESS_S)
 
     def set_share(self, share: float) -> None:
         self._pace.per_s = share
@@ -31,6 +41,7 @@ class Turnstile:
 
     def charge(self, seconds: float) -> None:
         self._pace.spend(seconds)
+        self._excess_s += seconds
 
     def meter(self, work: Callable[[], None]) -> None:
         start = time.thread_time()
