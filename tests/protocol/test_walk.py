@@ -7,7 +7,7 @@ import gc
 import os
 import random
 import textwrap
-from collections import deque
+from collections import defaultdict, deque
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
@@ -27,6 +27,7 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.membership.resting import certifies
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.types import messages as wire
@@ -40,6 +41,8 @@ WIDTH = int(os.environ.get("SWARMGRAD_WALK", "1"))
 SEED = WIDTH - 1
 GROUPS = 6
 KINDS = MESSAGES + STATEMENTS
+ORDERS = [kind for kind in STATEMENTS if "round" in kind.__struct_fields__ and kind is not said.Vote]
+"""What only a leader may say."""
 ADDED_BY = {
     "late lines": [said.Input, said.CoinPart, said.Toss, said.Dealing, said.WrongShare],
     "beats": [said.Proposal, said.Vote, said.EntryBatch, said.Presence, said.Deferral, wire.Submit],
@@ -257,8 +260,7 @@ def test_a_leaders_odd_word_in_place_of_the_truth(way, seed):
         lambda: swarm.checker.view.leader(0) not in swarm.checker.hostile, 5 * swarm.patience
     )
     swarm.turn(swarm.hosts[swarm.checker.view.leader(0)])
-    own = [kind for kind in STATEMENTS if "round" in kind.__struct_fields__ and kind is not said.Vote]
-    habits = Habits(swarm, {said.Proposal, swarm.chance.choice([*own, said.Certified])})
+    habits = Habits(swarm, {said.Proposal, swarm.chance.choice([*ORDERS, said.Certified])})
     with blaming(habits.chosen.values()):
         swarm.go_on(5)
         assert swarm.run_until(lambda: habits.chosen, 5 * swarm.patience)
@@ -290,6 +292,34 @@ def test_true_looking_words_at_the_wrong_time(way, kind):
     swarm.observers.remove(hurry)
     swarm.swap = choose
     swarm.go_on(2 + WIDTH if kind in swarm.seen else 1)
+
+
+def weigh_complaints(swarm, signers, host, effect):
+    """Honest words that add up against an honest owner are harm, though this liar never adds them up."""
+    signed = getattr(effect.message, "signed", effect.message) if isinstance(effect, fx.Send) else None
+    if isinstance(told := content(signed), said.Complaint) and signed.signer == host.number:
+        for owner in dict(told.owners).keys() - swarm.checker.hostile:
+            (against := signers[told.height, owner]).add(host.number)
+            assert not certifies(host.peer.ctx.view.grid, owner, against), f"{owner} could be lapsed"
+
+
+@cases(WAYS if WIDTH > 1 else ["all train"], ORDERS)
+def test_a_leaders_word_before_any_work_exists(way, kind):
+    swarm = Stage(way, SEED)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = max(host.profile.gradient_seconds, 0.3)
+    swarm.advance(2)
+    height = swarm.checker.view.height + 1
+
+    def leader():
+        views = ((host, host.peer.ctx.view) for host in swarm.hosts)
+        return next((h for h, view in views if view.height >= height and view.leader(0) == h.number), None)
+
+    assert swarm.run_until(leader, swarm.patience)
+    swarm.turn(liar := leader())
+    swarm.observers.append(partial(weigh_complaints, swarm, defaultdict(set)))
+    swarm._carry_out(liar, fx.Send(sorted(liar.peer.ctx.links), swarm.forge.specimen(kind)))
+    swarm.go_on(2)
 
 
 def valid_entries(swarm, kind):
