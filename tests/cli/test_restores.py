@@ -83,6 +83,21 @@ def test_a_retired_folder_of_the_only_voter_does_not_go_on(collective):
         kill(organizer)
 
 
+def test_a_folder_is_retired_from_another_account_or_container_too(collective, cli, monkeypatch, tmp_path):
+    collective.found(min_peers=1)
+    (organizer := collective.join("organizer")).advances()
+    kill(organizer)
+    monkeypatch.setattr("swarmgrad.node.marks.machines_place", lambda: tmp_path / "other memory")
+    monkeypatch.setattr("swarmgrad.node.marks.spare_places", list)
+    cli("retire", organizer.home)
+    organizer = collective.join("organizer")
+    assert waits(organizer)
+    kill(organizer)
+    (organizer := collective.join("organizer", "--moved")).advances()
+    kill(organizer)
+    assert not waits(collective.join("organizer"))
+
+
 def test_a_key_that_is_put_back_after_a_refused_join_does_not_begin_the_run_again(collective):
     collective.found()
     (invitation,) = collective.invite()

@@ -1,5 +1,6 @@
 """`join` brings a folder forward by itself, where that can neither lose a step nor rest on one liar."""
 
+import asyncio
 import random
 import shlex
 import shutil
@@ -20,6 +21,7 @@ from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.migration import automatic, last_blocks
 from swarmgrad.node.migration.format4.streams import same_everywhere
 from swarmgrad.node.migration.procedure import migrate, needs_migration, open_old
+from swarmgrad.node.settings import Contact
 from swarmgrad.node.setup.bootstrap import Superseded
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession.last_steps import LastSteps, block_name
@@ -235,6 +237,26 @@ def test_a_voter_that_died_in_its_vote_takes_one_members_certified_step(homes, a
     else:
         automatic.migrate_if_safe(voter)
         assert voter.run_blob().digest == ahead.run_blob().digest
+
+
+def test_a_slow_member_holds_a_folder_for_one_turn_and_not_for_all_its_blocks(homes, servers, monkeypatch):
+    ahead, voter = homes[0], homes[2]
+    with closing(Store(voter.path)) as store:
+        store.truncate(store.height() - 2)
+    migrate(ahead)
+    true, contact, clock = LastSteps(ahead, ahead.run()), Contact(ahead.identity().key, ""), [0.0]
+
+    def serve(name):
+        clock[0] += 61 * (name[:20] == block_name(0)[:20])
+        return true.serve(name)
+
+    servers[contact.key] = serve
+    monkeypatch.setattr("time.monotonic", lambda: clock[0])
+    with open_old(voter, voter) as old:
+        before = old.blocks
+    assert asyncio.run(last_blocks.fetch_last_blocks(voter, old, b"", [contact]))
+    with open_old(voter, voter) as old:
+        assert old.blocks == before + 1
 
 
 @pytest.mark.parametrize("references", range(4))

@@ -27,7 +27,7 @@ from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.history import WAL_RECORD, is_of_another_run, remember
 from swarmgrad.node.home import Home
-from swarmgrad.node.storage.files import disk_errors, sync, sync_directory
+from swarmgrad.node.storage.files import disk_errors, sync, sync_directory, write_durably
 from swarmgrad.node.storage.mounts import IN_MEMORY, file_system
 from swarmgrad.node.storage.store import DATABASE, Store
 from swarmgrad.protocol.jobs import ANY_HEIGHT, WalRecord
@@ -37,6 +37,8 @@ from swarmgrad.protocol.types.run import Run
 
 INNER = f"{DATABASE}.mark"
 """It goes wherever the database goes."""
+RETIRED = f"{DATABASE}.retired"
+"""An empty file, since whoever retires a folder may not see its peer's outer mark, as with sudo."""
 _POSITION = struct.Struct("<4q")
 """The inner mark is smaller than a sector and of one size, so it is rewritten in place and needs no room."""
 ORPHAN_SECONDS = 3600
@@ -99,7 +101,8 @@ class Marks:
 
     def vouch(self, blocks: int = 0) -> None:
         """For a caller who knows that no copy has voted after so many blocks, as in a new run."""
-        self.resumed(blocks)
+        self._unproven_through = blocks
+        self._write_outer()
 
     @disk_errors()
     def last_vote(self) -> Vote | None:
@@ -151,12 +154,13 @@ class Marks:
         proven = outer and outer.folder == self._folder and outer.unproven_through < height
         for path in self.outers:
             _sweep(path.parent)
-        return dataclasses.replace(memory, unproven=not proven)
+        return dataclasses.replace(memory, unproven=not proven or (self._home.path / RETIRED).exists())
 
     def resumed(self, unproven_through: int) -> None:
         """Call before the first vote, with the last height at which another copy may have voted."""
-        self._unproven_through = unproven_through
-        self._write_outer()
+        self.vouch(unproven_through)
+        with suppress(OSError):
+            (self._home.path / RETIRED).unlink()
 
     def voted(self, record: WalRecord) -> None:
         """Call once `record` is durable, and before its vote leaves."""
@@ -171,8 +175,9 @@ class Marks:
         sync_directory(self._home.path)
 
     @disk_errors()
-    def retire(self) -> None:
-        """A copy is to go on elsewhere, so this folder is unproven, as after a reboot."""
+    def retire(self, folder: Path) -> None:
+        """A copy is to go on elsewhere, so the ledger in `folder` is unproven, as after a reboot."""
+        write_durably(folder / RETIRED, b"")
         for path in self.outers:
             if mark := _read_outer(path):
                 _write_outer(path, mark._replace(unproven_through=ANY_HEIGHT))

@@ -4,6 +4,7 @@ Only blocks with the old run's certificates are stored, each after its slices. S
 the folder is at all times one that the earlier release could have left.
 """
 
+import time
 from collections.abc import Sequence
 from contextlib import closing, suppress
 
@@ -18,16 +19,18 @@ from swarmgrad.protocol.types.blocks import require
 from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES
 
 MOST_BLOCKS = 1024
+TURN_SECONDS = 60.0
+"""No further block is asked of one member after so long, since others may be quicker."""
 
 
 async def fetch_last_blocks(home: Home, old: OldRun, successor_id: bytes, holders: Sequence[Contact]) -> bool:
     """Returns whether there were any. `old` has been closed, and is out of date afterwards."""
     whole, height = 4 * old.floats, old.blocks
-    room = max(whole, SMALL_BYTES)
+    room, end = max(whole, SMALL_BYTES), time.monotonic() + TURN_SECONDS
     caller = Caller(home.identity(), successor_id, holders, 2 * MAX_MESSAGE_BYTES + whole)
     try:
         with suppress(Invalid):
-            while room > 0 and height < old.blocks + MOST_BLOCKS:
+            while room > 0 and height < old.blocks + MOST_BLOCKS and time.monotonic() < end:
                 record = bytes((await caller.get(block_name(height + 1), MAX_MESSAGE_BYTES)).data)
                 step, names = old.accept(record)
                 slices = [

@@ -2,9 +2,10 @@
 
 import asyncio
 import time
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from types import UnionType
+from typing import TypeVar
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
@@ -17,6 +18,7 @@ from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, Give, Lack, Mes
 
 PATIENCE_SECONDS, SLOWEST_BYTES_PER_SECOND = 20.0, 50_000
 Answer = tuple[Message | None, Blob | None]
+T = TypeVar("T")
 
 
 class Caller:
@@ -31,10 +33,24 @@ class Caller:
         self.transport = Transport(identity, run_id, self)
         self.transport.want(dict(self._left))
 
+    async def from_any(self, attempt: Callable[[], Awaitable[T]]) -> T:
+        """All questions of one attempt go to one contact, so a lie costs only the liar its turn."""
+        while True:
+            self._asked = None
+            try:
+                return await attempt()
+            except Invalid:
+                if self._left.pop(self._last_asked(), None) is None:
+                    raise
+
+    def _last_asked(self) -> bytes:
+        return self._asked[0] if self._asked else b""
+
     async def ask(self, question: Message, kinds: type | UnionType, seconds: float) -> Answer:
         """The first message of those kinds from one contact, if that comes in time."""
         end = time.monotonic() + PATIENCE_SECONDS
-        while (key := next(filter(self._linked.__contains__, self._left), None)) is None:
+        whom = [self._last_asked()] if self._asked else self._left
+        while (key := next(filter(self._linked.__contains__, whom), None)) is None:
             if not self._left or time.monotonic() > end:
                 raise Invalid("no contact has answered")
             await asyncio.sleep(0.05)
@@ -44,15 +60,10 @@ class Caller:
         await asyncio.wait([answer], timeout=seconds)
         return answer.result() if answer.done() else (None, None)
 
-    def give_up(self) -> None:
-        """On the contact that was asked last."""
-        if self._asked:
-            self._left.pop(self._asked[0], None)
-
     async def get(self, name: bytes, size: int | None = None) -> Blob:
         seconds = PATIENCE_SECONDS + (size or self._largest) / SLOWEST_BYTES_PER_SECOND
-        while (blob := (await self.ask(Want(name), Give | Lack, seconds))[1]) is None:
-            self.give_up()
+        if (blob := (await self.ask(Want(name), Give | Lack, seconds))[1]) is None:
+            raise Invalid("that contact has not given it")
         return blob
 
     def _answer(self, key: bytes, message: Message | None, blob: Blob | None) -> None:

@@ -27,7 +27,7 @@ from swarmgrad.node.succession.changes import (
     starting_point,
 )
 from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, predecessor
-from swarmgrad.node.succession.endorsement import is_endorsed
+from swarmgrad.node.succession.endorsement import is_endorsed, roll_has_expired
 from swarmgrad.node.succession.last_steps import catch_up
 from swarmgrad.node.succession.last_vote import check_last_vote
 from swarmgrad.node.succession.outset import rules_to_go_on, view_after, with_shipped_tensors
@@ -37,6 +37,7 @@ from swarmgrad.node.succession.swap import earlier, share_shards, swap
 from swarmgrad.protocol.rules.membership.inheritance import bequest
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.rules.state.trust import TRUST_DAYS
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.run import Origin, PeerId, Run, decode_run
 from swarmgrad.tasks.base import Task, Vector
@@ -263,6 +264,11 @@ def follow(
     )
     proved, trusted = bool(model), at_step == left_at
     if settings and not (proved or trusted):
+        if roll_has_expired(home, reader.run_id):
+            raise UserError(
+                f"this peer's last news of its run is over {TRUST_DAYS} days old, so no votes can prove that "
+                f"run's model to it: if a member whom you trust trains in it, add --at-step {left_at}"
+            )
         proved = is_endorsed(home.identity(), settings, view, run, digest(data))
         if not proved:
             raise UserError(

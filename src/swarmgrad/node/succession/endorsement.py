@@ -4,18 +4,23 @@ An honest member votes in a successor only once that model is proved to it, and 
 So the signers that would prove a snapshot of the earlier run prove the successor, too.
 """
 
+import time
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import Invalid
+from swarmgrad.node.bookmark import Bookmark
+from swarmgrad.node.home import Home
+from swarmgrad.node.marks import Marks
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.succession.caller import PATIENCE_SECONDS, Caller
 from swarmgrad.node.succession.last_steps import largest_blob
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import trust
+from swarmgrad.protocol.rules.state.roll import DAY_SECONDS
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import require
 from swarmgrad.protocol.types.messages import Base, Commits, Pruned, Trust, WantBase, WantCommits
@@ -25,6 +30,12 @@ TRIES = 10
 """A successor that has only just started has no block yet."""
 
 
+def roll_has_expired(home: Home, run_id: bytes) -> bool:
+    """Its members may have left and sold their keys. The successor's line says nothing of that."""
+    informed_at = Bookmark(home, run_id).made_at or Marks(home, run_id).voted_at
+    return time.time() - max(informed_at, home.run_file.stat().st_mtime) > trust.TRUST_DAYS * DAY_SECONDS
+
+
 def is_endorsed(identity: Identity, settings: Settings, own: View, successor: Run, run_id: bytes) -> bool:
     """Whether the contacts show that enough members of my `own` roll have voted in the successor."""
     known = replace(trust.trust_in(own.run.rules, own.state), height=0)
@@ -32,14 +43,16 @@ def is_endorsed(identity: Identity, settings: Settings, own: View, successor: Ru
     async def search() -> bool:
         first = ledger.genesis(successor, run_id, own.verifier)
         caller = Caller(identity, run_id, settings.contacts, largest_blob(successor))
+
+        async def check() -> None:
+            try:
+                await _check_first_blocks(caller, first, known)
+            except Invalid:
+                await _check_base(caller, first, known)
+
         try:
-            for _ in settings.contacts:
-                for check in _check_first_blocks, _check_base:
-                    with suppress(Invalid):
-                        await check(caller, first, known)
-                        return True
-                caller.give_up()
-            return False
+            await caller.from_any(check)
+            return True
         finally:
             await caller.transport.close()
 

@@ -5,7 +5,7 @@ They are asked for like blobs. A name gives a height and a part: 0 for the block
 
 import os
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob, derive
@@ -110,14 +110,16 @@ async def _replay(caller: Caller, reader: Reader, view: View, model: Model, last
         if height < view.height:
             block = reader.history.block(height)
         else:
-            block, view = ledger.accept(
-                view, decode_commit(bytes((await caller.get(block_name(height))).data))
-            )
+            block, view = await caller.from_any(partial(_block, caller, view, height))
             reader.follow(view)
         if block.work:
-            slices = await _slices(caller, reader.store, block, height)
+            slices = await caller.from_any(partial(_slices, caller, reader.store, block, height))
             require(reader.history.advance(model, block.work, slices) is not None, "a slice is missing")
         height += 1
+
+
+async def _block(caller: Caller, view: View, height: int) -> tuple[Block, View]:
+    return ledger.accept(view, decode_commit(bytes((await caller.get(block_name(height))).data)))
 
 
 async def _slices(caller: Caller, store: Store, block: Block, height: int) -> list[Blob]:
