@@ -34,6 +34,7 @@ It is not automatic. Retiring at each clean stop would need `--moved` after each
 
 The disk, the memory and the clock of the first machine are the same in both. No peer answers in either, and the copy had no process here to tell. So any rule does the same in both.
 One that always waits for the owner would end resuming after a crash, and would put `--moved` into every script, where it guards nothing. Once two such ledgers meet, [the fork is reported](rival-ledger-unnoticed.md).
+A second reader could not refute these histories. Refusing `--moved` to the copy of a folder that was not retired would rule out B, but also every recovery from a dead machine's backup.
 An unproven disk still counts as a witness for others ([the rest of K2](old-disks-as-witnesses.md)), since a swarm in which all have rebooted looks the same as one in which all disks went back.
 
 **Tests.** tests/node/test_marks.py, tests/faults/test_old_disks.py and tests/cli/test_restores.py, which has the retired folder. tests/cli/test_one_ledger.py puts real peers through a seeded mix of these faults, and each of its three seeds fails on dad6e3a.

@@ -16,7 +16,7 @@ Replaying from the old run's last checkpoint would have taken a second download 
 
 **Cost.** A member that is far behind must wait until enough of those it knows have voted in the successor, or give `--at-step` as its word that it trusts the founder.
 
-**What remains.** A member that gives that word counts as a signer for others. The roll counts here even if it is over 30 days old. It still downloads the model if the steps outweigh both the model's state and 268 MB, or are over 1,024.
+**What remains.** A member that gives that word counts as a signer for others. So does one that comes back without its folder. A roll that is over 30 days old [proves nothing](old-roll-proves-a-successor.md). It still downloads the model if the steps outweigh both the model's state and 268 MB, or are over 1,024.
 After `migrate --follow`, a member that was behind has no model until its peer has run, and `export` says so.
 
 **Test.** `test_a_member_a_little_behind_follows_without_downloading_the_model` in `tests/cli/test_stragglers.py`, and `tests/cli/test_following_from_behind.py` for a crashed voter and a founder who lies.

@@ -14,5 +14,6 @@ The same holds if only a quorum Q goes back (Z4). All voters are at block h when
 | B | all train on. The others then sleep, and Q's machines are restored and boot at that same time | not go on from h |
 
 Each member of Q has the same disk, an empty memory and the same clock in both, and hears only Q. When a sleeper returns, [the fork is reported](rival-ledger-unnoticed.md).
+A second reader could not refute this. To wait for every voter after a reboot would stop B, but also A, and one hostile voter could then halt the run.
 
 **Test.** `test_a_swarm_whose_disks_all_go_back_at_a_reboot_does_not_resume_from_there` in tests/faults/test_old_disks.py, which is expected to fail.

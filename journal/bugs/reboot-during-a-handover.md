@@ -19,5 +19,6 @@
 | One of two voters without its ledger, whom the other shows block h | the run stands at h | the run has grown to seven, and the other is its one liar, which shows only the first h blocks |
 
 The last row needs a peer that knows no later block. One with a fresh line or a bookmark knows more, so its wait could perhaps be narrowed where all other voters are proven and hold no lock. That was not built: it would let one member's answer stand for the owner's check.
+A second reader could not refute the first two rows. The third shows no impossibility for a lost folder: that now always has a fresh line, from a member whom its owner trusts, and an honest line differs between the two histories. It holds only where no such line is asked for, or the liar writes it.
 
 **Test.** In tests/faults/test_old_disks.py, `test_an_heir_that_reboots_before_anybody_has_locked_its_layout_resumes_unaided`, and for the limit `test_a_copy_of_an_heir_does_not_resume_where_the_others_only_locked_its_layout`.

@@ -9,12 +9,14 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.settings import Contact
 from swarmgrad.node.setup.invitations import read_invite
 from swarmgrad.node.succession import caller, last_steps
 from swarmgrad.node.succession.continuation import follow
 from swarmgrad.protocol.types.blocks import decode_commit, encode
 from swarmgrad.protocol.types.messages import Base, Commits, Give, WantBase, WantCommits, decode_message
+from swarmgrad.protocol.types.run import decode_run
 
 LIAR = Contact(bytes(32), "nowhere")
 
@@ -76,3 +78,12 @@ def test_a_roll_that_is_too_old_to_prove_a_snapshot_proves_no_successor(behind, 
     monkeypatch.setattr(time, "time", lambda: now + 29 * 86_400)
     follow(home, data, print, settings)
     assert home.run_file.read_bytes() == data
+
+
+def test_a_founder_cannot_pass_off_trust_in_its_model_as_giving_up_one_step(behind):
+    home, data, settings = behind
+    run, step = decode_run(data), stored_view(home).state.training.step - 1
+    origin = replace(run.origin, run_id=bytes(32), ancestors=((run.origin.run_id, step),))
+    forged = replace(run, origin=origin, checkpoint=bytes(32))
+    with pytest.raises(UserError, match=f"--at-step {step}.*trusts its founder with a model"):
+        follow(home, forged.encode(), print, settings)

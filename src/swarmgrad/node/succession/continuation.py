@@ -26,7 +26,7 @@ from swarmgrad.node.succession.changes import (
     dropped_amendment,
     starting_point,
 )
-from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, predecessor
+from swarmgrad.node.succession.checks import ALSO_TRUSTS, Knowledge, check_successor, given_up, predecessor
 from swarmgrad.node.succession.endorsement import is_endorsed, roll_has_expired
 from swarmgrad.node.succession.last_steps import catch_up
 from swarmgrad.node.succession.last_vote import check_last_vote
@@ -239,6 +239,8 @@ def follow(
                 raise UserError(
                     f"that run gives up steps {left_at + 1:,} to {kept:,}, which this peer has saved and "
                     f"cannot reach: if no member has them, add --at-step {left_at}"
+                    + ALSO_TRUSTS
+                    * (latest.step != run.start)
                 )
         state, model = (view := reader.despite_damage(reader.view)).state, None
         with suppress(Invalid):

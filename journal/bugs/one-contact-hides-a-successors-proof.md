@@ -1,0 +1,11 @@
+# One lying contact kept a member out of a true successor (Z46)
+
+**Found by** an independent test of the fixes to forks and trust.
+
+**How it showed.** A member behind a real founder also had a simulated contact that linked first. It was refused with "nobody has proved that run's model", and advised to trust the founder instead.
+
+**Cause.** One false block ended the replay of the missed steps for all contacts. And when the liar named a made-up piece of a state, the member asked each honest contact for it, and dropped each for lacking it.
+
+**Fix.** All questions of an attempt go to one contact, and a failure drops only that one (`Caller.from_any`). A slow contact can still delay the proof by its time limit for each question.
+
+**Test.** `test_one_lying_contact_does_not_hide_the_proof_of_a_model` in `tests/cli/test_successor_proofs.py`.
