@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from swarmgrad.node.amending.answers import MOTION
+from swarmgrad.node.amending.answers import ANSWERS, MOTION
 from swarmgrad.node.amending.drafting import drafts, read_change
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
@@ -191,7 +191,8 @@ def test_a_member_computes_nothing_under_an_amendment_that_it_has_refused(collec
     agree(peers)
 
 
-def test_nobody_trains_on_new_data_without_having_agreed_to_it(collective):
+@pytest.mark.parametrize("lost", ["nothing", "answers", "folder"])
+def test_nobody_trains_on_new_data_without_having_agreed_to_it(collective, lost):
     shutil.copy(Path(__file__).parents[2] / "examples" / "records.py", collective.folder)
     for name in "old.bin", "new.bin":
         (collective.folder / name).write_bytes(random.Random(name).randbytes(2048 * 64))
@@ -206,14 +207,25 @@ def test_nobody_trains_on_new_data_without_having_agreed_to_it(collective):
     c.until(lambda: "Taking a break: amendment 1 is in effect, and new data needs your word" in c.output)
     c.process.kill()
     c.wait()
-    peers.append(c := collective.join("c"))
-    c.until(lambda: "new data needs your word" in c.output)
+    lines = []
+    if lost == "answers":
+        (c.home / ANSWERS).unlink()
+    elif lost == "folder":
+        gone = c.home.rename(collective.folder / "gone")
+        c.home.mkdir()
+        Home(gone).key_file.rename(Home(c.home).key_file)
+        renewal = collective.succeed("invite", "--home", organizer.home, "--renew").strip()
+        lines = [collective.renewed("c", "organizer", renewal)]
+    peers.append(c := collective.join("c", *lines))
+    c.until(lambda: "new data needs your word" in c.output or c.events("computed"))
+    assert not c.events("computed")
     organizer.advances(3)
     (last,) = (event["step"] for event in organizer.events("amended"))
     assert max(event["gradients"] for event in organizer.events("applied") if event["step"] > last) == 3
     amend(collective, "--accept", name="c")
     c.until(lambda: any(event["step"] > last and event["share"] for event in c.events("applied")))
     agree(peers)
+    assert "amend --accept" not in organizer.output
 
 
 def test_members_lift_the_pause_of_an_organizer_that_has_gone(collective):

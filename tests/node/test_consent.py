@@ -10,7 +10,7 @@ from swarmgrad.cli import amend
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.amending.answers import ANSWERS
-from swarmgrad.node.amending.consent import excess, reason_to_sit_out, reshared
+from swarmgrad.node.amending.consent import excess, reason_to_ask, reason_to_sit_out, reshared
 from swarmgrad.node.amending.counsel import Counsel
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
@@ -90,3 +90,8 @@ def test_data_that_a_member_had_under_the_last_release_needs_no_new_word(tmp_pat
     key, settings = state.membership.members[1].key, Settings(archive=True)
     assert bool(Counsel(home, settings, key).news(view).shuns) == asked
     assert bool(reason_to_sit_out(home, settings, key, view)) == asked
+
+
+def test_a_watcher_is_not_asked_for_data_on_which_it_never_trains():
+    assert reason_to_ask(Settings(), new_data=True)
+    assert not reason_to_ask(Settings(watching=True), new_data=True)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from swarmgrad.cli.preview import costs
 from swarmgrad.errors import UserError
-from swarmgrad.node.amending.answers import read_answers
+from swarmgrad.node.amending.answers import mark_joined, read_answers
 from swarmgrad.node.amending.consent import unaccepted
 from swarmgrad.node.breaks import parse_hours
 from swarmgrad.node.home import Home
@@ -177,6 +177,7 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
     if lost:
         # This key may have voted from a disk that is gone. Left without a ledger, the peer allows for that.
         home.code_file.unlink(missing_ok=True)
+        mark_joined(home)
         home.save_run(data)
     elif new:
         settle(home, data, fresh=True)

@@ -136,6 +136,7 @@ class Narrator:
             same = amending.proposed(ctx.view, pending.motion).task.has_data_of(ctx.view.run.task)
             return f"{notices(ctx.view)[-1]}." + " To agree, run `swarmgrad amend --accept`." * bool(
                 reason_to_ask(self._settings, new_data=not same)
+                and not amending.is_organizer(ctx.view, ctx.me)
             )
         if name in ("amended", "resumed") and ctx.view.state.amendments.paused_at:
             return f"At step {ctx.view.state.training.step:,} {PAUSED}."

@@ -13,6 +13,8 @@ from swarmgrad.protocol.rules.amending import Basis
 from swarmgrad.protocol.types.amendments import Motion
 
 ANSWERS, MOTION, BASIS = "answers.json", "motion", "motion.basis"
+JOINED = "joined"
+"""An empty file, so that the loss of the answers makes nobody a newcomer."""
 
 
 class Answers(Struct, frozen=True):
@@ -30,16 +32,23 @@ class Answers(Struct, frozen=True):
 
 
 def read_answers(home: Home, run_id: bytes) -> Answers:
-    """A damaged file only has the owner asked again."""
+    """A damaged or lost file only has the owner asked again."""
     try:
         answers = msgspec.json.decode((home.path / ANSWERS).read_bytes(), type=Answers)
     except (OSError, msgspec.DecodeError) as error:
-        return Answers(run_id.hex(), joined_after=None if isinstance(error, FileNotFoundError) else 0)
+        new = isinstance(error, FileNotFoundError) and not (home.path / JOINED).exists()
+        return Answers(run_id.hex(), joined_after=None if new else 0)
     return answers if answers.run_id == run_id.hex() else Answers(run_id.hex())
 
 
 def save_answers(home: Home, answers: Answers) -> None:
     write_durably(home.path / ANSWERS, msgspec.json.encode(answers))
+    if answers.joined_after is not None:
+        mark_joined(home)
+
+
+def mark_joined(home: Home) -> None:
+    write_durably(home.path / JOINED, b"")
 
 
 @contextmanager

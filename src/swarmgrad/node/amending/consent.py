@@ -30,7 +30,7 @@ def reason_to_ask(settings: Settings, *, new_data: bool) -> str:
     """Data can poison a model unseen, where a bad rate shows in the loss."""
     if settings.ask:
         return "you joined with --ask"
-    return "new data needs your word" * (new_data and not settings.any_data)
+    return "new data needs your word" * (new_data and not (settings.any_data or settings.watching))
 
 
 def objection(home: Home, settings: Settings, answers: Answers, view: View) -> str:
