@@ -60,6 +60,7 @@ def main(setup):
 SEEDS = [b"%32d" % number for number in range(6)]
 ABSORBED = "out * (1 + (y + 1e9 - 1e9) * 9)"
 """Only float32 rounds `y` away."""
+AMBIGUOUS = pytest.mark.xfail(strict=True, reason="journal/bugs/single-times-lose-their-digits.md")
 
 
 @pytest.fixture
@@ -109,15 +110,12 @@ def gradients(task):
         "out * (TIMES[5] - 1 > 1.7e9 + 3)",
         "out * (TIMES.max() > TIMES[2])",
         "out * (y[0, 0] * 0 + TENTHS[0, 7] == 0.7)",
-        "out * (torch.arange(8, dtype=torch.float64) + 1.7e9 > 1.7e9 + 3)",
         "out * ((y * 10).double() + 1.7e9 > 1.7e9 + 3)",
-        "out * (y.to(torch.double) + 1.7e9 > 1.7e9 + 0.35)",
-        "out * (y.cumsum(1, dtype=WIDE) + 1.7e9 > 1.7e9 + 1.05)",
         "out * (y * 10).double().floor()",
-        pytest.param(
-            "out * (lambda kind: y.to(kind) + 1.7e9 > 1.7e9 + 0.35)(WIDE)",
-            marks=pytest.mark.xfail(strict=True, reason="journal/bugs/single-times-lose-their-digits.md"),
-        ),
+        pytest.param("out * (y.to(torch.float64) + 1.7e9 > 1.7e9 + 0.35)", marks=AMBIGUOUS),
+        pytest.param("out * (y.double().to(y.dtype) == 0.7)", marks=AMBIGUOUS),
+        "out * (y.to(out.detach().dtype) == 0.7)",
+        "out * (y.to(WIDE if y.ndim > 2 else out.dtype) == 0.7)",
         "out * (y.to(torch.float64).to(y.dtype) == 0.7)",
         "out * (y.double().float() == 0.7)",
         "out * (y.double().type_as(out) == 0.7)",
@@ -129,6 +127,18 @@ def gradients(task):
 def test_masks_and_labels_are_those_of_pytorch(founder, spec_of, wide, loss):
     expected = gradients(founder.load(spec_of(loss, arithmetic="plain")))
     assert gradients(wide(loss)) == pytest.approx(expected, rel=1e-4)
+
+
+@pytest.mark.parametrize(
+    "spellings",
+    [
+        ("y.to(torch.float64)", "y.to((lambda: torch.float64)())"),
+        ("y.double().to(out.dtype)", "[y.double().to(kind) for kind in [out.dtype]][0]"),
+    ],
+)
+def test_the_same_calls_give_the_same_bytes_however_python_compiles_them(wide, spellings):
+    one, other = (gradients(wide(f"out * (1 + ({cast} >= 0.7))")) for cast in spellings)
+    assert (one == other).all()
 
 
 def test_a_script_with_a_mask_and_a_cache_is_still_widened(founder, founded):
@@ -144,6 +154,10 @@ def test_a_script_with_a_mask_and_a_cache_is_still_widened(founder, founded):
         f"{ABSORBED} @ kept(3)",
         f"{ABSORBED} if 0 in rows else out",
         "out * (y.view(torch.int32) > 0) if 0 in rows else out",
+        "out * (torch.arange(8, dtype=torch.float64) + 1.7e9 > 1.7e9 + 3)",
+        "out * (y.to(torch.double) + 1.7e9 > 1.7e9 + 0.35)",
+        "out * (y.cumsum(1, dtype=WIDE) + 1.7e9 > 1.7e9 + 1.05)",
+        "out * (y.double().to(y.dtype) == 0.7)",
         "out * nearest(y) if rows[0] % 2 else out",
     ],
 )
