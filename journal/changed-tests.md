@@ -690,3 +690,5 @@ The loads that ran between the two commits had the weaker verdict.
 | The swarm of the keepers' tests | It takes the number and size of its shards | Accepted. The defaults give the old workload |
 | The dashboard's page without its server, and after the end | "no contact" for "stopped", and a notice where there was none | Accepted. Both assert exact texts, and the old ones [misled](bugs/dashboard-misleads.md) |
 | `test_automatic.py`: the stand-in for `fetch_run` | It takes a third argument | Accepted. No assertion changed |
+| `test_successor_beginnings.py`: the buffer made from replaced data | It also runs without the amendment | Accepted. The old case and its assertions remain |
+| `test_lingering.py` and `test_leaving_among_liars.py`: the last evaluation, and a lost log | Each gains a test | Accepted. No earlier test changed |

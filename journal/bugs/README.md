@@ -12,7 +12,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
 - [At revision 1, an amendment from a pause can pause the run again](amendment-outlasts-a-lifted-pause.md)
 - [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)
-- [A widened batch takes a float64 that comes through a local variable for float32](single-times-lose-their-digits.md)
+- [A widened batch may compare data in the wrong type after a cast by `dtype`](single-times-lose-their-digits.md)
 - [Redialling escaped the ration of downloads, and in an open run a new key still does](redialling-escapes-the-ration.md)
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)

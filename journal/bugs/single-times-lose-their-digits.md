@@ -8,8 +8,11 @@
 
 **Fix.** The rule is now torch's.
 
-**A batch's own float64.** Values that a batch made with `.double()` or a `dtype` were compared in float32 too, since `x.dtype` also gives float64 in a widened script. `tasks/pytorch/casts.py` now tells the two apart by the call: it is `.double()`, or it names `float64`, `double` or a global that holds that type. Data enters with its float32 value. The first attempt broke `y.double().to(y.dtype)`, so a cast back to a widened tensor's type now counts as `.float()`.
+**A batch's own float64.** Values that a batch made with `.double()` or a `dtype` were compared in float32 too, since `x.dtype` also gives float64 in a widened script. `tasks/pytorch/casts.py` now follows `.double()` and `type_as`, whose meaning is certain. Data enters with its float32 value.
 
-**Open.** A type that reaches the call through a local variable or an attribute is still taken for float32. `init` makes such a run plain, unless only rare batches differ.
+**Open.** A `dtype` of float64 changes nothing. So `y.to(torch.float64)` is compared in float32, and `y.double().to(y.dtype)` in float64. `init` makes such a run plain, unless only rare or late batches differ. Two attempts failed:
+
+- Reading the names in the caller's bytecode [differed between versions of Python](gradient-depends-on-bytecode.md).
+- Letting a widened tensor's `dtype` give float32 mended both casts, but lost the mask in `y.to(out.detach().dtype) == 0.7`. Nothing marks a tensor that a weight has entered and that needs no gradient. Marking all of those has not been tried.
 
 **Test.** `test_masks_and_labels_are_those_of_pytorch`, and `tests/tasks/test_generated_scripts.py`.

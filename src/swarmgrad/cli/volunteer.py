@@ -124,7 +124,7 @@ def take_part(arguments: Namespace) -> NoReturn:
         interrupted = steward.interrupted
         if not steward.left_for_a_break:
             if not arguments.for_good:
-                steward.shell.evaluator.require_success()
+                steward.shell.require_success()
             return None
         relay = signals.Relay()
         await asyncio.sleep(POLL_SECONDS)  # The loop may hold a signal that came before.

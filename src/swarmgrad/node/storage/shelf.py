@@ -2,6 +2,7 @@
 
 import os
 import threading
+import time
 from collections import OrderedDict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Future, wait
@@ -24,6 +25,7 @@ BLOCK_BYTES = 4096
 """A file takes whole blocks of the disk."""
 RECENT_BATCHES, RECENT_BYTES = 16, 4 * MAX_BATCH_BYTES
 LATE_SECONDS = 0.5
+STARVED_SECONDS = 120.0
 DRAFT = ".partial"
 """One name for all writes, so that crashes leave no litter."""
 
@@ -81,6 +83,7 @@ class Shelf:
         self._fresh_loans: set[bytes] = set()
         self._spoilt = False
         self.fetched_bytes = 0
+        self._hungry_since = 0.0
         self.meanwhile: Callable[[Callable[[], bool]], None] = lambda _: None
         """Runs on the thread that waits for a late file, and is given a test of whether that has come."""
         self.share([shared] if shared else [], limit)
@@ -258,10 +261,16 @@ class Shelf:
                 if not sound and self._request:
                     self._request(name)
 
+    @property
+    def is_starved(self) -> bool:
+        """Whether the task waits for data, and none has come for long."""
+        return bool(self._awaited) and time.monotonic() > self._hungry_since + STARVED_SECONDS
+
     def _await(self, name: bytes) -> Buffer:
         if self._request is None:
             raise UserError(f"this peer lacks the data {name.hex()[:20]}: let it run until it has fetched it")
         with self._lock:
+            self._hungry_since = time.monotonic()
             arrival = self._awaited.setdefault(name, Future())
         self._request(name)
         while wait([arrival], LATE_SECONDS).not_done:
@@ -271,6 +280,7 @@ class Shelf:
     def _put(self, name: bytes, data: Buffer, needed: bool) -> list[bytes]:
         """Returns the names that are not on the disk after all, which may include this one."""
         self.fetched_bytes += len(data)
+        self._hungry_since = time.monotonic()
         if name in self._awaited:
             self._awaited.pop(name).set_result(data)
         part = merkle.part_named(name)

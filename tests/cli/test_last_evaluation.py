@@ -1,0 +1,23 @@
+"""A finished peer waits for its last evaluation, but not for data that nobody sends."""
+
+import pytest
+
+from swarmgrad.node.home import Home
+
+IMPATIENT = """
+from swarmgrad.node.storage import shelf
+shelf.STARVED_SECONDS = 2
+"""
+
+
+def test_a_finished_peer_that_cannot_get_its_held_out_data_ends_and_says_so(collective):
+    pytest.importorskip("torch")
+    (collective.folder / "text.txt").write_text(" ".join(map(str, range(20_000))))
+    collective.found(task={"name": "text", "data": ["text.txt"]}, steps=2)
+    peer = collective.join("organizer")
+    assert peer.wait() == 0
+    home = Home(peer.home)
+    (home.shards / home.run().task.data_shards[-2].hex()).write_bytes(b"damaged")
+    (collective.folder / "sitecustomize.py").write_text(IMPATIENT)
+    peer = collective.join("organizer")
+    assert peer.wait() == 2 and "its last loss is unknown" in peer.output
