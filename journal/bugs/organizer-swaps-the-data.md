@@ -7,8 +7,9 @@
 **Fix.** A peer consents to new data only after `amend --accept`, or if its owner joined with `--any-data`. If a quorum agrees without it, it computes nothing on that data and takes a break. It is local policy, so it holds at either revision.
 To join is to agree to the data that the run has then. The peer notes that amendment's number once it sees itself admitted, or at its first start with this release. Without that, every run that had changed its data would have paused as its peers upgraded.
 
-**Cost.** New data waits for people. Those who sleep through the question sit out until they answer, so a run can pause at night.
+**Cost.** New data waits for people. Those who sleep through the question sit out until they answer, so a run can pause at night. So do members that upgrade while new data is scheduled, although their peers had consented: among four real peers, the organizer then trained on alone.
 
 **What remains.** Rates and the run's length still pass by default, unless a third of the voters use `--ask`. A bad rate shows in the loss and plants nothing, and the best step is kept. The organizer can still invite itself past 15%: no peer can tell its keys from strangers'.
+A newcomer agrees to the data at its admission, which can be hours after its `join`. The question says only that the data is new, and not which it is.
 
 **Tests.** `test_nobody_trains_on_new_data_without_having_agreed_to_it` in `tests/cli/test_amend.py`, and `test_data_that_a_member_had_under_the_last_release_needs_no_new_word` in `tests/node/test_consent.py`.

@@ -30,7 +30,17 @@ Simulated `home-attacked` made 20.5 and 18.0 batches a second with the first rul
 | Revision 2, 8 bits | 0.11 | 0.14 | 0.14 | 85 |
 
 **Open.** Attackers may still fail twice as often as honest members do. Each also has three gradients and a step's worth to spare, which in a swarm of 1,000 lasts its leaders some 3,000 steps. By our sum those gain 0.004 meanwhile at 4 bits. Built-in local rounds still have 2 or 4.
-A trainer that withholds only under the same f leaders is now never charged, and they are. That leaves it about 15% of its choices while they lead, which we did not measure.
+A trainer that withholds only under the same f leaders is now never charged, and they are. If each hostile trainer picks other leaders, the leaders' allowance rises too, and the choices never end. Three of 20 simulated peers left out so many gradients in each quarter of 1,000 steps, with one seed:
+
+| Rules | They withhold under | Gradients |
+|---|---|---|
+| Revision 1 | three leaders each | 16, 5, 1, 2 |
+| Revision 2 | any leader | 36, 6, 2, 2 |
+| Revision 2 | three leaders each | 11, 14, 15, 12 |
+| A trial: nobody trains under a first leader that has left it out twice | three leaders each | 10, 5, 2, 1 |
+
+The trial's rule is not adopted. It gives leaders a say in who trains, which nobody has attacked yet, and it leaves 2f² free choices, which closes nothing in a large swarm.
+`test_a_trainer_that_withholds_only_under_the_same_leader_runs_out_of_turns` passes with it, and is a strict expected failure.
 `test_a_gradient_that_is_left_out_comes_back_with_its_rounding_error` is a strict expected failure.
 
 **Test.** `test_whoever_leaves_out_gradients_by_choice_runs_out_of_turns` in `tests/faults/test_few_train.py`. In 500 steps a leader left out 58 gradients before and 6 now, and a trainer with a shrunk batch 160 and 13. `test_what_hostile_leaders_alone_leave_out_costs_its_trainer_no_turn` follows it.

@@ -118,6 +118,18 @@ def test_what_hostile_leaders_alone_leave_out_costs_its_trainer_no_turn(monkeypa
     assert sum(victim in view.authors and not work.share_of(victim) for view, work in works) > SPARE_MISSES
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="what f leaders lack is never charged")
+def test_a_trainer_that_withholds_only_under_the_same_leader_runs_out_of_turns(monkeypatch):
+    """That leader keeps its turns, as it does where several such trainers raise the leaders' allowance."""
+    monkeypatch.setattr(View, "leader", lambda view, round: (view.height + round) % 2)
+    swarm = swarm_of(7, options={"floats": 64})
+    monkeypatch.setattr(Contributor, "_fit_round", lambda own: own._ctx.me == 6 and own._announce(4))
+    with choosing({6}, lambda stage, _: -(stage.view.leader(0) == 0)):
+        swarm.advance(100, seconds=600)
+    works = simulated_records(swarm).works()
+    assert sum(6 in view.authors and not work.share_of(6) for view, work in works) <= 16
+
+
 @pytest.mark.parametrize("attack", ATTACKS)
 def test_an_attack_breaks_no_promise(attack):
     skirmish = Skirmish(attack, 14, 16, rules=Rules(few_train=True)).run()
