@@ -692,3 +692,12 @@ The loads that ran between the two commits had the weaker verdict.
 | `test_automatic.py`: the stand-in for `fetch_run` | It takes a third argument | Accepted. No assertion changed |
 | `test_successor_beginnings.py`: the buffer made from replaced data | It also runs without the amendment | Accepted. The old case and its assertions remain |
 | `test_lingering.py` and `test_leaving_among_liars.py`: the last evaluation, and a lost log | Each gains a test | Accepted. No earlier test changed |
+
+## The odds of late lines, and checks that are passed on
+
+| Test | Change | A second reader |
+|---|---|---|
+| `test_late_lines.py` | It runs with the old account among 34, and with the true one among 60 | Accepted. No assertion is weaker |
+| The swarms that pledge in `test_nights.py` and `test_pledges.py` | They keep the old account, and the leads that are asserted follow the new one | Accepted. The workload is the same, but no night with pledges runs at the true odds |
+| `test_checks.py`: a member sends two reports | It counts only those that their signers send | Accepted. It counted distinct reports, and a forwarded one is nobody's third |
+| `test_founding.py`: the bits of a built-in task | 4, 8 and 8 | Accepted. It is as exact |
