@@ -701,3 +701,12 @@ The loads that ran between the two commits had the weaker verdict.
 | The swarms that pledge in `test_nights.py` and `test_pledges.py` | They keep the old account, and the leads that are asserted follow the new one | Accepted. The workload is the same, but no night with pledges runs at the true odds |
 | `test_checks.py`: a member sends two reports | It counts only those that their signers send | Accepted. It counted distinct reports, and a forwarded one is nobody's third |
 | `test_founding.py`: the bits of a built-in task | 4, 8 and 8 | Accepted. It is as exact |
+
+## Forks and trust
+
+| Test | Change | A second reader |
+|---|---|---|
+| `test_reaching.py`: the copied folder | A copy is refused on the same machine, and warned of on another | Accepted. The old assertion stays, and one is added |
+| The forgers in `test_trust.py` and `test_snapshots.py` | They hold four keys, not three | Accepted. They are stronger, and a new test shows that three prove nothing |
+| The lost folders in `test_join.py`, `test_stragglers.py` and `test_successor_chains.py` | Each first answers its code | Accepted. No assertion changed, but the last now uses the earlier run's line only to get the code |
+| `test_successor_chains.py`: the full folder with a damaged database | It gives `at_step` | Accepted. No founder runs there to prove the model, and the test is about room |
