@@ -93,7 +93,7 @@ class Calculator:
         return own._replace(
             unsure_root=any(other.root != own.root for other in others),
             unsure_secret=any(other.secret != own.secret for other in others),
-            gap=last_digits.gap(self._run, computed, change, spec.rounding_key, shown) if shown else 0,
+            gap=last_digits.gap(self._run, computed, change, spec, shown) if shown else 0,
         )
 
     def repeat(

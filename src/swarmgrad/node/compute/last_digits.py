@@ -10,6 +10,8 @@ from collections.abc import Iterator
 import numpy as np
 
 from swarmgrad.numeric.codec import Codec
+from swarmgrad.protocol.rules.training.gradients import GradientSpec
+from swarmgrad.protocol.rules.trials import evidence
 from swarmgrad.protocol.rules.trials.claims import Shown
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
@@ -50,17 +52,20 @@ def extremes(run: Run, gradient: Vector, shaken_error: float = 0) -> Iterator[Ve
             yield settled(run, moved)
 
 
-def gap(run: Run, gradient: Vector, shaken_error: float, key: bytes, shown: Shown) -> float:
+def gap(run: Run, gradient: Vector, shaken_error: float, spec: GradientSpec, shown: Shown) -> float:
     """How far an input is from mine. No honest machine's comes near 1, however long it is."""
-    codec, column = Codec(len(gradient), shown.given.columns, run.precision), shown.given.column
+    codec = Codec(len(gradient), shown.given.columns, run.precision)
+    if not (vouched := evidence.vouched_input(codec, spec.peer, *shown)):
+        return 0
+    column, packed = vouched
 
     def as_sent(values: Vector) -> Vector:
-        return codec.decode("input", column, codec.encode(values, key, [column])[0])
+        return codec.decode("input", column, codec.encode(values, spec.rounding_key, [column])[0])
 
     own = as_sent(settled(run, gradient))
     doubt = max(_length(as_sent(other) - own) for other in extremes(run, gradient, shaken_error))
     allowed = GROSS_SHARE * _length(own) + 2 * doubt + FINEST_GRAIN
-    return _length(codec.decode("input", column, shown.blob.data) - own) / allowed
+    return _length(codec.decode("input", column, packed) - own) / allowed
 
 
 def _length(values: Vector) -> float:

@@ -7,7 +7,6 @@ on, since each opens under that root. So no owner, tile or attester stands betwe
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from functools import partial
-from typing import NamedTuple
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.pacemaker import backoff
@@ -18,6 +17,7 @@ from swarmgrad.protocol.jobs import Archive, Contribution
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules.training import bounds, roots
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
+from swarmgrad.protocol.rules.trials.claims import Held
 from swarmgrad.protocol.rules.trials.evidence import recipe_of_inputs
 from swarmgrad.protocol.step.gather import Gather
 from swarmgrad.protocol.step.orders import Buyer, Supplier, round_trip
@@ -33,11 +33,6 @@ WORD_LIMIT = 0.4
 """In steps, the usual lateness up to which a trainer's word is waited for."""
 DRY_ROUND_TRIPS, DRY_INPUTS = 5, 8
 """If no input has come for the time of both, the missing ones are being withheld."""
-
-
-class Held(NamedTuple):
-    word: Signed
-    blob: Blob
 
 
 def _duty(author: PeerId) -> Duty:
@@ -190,7 +185,7 @@ class Intake:
         self._supplier.put(goods)
         for piece, blob in pieces:
             if column := self.columns.get(piece.column):
-                column.add(version, Held(piece.word, blob))
+                column.add(version, Held(piece.word, blob, piece.column, piece.path))
 
     def _stock(self) -> None:
         """What I have computed myself goes out once its author has signed the same root."""
@@ -309,7 +304,7 @@ class InputColumn(Slicer):
     def _mixture(self, plan: TileList, *, afresh: bool) -> Mixture | None:
         if not all(map(self.held.__contains__, plan)):
             return None
-        words, blobs = zip(*map(self.held.__getitem__, plan), strict=True)
+        words, blobs, *_ = zip(*map(self.held.__getitem__, plan), strict=True)
         digests = tuple(blob.digest for blob in blobs)
         return Mixture(recipe_of_inputs(self._stage.view, self.index, digests, afresh=afresh), list(words))
 

@@ -24,8 +24,17 @@ class Failure:
     """Plain PyTorch would have trained on it, but others could not have repeated that."""
 
 
+class Held(NamedTuple):
+    """An author's word, and its input to a column, which need not be the word's own."""
+
+    word: Signed
+    blob: Blob
+    column: int
+    path: bytes = b""
+
+
 class Shown(NamedTuple):
-    """An input with its bytes."""
+    """An author's word, and what an accuser says is a labelled input under it."""
 
     given: Input
     blob: Blob

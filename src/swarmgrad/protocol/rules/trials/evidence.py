@@ -1,5 +1,6 @@
 """The form of an accusation, the exhibits that it needs, and the arithmetic of tiles and slices."""
 
+import struct
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -12,10 +13,11 @@ from swarmgrad.protocol.rules.parts.grid import BUNDLE_GRADIENTS
 from swarmgrad.protocol.rules.parts.radius import pack_lengths
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import bounds, gradients, roots
-from swarmgrad.protocol.types.blocks import Equivocation, Outcome, Signed, require
+from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Equivocation, Outcome, Signed, require
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
+    MAX_PATH_BYTES,
     Accusation,
     Attestation,
     Charge,
@@ -31,6 +33,8 @@ from swarmgrad.protocol.types.statements import (
 
 MOST_INPUT_GRADIENTS = 12
 """The inputs to one slice are never more than so many whole gradients, which bounds a trial's download."""
+_LABEL = struct.Struct(f"<HH{MAX_PATH_BYTES}s")
+"""Before the bytes of a shown input: its column, and the length and the bytes of its path."""
 
 
 def outcome_of(clipped: Clipped) -> Outcome:
@@ -106,17 +110,30 @@ def has_exhibits(charge: Charge) -> bool:
 
 
 def shown_input(view: View, accusation: Accusation) -> Input | None:
-    """In float64 a root may prove nothing. An accuser that names an input's digest offers its bytes."""
+    """In float64 a root may prove nothing. An accuser may put the digest of a labelled input in its place."""
     if view.run.task.arithmetic != "float64" or not view.state.follows(2):
         return None
     given = None if accusation.gross or accusation.overruled else read(accusation.statement)
-    return given if isinstance(given, Input) and given.digest == accusation.root else None
+    return given if isinstance(given, Input) and len(accusation.root) == DIGEST_BYTES else None
+
+
+def label(column: int, path: bytes) -> bytes:
+    """Where few train, an author signs only its first input. The others open under the same root."""
+    return _LABEL.pack(column, len(path), path)
+
+
+def vouched_input(codec: Codec, author: PeerId, given: Input, exhibit: Blob) -> tuple[int, Buffer] | None:
+    """The column and the bytes of a labelled input, if its author's word binds it to them."""
+    (column, length, path), packed = _LABEL.unpack_from(exhibit.data), memoryview(exhibit.data)[_LABEL.size :]
+    named = (column, digest(packed)) == (given.column, given.digest)
+    opens = column < given.columns and roots.is_input(codec, author, given, column, path[:length], packed)
+    return (column, packed) if named or opens else None
 
 
 def exhibits(view: View, accusation: Accusation) -> list[tuple[bytes, int]]:
     """The digest and size of each blob that a juror needs."""
     if given := shown_input(view, accusation):
-        return [(given.digest, view.codec(given.columns).size("input"))]
+        return [(accusation.root, _LABEL.size + view.codec(given.columns).size("input"))]
     if not has_exhibits(accusation.charge):
         return []
     subject = subject_of(accusation)
