@@ -710,3 +710,10 @@ The loads that ran between the two commits had the weaker verdict.
 | The forgers in `test_trust.py` and `test_snapshots.py` | They hold four keys, not three | Accepted. They are stronger, and a new test shows that three prove nothing |
 | The lost folders in `test_join.py`, `test_stragglers.py` and `test_successor_chains.py` | Each first answers its code | Accepted. No assertion changed, but the last now uses the earlier run's line only to get the code |
 | `test_successor_chains.py`: the full folder with a damaged database | It gives `at_step` | Accepted. No founder runs there to prove the model, and the test is about room |
+
+## Bounds on neighbours
+
+| Test | Change | A second reader |
+|---|---|---|
+| `test_nobody_downloads_without_end_by_seeming_to_catch_up` | It waits until its voter counts as silent, in place of 20 steps | Accepted for downloads, whose assertions are the same. The old wait ran out because a step takes 4.6 s there, and 8 s for the first seven after the voter falls silent |
+| `test_an_honest_relay_lets_a_newcomer_past_the_only_dialable_voter`, `test_a_neighbours_messages_are_charged_for_their_processor_time` | They are no longer expected to fail | Accepted. No assertion changed |

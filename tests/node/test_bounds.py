@@ -185,6 +185,25 @@ async def test_a_neighbours_messages_are_charged_for_their_processor_time(monkey
     assert charged
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a neighbour's messages are charged")
+@on_uvloop
+async def test_a_neighbour_pays_for_decrypting_blobs_that_nobody_wants(monkeypatch):
+    neighbour, host = await linked(Peer(1), Peer(2))
+    host.want(neighbour)
+    meter, read, charged = Meter(host, monkeypatch), link.Link._read, []
+
+    def costly(self, data):
+        meter.spent += len(data) / MB
+        read(self, data)
+
+    monkeypatch.setattr(link.Link, "_read", costly)
+    monkeypatch.setattr("swarmgrad.node.net.turnstile.time", transport.time)
+    monkeypatch.setattr(crowd.Turnstile, "charge", lambda _, seconds: charged.append(seconds))
+    neighbour.send(host, b"junk", Blob.of(bytes(MB // 2)))
+    await until(lambda: meter.heard)
+    assert sum(charged) > 0.4
+
+
 class Meter:
     """Stands for both clocks. Only the test and costly messages move them, so a busy machine does not."""
 
