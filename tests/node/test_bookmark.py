@@ -2,6 +2,7 @@ import time
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.bookmark import Bookmark
@@ -45,3 +46,14 @@ def test_a_peer_that_never_votes_keeps_a_bookmark_once_it_has_been_abreast(tmp_p
     assert not Bookmark(home, b"run").made_at
     watching.renew(view.run.rules, view.state, 0)
     assert time.time() - Bookmark(home, b"run").made_at < 600
+
+
+@pytest.mark.parametrize("invited_height", [9, 99])
+def test_a_bookmark_from_the_future_counts_only_by_its_height(tmp_path, invited_height):
+    view, home = WatchedSwarm(2).checker.view, SimpleNamespace(path=tmp_path)
+    view.state.height, home.settings = 33, lambda: Settings(invited_at=5)
+    (running := Bookmark(home, b"run")).resumed()
+    running.note(view.run.rules, view.state, -9e6)
+    trust = replace(running.latest(0).trust, height=invited_height)
+    home.settings = lambda: Settings(trust=trust, invited_at=int(time.time()))
+    assert Bookmark(home, b"run").latest(0).trust.height == max(33, invited_height)

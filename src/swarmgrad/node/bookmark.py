@@ -51,7 +51,10 @@ class Bookmark:
         """My invitation's, unless my own are later and my ledger of this height has lost their block."""
         settings = self._home.settings()
         made_at = settings.invited_at or self._home.run_file.stat().st_mtime
-        if (own := self._own).made_at > made_at and own.trust and own.trust.height > height:
+        if (own := self._own).made_at > time.time() and settings.trust:
+            # My clock was wrong then or is wrong now, so only the heights tell which is later.
+            height = max(height, settings.trust.height)
+        if own.made_at > made_at and own.trust and own.trust.height > height:
             return own
         return Bearings(made_at, settings.anchor, settings.trust)
 
