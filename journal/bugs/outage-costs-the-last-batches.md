@@ -13,6 +13,7 @@ A first fix did so only if they filled all remaining steps. An independent test 
 
 **Open.** The first step after an outage that has emptied the hands still takes the next epoch's batches, so as many of the last epoch's are never used. Each further failed step can cost more.
 Only that step tells an outage from batches that always fail. To undo the earlier fix would bring back a stop for good, which is worse.
-No rule for the draw can close this. If the remaining batches always fail, it must at some try draw others. An outage that ends just before that try gives the same ledger, and so the same step. What is left is to lengthen the run by that step, which changes what its organizer asked for, and was not tried. A run with a few steps to spare loses nothing.
+No rule for the draw can close this. If the remaining batches always fail, it must at some try draw others. An outage that ends just before that try gives the same ledger, and so the same step. A run with a few steps to spare loses nothing.
+A second reader accepts this for the draw, but not as proof that no fix is possible: it assumes that a try which succeeds becomes a step. That try could be discarded and the postponed batches tried once more, which only a second outage would defeat. Or the run could grow by a step, which changes what its organizer asked for. Neither was tried.
 
 **Tests.** `test_an_outage_costs_no_batch_if_the_run_is_longer_than_its_epoch`, `test_an_outage_near_the_end_costs_only_one_steps_batches`, and the expected failure `test_an_outage_near_the_end_costs_no_batch`.

@@ -121,7 +121,9 @@ def test_a_follower_is_shown_the_amendments_that_it_catches_up_with(desk, monkey
     desk.cli("init", desk.file, "--from", desk.home.path, "--home", heir.path)
     monkeypatch.setattr("swarmgrad.node.compute.history.History.model_at", lambda *_: None)
     monkeypatch.setattr(continuation, "catch_up", lambda *given: setattr(given[2], "run", amended))
-    continuation.follow(desk.home, heir.run().encode(), (told := []).extend, desk.home.settings(), at_step=0)
+    continuation.follow(
+        desk.home, heir.run().encode(), (told := []).extend, desk.home.settings(), trusted=True
+    )
     assert any("becomes 0.77" in line for line in told)
 
 

@@ -76,7 +76,7 @@ def test_it_takes_a_model_whose_steps_are_withheld_only_on_its_owners_word(colle
     member = collective.join("a", line := found_successor())
     member.until(lambda: member.events("started") or member.process.poll() is not None)
     assert "nobody has proved" in member.output and home.run_file.read_bytes() == before
-    member = collective.join("a", line, *re.search(r"--at-step \d+", member.output)[0].split())
+    member = collective.join("a", line, re.search(r"add (--\S+)", member.output)[1])
     member.until(lambda: member.events("started"))
     assert "cannot check" in member.output
 

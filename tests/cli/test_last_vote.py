@@ -2,13 +2,16 @@
 
 import shutil
 import time
+from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.succession.continuation import follow
+from tests.cli.conftest import Collective
 
 POWER_CUT = """
 import os, sys
@@ -68,3 +71,45 @@ def test_nobody_is_asked_if_the_successor_needs_all_who_remain(stopped, cli):
     cli(*init, "--without", *(peer for peer, member in members if member.key not in staying))
     follow(follower, founder.run_file.read_bytes(), print)
     assert follower.run().start == 5
+
+
+@pytest.fixture(scope="module")
+def handed_over(tmp_path_factory):
+    """Three of four have left in turn at one step, and the organizer has trained on."""
+    collective = Collective(tmp_path_factory.mktemp("handed-over"))
+    with closing(collective):
+        collective.found(min_peers=4)
+        organizer, *others = collective.join("organizer"), *map(collective.join, "abc", collective.invite(3))
+        organizer.advances(3)
+        collective.succeed("amend", "--pause", "--home", organizer.home)
+        organizer.until(lambda: stored_view(Home(organizer.home)).state.amendments.paused_at)
+        step = stored_view(Home(organizer.home)).state.training.step
+        for peer in others:
+            peer.until(lambda peer=peer: peer.step == step)
+            peer.leave()
+        collective.succeed("amend", "--resume", "--home", organizer.home)
+        organizer.advances(3)
+        organizer.leave()
+    return collective, step
+
+
+def successor_of_the_first_leaver(collective, cli, folder):
+    first, last = (Home(shutil.copytree(collective.folder / name, folder / name)) for name in "ac")
+    cli("init", collective.folder / "run.toml", "--from", first.path, "--address", collective.address())
+    return first.run(), last
+
+
+def test_one_who_handed_the_run_over_is_asked_before_its_heirs_are_outvoted(handed_over, cli, tmp_path):
+    collective, step = handed_over
+    run, last = successor_of_the_first_leaver(collective, cli, tmp_path)
+    with pytest.raises(UserError, match=f"peer 0 may have trained on.*--at-step {step}"):
+        follow(last, run.encode(), print)
+    follow(last, run.encode(), print, at_step=step)
+    assert last.run().start == step
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a successor names no height")
+def test_it_is_also_asked_if_the_founder_last_saw_the_heir_away(handed_over, cli, tmp_path):
+    run, last = successor_of_the_first_leaver(handed_over[0], cli, tmp_path)
+    with pytest.raises(UserError, match="may have trained on"):
+        follow(last, replace(run, origin=replace(run.origin, absent=(0,))).encode(), print)

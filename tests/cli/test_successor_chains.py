@@ -166,7 +166,7 @@ def test_a_member_with_a_full_folder_and_a_damaged_database_follows(pair, damage
     spoil_ledger(pair.member, "UPDATE ledger SET value = x'00' WHERE height = 6")
     if damage == "a page":
         file.write_bytes(file.read_bytes()[:-4096] + bytes(4096))
-    follow(pair.member, successor, print, replace(pair.member.settings(), disk_bytes=1), at_step=12)
+    follow(pair.member, successor, print, replace(pair.member.settings(), disk_bytes=1), trusted=True)
     assert pair.member.run_file.read_bytes() == successor
 
 

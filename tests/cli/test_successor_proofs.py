@@ -85,5 +85,7 @@ def test_a_founder_cannot_pass_off_trust_in_its_model_as_giving_up_one_step(behi
     run, step = decode_run(data), stored_view(home).state.training.step - 1
     origin = replace(run.origin, run_id=bytes(32), ancestors=((run.origin.run_id, step),))
     forged = replace(run, origin=origin, checkpoint=bytes(32))
-    with pytest.raises(UserError, match=f"--at-step {step}.*trusts its founder with a model"):
+    with pytest.raises(UserError, match=f"--at-step {step}"):
         follow(home, forged.encode(), print, settings)
+    with pytest.raises(UserError, match="nobody has proved"):
+        follow(home, forged.encode(), print, replace(settings, contacts=()), at_step=step)

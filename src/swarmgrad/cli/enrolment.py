@@ -170,7 +170,7 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
     _check_installation(run, settings.device)
 
     if following:
-        _follow(home, data, run, settings, arguments.at_step)
+        _follow(home, data, run, settings, arguments)
     home.save_settings(settings)  # First, since a key that is found alone counts as a member's.
     if new:
         home.create_identity()
@@ -207,11 +207,12 @@ def _as_accepted(home: Home, settings: Settings, view: View) -> Run:
     return next(run for run in view.run.versions if not unaccepted(settings, answers, run))
 
 
-def _follow(home: Home, data: bytes, run: Run, settings: Settings, at_step: int | None) -> None:
+def _follow(home: Home, data: bytes, run: Run, settings: Settings, arguments: Namespace) -> None:
     if needs_migration(predecessor(home, run)):
-        follow_migration(home, data, ask_to_follow, at_step)
+        follow_migration(home, data, ask_to_follow, arguments.at_step)
     else:
-        follow(home, data, ask_to_follow, settings, at_step, partial(_as_accepted, home, settings))
+        accepted, trusted = partial(_as_accepted, home, settings), arguments.trust_founder
+        follow(home, data, ask_to_follow, settings, arguments.at_step, accepted, trusted=trusted)
 
 
 def _with_options(settings: Settings, arguments: Namespace) -> Settings:

@@ -62,6 +62,7 @@ def configure(parser: ArgumentParser) -> None:
         metavar="K",
         help="follow a successor that gives up this folder's steps after K",
     )
+    add("--trust-founder", action="store_true", help="follow a successor whose model nobody has proved")
     add("--stay", action="store_true", help="after the last step, keep serving the model to latecomers")
     add("--dashboard", metavar="[HOST:]PORT", help="serve the read-only dashboard, on loopback by default")
     add("--tensorboard", type=Path, metavar="DIR", help="write TensorBoard logs there")

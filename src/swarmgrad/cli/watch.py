@@ -11,6 +11,7 @@ SHARED = (
     "archive",
     "steps",
     "at_step",
+    "trust_founder",
     "dashboard",
     "tensorboard",
     "export_every",

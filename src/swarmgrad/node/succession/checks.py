@@ -13,8 +13,6 @@ from swarmgrad.node.succession.passes import are_as_strict
 from swarmgrad.node.succession.swap import earlier
 from swarmgrad.protocol.types.run import FORMAT, Member, Origin, Passes, Run, format_of, origin_of
 
-ALSO_TRUSTS = ". That also trusts its founder with a model that this peer cannot check"
-
 
 class Knowledge(NamedTuple):
     """What a member's own folder says of the run that is continued."""
@@ -100,8 +98,6 @@ def check_successor(run: Run, known: Knowledge, at_step: int | None = None) -> N
             f"that run starts from step {start}, and this peer has saved step {known.step}: "
             "have the others follow this peer instead, or have its founder run `swarmgrad init --undo`. "
             f"If the run has diverged since, or nobody wants the later steps, add --at-step {start}"
-            + ALSO_TRUSTS
-            * (not known.checkpoint)
         )
     if known.checkpoint and known.checkpoint[0].digest != run.checkpoint:
         raise UserError(f"that run has another model at step {run.start} than this peer: do not follow it")

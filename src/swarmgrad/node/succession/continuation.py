@@ -26,7 +26,7 @@ from swarmgrad.node.succession.changes import (
     dropped_amendment,
     starting_point,
 )
-from swarmgrad.node.succession.checks import ALSO_TRUSTS, Knowledge, check_successor, given_up, predecessor
+from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, predecessor
 from swarmgrad.node.succession.endorsement import is_endorsed, roll_has_expired
 from swarmgrad.node.succession.last_steps import catch_up
 from swarmgrad.node.succession.last_vote import check_last_vote
@@ -220,10 +220,13 @@ def follow(
     settings: Settings | None = None,
     at_step: int | None = None,
     accepted: Callable[[View], Run] = lambda view: view.run,
+    *,
+    trusted: bool = False,
 ) -> None:
     """`consent` is shown what changes, and raises to refuse. Until then the folder stays as it is.
 
-    `settings` are those that the peer will have, if they are not saved yet. `at_step` is the owner's word.
+    `settings` are those that the peer will have, if they are not saved yet. `at_step` is the owner's word
+    that later steps may be given up, and `trusted` that the model needs no proof.
     The changes are those since the version of the run that the owner has `accepted`.
     """
     run = decode_run(data)
@@ -239,8 +242,6 @@ def follow(
                 raise UserError(
                     f"that run gives up steps {left_at + 1:,} to {kept:,}, which this peer has saved and "
                     f"cannot reach: if no member has them, add --at-step {left_at}"
-                    + ALSO_TRUSTS
-                    * (latest.step != run.start)
                 )
         state, model = (view := reader.despite_damage(reader.view)).state, None
         with suppress(Invalid):
@@ -264,18 +265,18 @@ def follow(
         ),
         at_step,
     )
-    proved, trusted = bool(model), at_step == left_at
+    proved = bool(model)
     if settings and not (proved or trusted):
         if roll_has_expired(home, reader.run_id):
             raise UserError(
                 f"this peer's last news of its run is over {TRUST_DAYS} days old, so no votes can prove that "
-                f"run's model to it: if a member whom you trust trains in it, add --at-step {left_at}"
+                "run's model to it: if a member whom you trust trains in it, add --trust-founder"
             )
         proved = is_endorsed(home.identity(), settings, view, run, digest(data))
         if not proved:
             raise UserError(
                 f"nobody has proved that run's model of step {run.start:,} to this peer: try again once "
-                f"more members train in it, or if you trust its founder with it, add --at-step {left_at}"
+                "more members train in it, or if you trust its founder with it, add --trust-founder"
             )
     check_last_vote(old, view, run, at_step)
     told = [starting_point(run, checked=proved), *changed_settings(accepted(view), run)]
