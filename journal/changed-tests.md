@@ -717,3 +717,12 @@ The loads that ran between the two commits had the weaker verdict.
 |---|---|---|
 | `test_nobody_downloads_without_end_by_seeming_to_catch_up` | It waits until its voter counts as silent, in place of 20 steps | Accepted for downloads, whose assertions are the same. The old wait ran out because a step takes 4.6 s there, and 8 s for the first seven after the voter falls silent |
 | `test_an_honest_relay_lets_a_newcomer_past_the_only_dialable_voter`, `test_a_neighbours_messages_are_charged_for_their_processor_time` | They are no longer expected to fail | Accepted. No assertion changed |
+
+## The operator's tools
+
+| Test | Change | A second reader |
+|---|---|---|
+| The fixture of `test_following_from_behind.py` | `init` gets its own last step as `--at-step`, and the members a larger disk limit | Accepted. No assertion changed, and the follower under test gets no `--at-step` |
+| `test_what_was_proposed_in_a_pause_lapses_when_the_members_end_that` | At revision 1 it passes, with three motions | Accepted. The third is the withdrawal, and it still asserts that nothing more is enacted or pending |
+| `test_a_step_that_damage_has_raised_in_the_log_hides_no_later_one` | No expected failure | Accepted. It is stricter |
+| `test_failing_batches.py`: `one_epoch` | It takes the run's length | Accepted. The default gives the old workload |
