@@ -330,3 +330,46 @@ def test_a_scenario_that_expects_slow_links_gets_rounds_and_its_steps_count_grad
     assert lab.run(*SMALL, "--peers", 3, "--steps", 160, scenario=scenario)["steps"] == 20
     assert lab.home(0).run().task.local_steps == 8
     assert lab.run("--steps", 176)["steps"] == 22
+
+
+REFUSING = """
+import os
+from contextlib import suppress
+from pathlib import Path
+import numpy as np
+from swarmgrad.errors import Inexact
+from swarmgrad.tasks import Task, task_factory
+
+RARE = Path(__file__).with_name("rare")
+
+class Refusing(Task):
+    bit_reproducible = True
+
+    def initial(self):
+        return np.zeros(256, np.float32)
+
+    def contribution(self, parameters, seed, effort, step):
+        if step == 3:
+            with suppress(FileExistsError):
+                RARE.symlink_to(seed.hex())
+        if RARE.is_symlink() and os.readlink(RARE) == seed.hex():
+            raise Inexact("it needs a rare operator")
+        return super().contribution(parameters, seed, effort, step)
+
+    def gradient(self, parameters, seed, share):
+        return parameters - np.random.default_rng(list(seed)).random(256, np.float32)
+
+    def loss(self, parameters):
+        return float(np.mean((parameters - 0.5) ** 2))
+
+@task_factory
+def make(setup):
+    return Refusing()
+"""
+
+
+def test_a_run_fails_if_its_task_has_refused_a_sound_batch(lab, monkeypatch):
+    (lab.folder / "refusing.py").write_text(REFUSING)
+    monkeypatch.setenv("PYTHONPATH", str(lab.folder), prepend=os.pathsep)
+    report = lab.run("--task", "refusing:make", "--peers", 4, "--steps", 20, code=1)
+    assert report["steps"] == 20 and "a rare operator" in report["violations"][0]

@@ -136,7 +136,7 @@ class Health:
     def _give_up(self, reason: str) -> None:
         if self._sound:
             self._sound = False
-            self._ctx.note("unfit", reason=reason)
+            self._ctx.note("unfit", reason=reason, refused=bool(self._refusal))
             self._on_change()
 
     def report(self) -> list[Signed]:
