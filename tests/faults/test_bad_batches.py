@@ -197,20 +197,23 @@ def test_a_sound_batch_that_the_task_refuses_is_never_skipped(spoil, fault):
     assert not swarm.noted("skipped")
 
 
+def refuse(host, rare):
+    def gradient(parameters, spec, sound=host.engine.gradient):
+        if spec.peer == 3 and not rare:
+            rare.append(spec)
+        if rare and spec.batch_seed == rare[0].batch_seed:
+            raise Inexact("it needs a rare operator")
+        return sound(parameters, spec)
+
+    host.engine.gradient = gradient
+
+
 def one_refuses(**options):
     """Also returns the batch that the last of four peers has drawn, and that nobody can compute."""
     swarm, rare = WatchedSwarm(4, **options), []
     swarm.advance(2, swarm.hosts)
     for host in swarm.hosts:
-
-        def gradient(parameters, spec, sound=host.engine.gradient):
-            if spec.peer == 3 and not rare:
-                rare.append(spec)
-            if rare and spec.batch_seed == rare[0].batch_seed:
-                raise Inexact("it needs a rare operator")
-            return sound(parameters, spec)
-
-        host.engine.gradient = gradient
+        refuse(host, rare)
     return swarm, rare
 
 
@@ -224,6 +227,20 @@ def test_a_peer_whose_batch_is_refused_votes_on_and_the_batch_stays_due():
     assert not swarm.checker.view.state.trials.marks
     swarm.crash(swarm.hosts[2])  # No block has a quorum without the last peer now.
     swarm.advance(5, [swarm.hosts[3]])
+
+
+@pytest.mark.parametrize(("before", "away"), [(40, 0), (42, 0), (5, 80)])
+def test_a_refused_batch_stays_due_although_its_peer_restarts(before, away):
+    swarm, rare = one_refuses()
+    swarm.advance(before, swarm.hosts)
+    swarm.crash(host := swarm.hosts[3])
+    swarm.advance(away)
+    swarm.start(host)
+    refuse(host, rare)
+    assert swarm.run_until(lambda: len(swarm.noted("unfit")) == 2, 300)
+    swarm.advance(8)
+    training = swarm.checker.view.state.training
+    assert rare[0].draw in [lane.kept[3].draw for lane in training.lanes] and 3 not in training.waivers
 
 
 def test_a_refused_batch_stops_its_peer_under_rules_that_would_waive_it():

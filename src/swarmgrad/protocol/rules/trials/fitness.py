@@ -11,6 +11,8 @@ from swarmgrad.protocol.types.statements import Fitness
 CONVICTION_STEPS = 1024
 """How long a conviction counts. A long run meets new attackers, whose bans must not add up."""
 FRESH_BLOCKS = 16
+RETRY_BLOCKS = 64
+"""Time for a member that is fit again to meet its old batches, and to report anew if it refuses one."""
 
 
 def report(view: View, state: State, signed: Signed, fitness: Fitness) -> list[LedgerEvent]:
@@ -25,6 +27,12 @@ def report(view: View, state: State, signed: Signed, fitness: Fitness) -> list[L
     state.trials.reported[peer] = state.height
     (state.trials.unfit.discard if fitness.fit else state.trials.unfit.add)(peer)
     return []
+
+
+def keeping_batches(state: State) -> set[PeerId]:
+    """The members whose unused batches are not waived, however old they are."""
+    reports = state.trials.reported.items()
+    return state.trials.unfit.union(peer for peer, height in reports if state.height < height + RETRY_BLOCKS)
 
 
 def note_conviction(state: State, peer: PeerId) -> None:
