@@ -572,6 +572,22 @@ def test_a_sleeper_stores_few_of_the_blocks_that_an_archive_has(monkeypatch):
     assert max(held) < 300 and not swarm.noted("snapshot")
 
 
+def test_a_sleeper_that_is_killed_within_a_stretch_goes_on_in_stretches(monkeypatch):
+    monkeypatch.setattr(snapshots, "FAR_BLOCKS", 16)
+    swarm = WatchedSwarm(2, rules=RULES, archive=True)
+    swarm.advance(5, swarm.hosts)
+    swarm.leave([sleeper := swarm.hosts[1]], 30)
+    swarm.advance(600)
+    swarm.archive, held = False, []
+    swarm.observers.append(lambda *_: held.append(sleeper.store.height() - sleeper.store.first()))
+    swarm.start(sleeper)
+    assert swarm.run_until(lambda: sleeper.store.height() > 60, 60)
+    swarm.crash(sleeper)
+    swarm.start(sleeper)
+    assert takes_part(swarm, sleeper)
+    assert max(held) < 300
+
+
 def test_a_sleeper_does_not_wait_for_old_models_that_an_archive_lacks(monkeypatch):
     monkeypatch.setattr(snapshots, "FAR_BLOCKS", 16)
     swarm = WatchedSwarm(2, rules=RULES, archive=True)

@@ -78,6 +78,8 @@ class Replica:
         self._load(self._saved.training.checkpoint)
         # My disk probably has what my ledger names. Loading and applying will tell, so nothing is read twice.
         self._held = self._saved.training.step
+        self._first = self._download
+        """A restart may have interrupted a stretch."""
 
     @property
     def current(self) -> ModelState | None:
@@ -113,7 +115,8 @@ class Replica:
     @property
     def holds_up_blocks(self) -> bool:
         """Only while my model gains, since what it lacks may be gone."""
-        download = self._download if self._download is self._halfway else None
+        resumes = self._download is self._first and self._steps_at_once() is not None
+        download = self._download if resumes or self._download is self._halfway else None
         if not (download or self._is_overdue):
             return False
         gaining = self._busy or self._tidying or self._ctx.now <= self._held_at + self._patience
