@@ -10,6 +10,4 @@
 
 **Cost.** A member that has just become fit may try a bad record for up to 64 blocks longer.
 
-**Limit.** A member that does not get to compute the batch in that time has it waived, like any that it leaves unused.
-
 **Test.** `test_a_refused_batch_stays_due_although_its_peer_restarts` in `tests/faults/test_bad_batches.py`.
