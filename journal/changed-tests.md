@@ -726,3 +726,12 @@ The loads that ran between the two commits had the weaker verdict.
 | `test_what_was_proposed_in_a_pause_lapses_when_the_members_end_that` | At revision 1 it passes, with three motions | Accepted. The third is the withdrawal, and it still asserts that nothing more is enacted or pending |
 | `test_a_step_that_damage_has_raised_in_the_log_hides_no_later_one` | No expected failure | Accepted. It is stricter |
 | `test_failing_batches.py`: `one_epoch` | It takes the run's length | Accepted. The default gives the old workload |
+
+## Notices, shown inputs and expired cases
+
+| Test | Change | A second reader |
+|---|---|---|
+| `test_flaky.py`: one fault costs a suspension | At revision 2 it waits 38 steps, not 12 | Accepted. The longer wait is the notice's recorded cost, and revision 1 keeps the old one |
+| `test_flipped_bits.py`, and the fixture `no_second_chance` | The set-up waits out the notice, and the fixture serves one | Accepted. No assertion changed |
+| `test_last_digits.py`: a liar sits out ever longer | It sends 1.1 times the truth, not its opposite | Accepted. The bounds are the same, and a new test requires the old liar's conviction |
+| `test_cases.py`: an expired case | At revision 2 the first expiry is free | Accepted. It asserts that, and then all that it did before |

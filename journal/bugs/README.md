@@ -5,6 +5,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 
 ## Open
 
+- [A lost disk follows the ledger of a liar that once was the only voter](lost-disk-follows-a-past-only-voter.md)
 - [Members who left in turn could take their heir's steps again in a successor](successor-outvotes-the-heirs.md)
 - [A neighbour's junk blobs are not charged](junk-blobs-are-free.md)
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
@@ -65,6 +66,5 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Spare invitations keep newcomers idle](spare-invitations-idle-newcomers.md)
 - [A true accusation can expire, and its accuser pays](true-accusation-expires.md)
 - [An unused invitation reads the data and the model without joining](unused-invitation-reads-the-run.md)
-- [A lost disk follows the ledger of a liar that once was the only voter](lost-disk-follows-a-past-only-voter.md)
 - [A calm swarm learns rare classes worse than one process](rare-classes-are-clipped.md)
 - [With very few dialable members, each is linked to everybody](relays-link-to-everybody.md)

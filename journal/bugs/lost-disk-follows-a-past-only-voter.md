@@ -23,6 +23,8 @@ The real peers also showed that the advised line, from `invite --renew` without 
 **Limit.** A newcomer knows only what its inviter has signed. A founder who alone had the say there also signs the invitations, so it can write a sequel with as many members as the true one, all of its own making.
 Exchange the two ledgers' roles, and the peer holds the same folder and hears the same bytes. So [no rule can choose](past-voters-sign-another-ledger.md), and to refuse both would keep every run from getting its second member.
 For the same reason a lost folder must trust whoever answers its code. A folder that keeps its run file but loses both its ledger and its bookmark is not asked for a code, and so knows no more than a newcomer.
-A second reader could not refute the argument for a newcomer whose line comes from that founder. It does not cover the folder without ledger and bookmark, which could be asked for a code.
+A second reader could not refute the argument for a newcomer whose line comes from that founder.
 
-Test: `test_a_liar_that_once_was_the_only_voter_does_not_make_a_lost_disk_resume`. Its case without a new invitation is a strict expected failure, which shows the limit.
+**Open.** That argument does not cover the folder without ledger and bookmark, which could be asked for a code. That was not tried.
+
+Test: `test_a_liar_that_once_was_the_only_voter_does_not_make_a_lost_disk_resume`. Its case without a new invitation is a strict expected failure, which shows both.
