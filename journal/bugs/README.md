@@ -68,3 +68,4 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [An unused invitation reads the data and the model without joining](unused-invitation-reads-the-run.md)
 - [A calm swarm learns rare classes worse than one process](rare-classes-are-clipped.md)
 - [With very few dialable members, each is linked to everybody](relays-link-to-everybody.md)
+- [A newcomer can follow the ledger of a liar that once was the only voter](lost-disk-follows-a-past-only-voter.md)
