@@ -20,6 +20,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
+- [Leavers that are killed while a handover waits can take the quorum](killed-leavers-take-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
 - [Training resumes slowly after faults](slow-resumption.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)

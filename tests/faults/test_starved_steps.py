@@ -186,3 +186,32 @@ def test_leavers_stay_beyond_their_minute_for_a_handover_whose_blocks_still_come
     swarm.wait(150)
     assert swarm.leave(swarm.hosts[8:], 120) > 60
     assert swarm.checker.view.is_quorum(range(8))
+
+
+@pytest.mark.parametrize(("peers", "leavers"), [(4, 2), (6, 3), (10, 4)])
+def test_leavers_whom_the_quorum_needs_hand_over_before_a_shutdown_kills_them(peers, leavers):
+    assert outlasts_a_shutdown(peers, leavers)
+
+
+@pytest.mark.parametrize("deaths", [1, known(2, "the handover waits, since the deaths have yet to show")])
+def test_voters_may_die_while_a_handover_waits_for_a_step(deaths):
+    assert outlasts_a_shutdown(10, 2, deaths)
+
+
+def outlasts_a_shutdown(peers, leavers, deaths=0):
+    """It begins early in an exchange of about 20 s, and kills the leavers 10 s later."""
+    swarm = with_two_million_floats(peers, few_train=False)
+    set_uplinks(swarm, 2.5)
+    swarm.advance(3, seconds=900)
+    swarm.wait(2)
+    for host in swarm.hosts[-leavers:]:
+        swarm.feed(host, fx.Leave())
+    swarm.wait(4)
+    for host in swarm.hosts[:deaths]:
+        swarm.crash(host, power=True)
+    swarm.wait(6)
+    for host in swarm.hosts[-leavers:]:
+        if host.peer:
+            swarm.crash(host)
+    goal = swarm.step + 2
+    return swarm.run_until(lambda: swarm.step >= goal, 200)

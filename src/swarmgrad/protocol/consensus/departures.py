@@ -27,6 +27,8 @@ GRACE_SECONDS = 1.0
 """Quick steps free the seats by themselves, so no hurried beat comes sooner than this."""
 STAY_SECONDS = 30.0
 """So much of a leaver's minute may go on a step. The rest is for the handover's last two blocks."""
+KILL_SECONDS = 10.0
+"""A shutdown may kill a leaver so soon. No handover waits while that alone would take the quorum."""
 FREE_HANDOVERS, RESPITE = 3, 1 / 3
 """Each handover restarts the exchange. After so many, a step is left alone for this share of its age."""
 
@@ -87,8 +89,10 @@ class Departures:
         gains = len(seats - lost) - quorum(len(seats)) > spare - silent
         if (gains and 3 * silent >= 2 * spare) or view.grid.lacks_a_committee(lost):
             return -inf
-        # It goes by the first leaver that the quorum cannot spare, so a few who never go change nothing.
         staying = sorted(map(self._heard_at.__getitem__, self.gone() & voters & self._heard_at.keys() - lost))
+        if sum(self._ctx.now < at + KILL_SECONDS for at in staying) > spare:
+            return -inf
+        # It goes by the first leaver that the quorum cannot spare, so a few who never go change nothing.
         needed = staying[max(0, spare // 2 - silent) :]
         return min([max(self.hurried_since, self._seated_at), *needed]) + STAY_SECONDS
 
