@@ -747,3 +747,9 @@ The loads that ran between the two commits had the weaker verdict.
 | `test_a_follower_is_shown_the_amendments_that_it_catches_up_with` | It gives `at_step` | Accepted. No assertion changed |
 | `test_a_member_sends_two_reports_and_reads_only_those_of_its_committees_arc` | It counts only a member's own reports | Accepted. The exact count stands. It does not count reports that are passed on |
 | The broken build `jurors_convict_unseen` | Its victim ignores its notice | Accepted. The checker must give the same three verdicts |
+
+## Small disks, links and waiting tasks
+
+| Test | Change | A second reader |
+|---|---|---|
+| The tests of a sleeper with a small disk, a flipped length and a task that waits for a file | They are no longer expected to fail | Accepted. No limit or workload changed. The first asserts more, and the last has one more case |
