@@ -2,7 +2,7 @@
 #
 #   podman build -t swarmgrad .      (or docker build -f Containerfile)
 #   podman run -i --name swarmgrad -v swarmgrad:/peer --read-only --tmpfs /tmp --cap-drop all \
-#       --stop-timeout 120 swarmgrad join - < invitation.txt
+#       --stop-timeout 150 swarmgrad join - < invitation.txt
 
 FROM docker.io/library/python:3.12 AS build
 COPY pyproject.toml setup.py README.md LICENSE /source/
