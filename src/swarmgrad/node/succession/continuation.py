@@ -278,7 +278,7 @@ def follow(
                 f"nobody has proved that run's model of step {run.start:,} to this peer: try again once "
                 "more members train in it, or if you trust its founder with it, add --trust-founder"
             )
-    check_last_vote(old, view, run, at_step)
+    check_last_vote(old, view, run, at_step, home.identity().key)
     told = [starting_point(run, checked=proved), *changed_settings(accepted(view), run)]
     told += changed_roll(run, len(state.membership.members), len(state.membership.banned))
     told += changed_records(view.run, run, state)

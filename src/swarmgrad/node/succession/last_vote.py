@@ -50,13 +50,16 @@ def _outvoted_heirs(view: View, successor: Run, behind: Collection[PeerId]) -> s
     return heirs if view.quorum <= min(len(heirs), len(first.grid.voters) - first.quorum) else set()
 
 
-def check_last_vote(home: Home, view: View, successor: Run, at_step: int | None) -> None:
-    """`view` is the last of `home`, and `at_step` the owner's word that later steps may be given up."""
+def check_last_vote(home: Home, view: View, successor: Run, at_step: int | None, key: bytes = b"") -> None:
+    """`view` is the last of `home`, and `at_step` the owner's word that later steps may be given up.
+
+    An earlier run's folder holds no key, so it needs its owner's `key`.
+    """
     step = view.state.training.step
     left_at = successor.origin.lineage.get(view.domain.run_id) if successor.origin else None
     if left_at != step or at_step == step or step >= view.run.steps:
         return
-    keys = home.identity().key, successor.inviter
+    keys = key or home.identity().key, successor.inviter
     behind = {PeerId(peer) for peer, member in enumerate(successor.founders) if member.key in keys}
     advice = (
         "compare `swarmgrad status`, and let a member who is ahead found the successor. "
