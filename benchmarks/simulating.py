@@ -8,6 +8,7 @@ import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
+from typing import Any
 from unittest.mock import patch
 
 from swarmgrad.crypto.keys import TrustingVerifier
@@ -40,8 +41,9 @@ BLOB_THRESHOLDS = ("SMALL_TILE_BYTES", "SMALL_SLICE_BYTES", "ROUND_TRIP_BYTES")
 """The protocol's constants that it compares with a blob's size, so that they must shrink with the blobs."""
 
 
-def simulate(plan: Plan, cores: float = 0) -> tuple[Report, Simulation]:
-    """Raises `BrokenPromise` if the swarm breaks one."""
+@contextmanager
+def at_full_size(plan: Plan) -> Iterator[dict[str, Any]]:
+    """Yields the settings of a simulation whose short vector stands for the plan's."""
     columns = column_count(plan.peers, committee_count(plan.peers, plan.peers))
     local_steps = plan.scenario.task.get("local_steps", 1)
     # The checks of a round go by the run's length.
@@ -52,12 +54,16 @@ def simulate(plan: Plan, cores: float = 0) -> tuple[Report, Simulation]:
     full = Codec(plan.floats, columns, precision)
     short = Codec(min(SLICE_FLOATS * columns, plan.floats), columns, precision)
     scale = full.size("input") / short.size("input")
+    options = {"floats": short.floats, "local_steps": min(local_steps, 2)}
     with _as_at_full_size(full, scale):
-        simulation = Simulation(
-            [_profile(plan, number) for number in range(plan.peers)], plan.seed, steps=steps,
-            options={"floats": short.floats, "local_steps": min(local_steps, 2)}, scale=scale,
-            precision=precision, rules=rules, cores=cores,
-        )  # fmt: skip
+        yield {"steps": steps, "options": options, "scale": scale, "precision": precision, "rules": rules}
+
+
+def simulate(plan: Plan, cores: float = 0) -> tuple[Report, Simulation]:
+    """Raises `BrokenPromise` if the swarm breaks one."""
+    with at_full_size(plan) as settings:
+        profiles = [profile_of(plan, number) for number in range(plan.peers)]
+        simulation = Simulation(profiles, plan.seed, cores=cores, **settings)
         Checker(simulation, frozenset(plan.attackers()))
         trace = Trace(plan.attackers())
         for host in simulation.hosts:
@@ -104,7 +110,7 @@ def _as_at_full_size(full: Codec, scale: float) -> Iterator[None]:
         yield
 
 
-def _profile(plan: Plan, number: int) -> Profile:
+def profile_of(plan: Plan, number: int) -> Profile:
     traits, attackers = plan.scenario.traits(number), plan.attackers()
     profile = Profile(dialable=not traits.nat, delay_seconds=traits.delay_ms / 1000)
     profile.punch_odds = traits.punch_odds

@@ -56,6 +56,13 @@ class Lurk(_Unprovable):
         return [send] if asking or isinstance(statement_in(send.message), Vote) else []
 
 
+class Abstain(_Unprovable):
+    """Works and keeps its seat, so that the others count on its vote, but never gives that."""
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        return [] if isinstance(statement_in(send.message), Vote) else [send]
+
+
 class Freeload(_Unprovable):
     """Joins, and keeps its place by saying that it is there, but sends no work."""
 
