@@ -6,6 +6,9 @@
 
 **Cause.** One false block ended the replay of the missed steps for all contacts. And when the liar named a made-up piece of a state, the member asked each honest contact for it, and dropped each for lacking it.
 
-**Fix.** All questions of an attempt go to one contact, and a failure drops only that one (`Caller.from_any`). A slow contact can still delay the proof by its time limit for each question.
+**Fix.** All questions of an attempt go to one contact, and a failure drops only that one (`Caller.from_any`).
 
-**Test.** `test_one_lying_contact_does_not_hide_the_proof_of_a_model` in `tests/cli/test_successor_proofs.py`.
+**A slow contact** could still use up its time limit for each question, as a reading of the code showed: 55 minutes for the 32 pieces of a made-up state, and hours for 1,024 missed steps.
+Now another contact is tried beside an attempt that has lasted 20 s, and the next attempt goes to whoever was quickest. A slow line may so fetch one state or step more than once.
+
+**Test.** `test_one_lying_contact_does_not_hide_the_proof_of_a_model` in `tests/cli/test_successor_proofs.py`, and `test_a_slow_contact_is_overtaken` in `tests/node/test_caller.py`.
