@@ -15,7 +15,7 @@ from swarmgrad.lab.shift import shifts
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
-from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.effects import Note, Send
 from swarmgrad.protocol.jobs import Contribution
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts.debts import endings
@@ -26,7 +26,7 @@ from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.step.slicer import VERSIONS
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Piece
-from swarmgrad.protocol.types.statements import Input, Plan, Tile
+from swarmgrad.protocol.types.statements import Call, Input, Plan, Tile
 
 HOSTILE = 1, 2, 3
 
@@ -82,6 +82,25 @@ def test_a_root_without_inputs_is_tried_although_its_author_hides_it_from_the_li
     swarm.advance(25)
     assert swarm.checker.view.state.trials.convicted.keys() == set(HOSTILE)
     assert left_out(swarm) <= set(HOSTILE)
+
+
+def test_a_line_checks_a_trainer_whose_votes_have_missed_the_last_certificates():
+    swarm, checked = swarm_of(), Counter()
+    swarm.advance(2, swarm.hosts)
+    calls = swarm.sent(Call)
+
+    def hear_nobody(host, effect):
+        if isinstance(effect, Note) and effect.event == "committed":
+            host.peer.ctx.unheard = host.peer.ctx.view.authors
+            host.peer.ctx.heard = {
+                p: at for p, at in host.peer.ctx.heard.items() if p not in host.peer.ctx.unheard
+            }
+        elif isinstance(effect, Note) and effect.event == "checked":
+            checked[effect.fields["step"]] += 1
+
+    swarm.observers.append(hear_nobody)
+    swarm.advance(4, swarm.hosts)
+    assert len(checked) >= 4 and not calls and not left_out(swarm)
 
 
 @pytest.mark.usefixtures("no_second_chance")

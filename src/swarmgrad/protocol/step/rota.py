@@ -67,9 +67,13 @@ class Rota:
         return {a if a in lines.regulars else next(lines.line(a), a) for a in self._view.authors}
 
     def _likely(self, peers: Iterator[PeerId]) -> Iterator[PeerId]:
-        """Beyond a mesh, a member that I never hear may only be too far away to get into certificates."""
+        """Beyond a mesh, a member that I never hear may only be too far away to get into certificates.
+
+        Where few train, most have no gradient to be heard by, and others order a trainer's from its line.
+        """
         view = self._view
-        gone = self._absent if view.meshed else self._ctx.down | view.state.membership.away
+        audible = view.meshed and not view.few_train
+        gone = self._absent if audible else self._ctx.down | view.state.membership.away
         indebted = {p for p in view.dues.unusual if len(view.dues.batch(p).displaced) == view.grid.columns}
         return filter((view.authors - gone - indebted).__contains__, peers)
 
