@@ -67,7 +67,7 @@ It has costs. Peers keep a hop after less turnover, so their eight hops reach le
 - A peer that is not to be fooled by a liar that once was alone on the roll still needs [a late invitation](bugs/lost-disk-follows-a-past-only-voter.md).
 - Two bases of one step stop a peer. A forger that has enough keys just picks another step, so this catches accidents.
 - A copy of an only voter that has pruned all the heights which the others hold is not told that it is a copy. They refuse its state, and report the fork.
-- A false offer shows only after its download, which is at most 128 MiB. That liar's offers then go last. A size in the seal would not help, since a forger makes the seal.
+- A false offer shows only after its download, so [its size is limited](bugs/false-snapshot-shows-late.md) at first. That liar's offers then go last. A size in the seal would not help, since a forger makes the seal.
 - If everybody whom a peer of a larger roll knows leaves before a base lists their heirs, no hop exists. The peer asks for a renewed invitation.
 
 ## Tests

@@ -16,7 +16,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [At revision 1, an amendment from a pause can pause the run again](amendment-outlasts-a-lifted-pause.md)
 - [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)
 - [A widened batch may compare data in the wrong type after a cast by `dtype`](single-times-lose-their-digits.md)
-- [Redialling escaped the ration of downloads, and in an open run a new key still does](redialling-escapes-the-ration.md)
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
 - [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)

@@ -1,4 +1,4 @@
-# Redialling escaped the ration of downloads, and in an open run a new key still does
+# Redialling escaped the ration of downloads
 
 **Found by** the project's own records (K49), in [independent-check.md](../independent-check.md).
 
@@ -20,6 +20,10 @@ That alone held up a voter that came back without its disk, which an existing te
 
 A peer that loses its disk a fourth time in quick succession downloads more slowly.
 
-**Open.** In an open run keys are free, and each gets an allowance. One account for all strangers would let a liar starve newcomers, so that was not built. They are served behind the step's own traffic, and within the volunteer's caps.
+**Third fix (Z45).** In an open run keys are free, and each got an allowance. Its guests now also draw on one common account of the same size. That alone would let a liar starve newcomers, so whoever finds it spent joins a queue, whose first two get a ration each in the next step. A fresh key starts at the back.
+What a guest has drawn goes back to the account once the ledger lists it. A stranger with a new key in each step got all 80 chunks in the last five steps of the test, and now gets at most 30.
 
-**Tests.** `test_a_voter_gets_no_more_than_its_ration` and `test_nobody_downloads_without_end_by_seeming_to_catch_up` in `tests/faults/test_budgets.py`. The second is expected to fail for a stranger.
+The cost is that many newcomers to an open run who ask one peer at once share six rations a step, after three downloads, until the first of them have joined. Beside m linked liars, a newcomer gets a ration from each peer in about m / 2 steps.
+Pages of the ledger are not on this account. Each guest has one read of them under way, within the visitors' share of the processor.
+
+**Tests.** `test_a_voter_gets_no_more_than_its_ration`, `test_nobody_downloads_without_end_by_seeming_to_catch_up` and `test_strangers_that_spend_their_common_account_starve_no_newcomer` in `tests/faults/test_budgets.py`.

@@ -3,3 +3,6 @@
 Where few could be dialled, a leader read each report once for every relay, and each relay had a link to every member. [Batches and pooled gateways](../busiest-peer.md) mend most of that.
 
 **Limit.** If nearly all dialable members may be hostile, which is the case with under about 18% of them, the swarm stays a star at any size, since a lone honest relay needs every link.
+
+**The margin of `init` (Z42).** A review of the known bugs noted that a run had stopped when its only awake relay was the attacker, and that `init` planned only for a quorum. No peer can mend that stop: two members that cannot punch have no other way to each other.
+`init` cannot know who will take calls, so it now says how many must: all the attackers, and so many honest ones that all sleep at once as rarely as the quorum fails. `test_init_counts_the_relays_that_sleepers_need` in `tests/cli/test_turnout.py` shows it.

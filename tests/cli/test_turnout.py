@@ -55,3 +55,9 @@ def test_the_most_hostile_that_sleepers_can_carry(peers, hours, swing, most):
 
 def test_any_number_who_never_sleep_are_enough():
     assert all(Turnout(peers, 15, 24, 3).suffices for peers in range(1, 500))
+
+
+def test_init_counts_the_relays_that_sleepers_need(init):
+    """All 9 attackers may take calls. Six others sleep at once for one moment in 6 ** 6."""
+    assert "At least 15 of them must take calls" in init(peers=60, hours_awake=20)
+    assert "At least 10 of them must take calls" in init(peers=60, hours_awake=24)

@@ -45,10 +45,7 @@ def test_a_voter_gets_no_more_than_its_ration(redials):
     at_most(2 * steps, served)
 
 
-FREE_KEYS = pytest.mark.xfail(strict=True, reason="journal/bugs/redialling-escapes-the-ration.md")
-
-
-@pytest.mark.parametrize("role", ["silent voter", "guest", pytest.param("stranger", marks=FREE_KEYS)])
+@pytest.mark.parametrize("role", ["silent voter", "guest", "stranger"])
 def test_nobody_downloads_without_end_by_seeming_to_catch_up(role):
     swarm, steps = WatchedSwarm(7, rules={"admission": "open" if role == "stranger" else "invitation"}), 10
     slow_down(swarm, 2)
@@ -79,6 +76,31 @@ def test_nobody_downloads_without_end_by_seeming_to_catch_up(role):
         served.append(sum(send.blob.size == CHUNK_BYTES for _, send, _ in gifts))
     assert served[0] == 16 and all(served)
     at_most(5 * 6, sum(served[-5:]))
+
+
+def test_strangers_that_spend_their_common_account_starve_no_newcomer():
+    swarm, newcomer = WatchedSwarm(7, rules={"admission": "open"}), -99
+    slow_down(swarm, 2)
+    swarm.advance(2, swarm.hosts)
+    server, gifts, served = swarm.hosts[0], swarm.sent(Give), []
+    blobs = [Blob.of(bytes([number]) * CHUNK_BYTES) for number in range(32)]
+    server.store.write_pack("bait", 0, blobs)
+
+    def ask(name, wanted):
+        shown = swarm.checker.view.domain.apply(FakeIdentity(bytes([-name]) * 32), "", None)
+        if name not in server.peer.ctx.links:
+            swarm.feed(server, LinkUp(name, shown.member.key, True))
+            swarm.feed(server, Received(name, Apply(shown)))
+        for blob in wanted:
+            swarm.feed(server, Received(name, Want(blob.digest)))
+        swarm.wait(0.1)
+
+    for step in range(10):
+        ask(-100 - step, blobs)
+        ask(newcomer, blobs[step : step + 1])
+        swarm.advance(1)
+        served.append(sum(send.to == [newcomer] and send.blob.size == CHUNK_BYTES for _, send, _ in gifts))
+    assert served[0] == 0 and served[-1] >= 4
 
 
 @pytest.mark.parametrize("lead", [0.1, 0.002])

@@ -31,6 +31,7 @@ from swarmgrad.protocol.types.messages import (
     Commits,
     Pruned,
     Status,
+    Want,
     WantBase,
     decode_message,
 )
@@ -229,6 +230,13 @@ LIES = {
 }
 
 
+@pytest.fixture
+def any_size(monkeypatch):
+    """As in a roll of many thousands."""
+    monkeypatch.setattr(snapshots, "LIKELY_BYTES_PER_MEMBER", MAX_STATE_PIECES * MAX_PIECE_BYTES)
+
+
+@pytest.mark.usefixtures("any_size")
 @pytest.mark.parametrize("fault", LIES)
 def test_a_false_snapshot_is_rejected_and_the_true_one_taken(fault):
     swarm, sleeper = left_behind()
@@ -418,6 +426,31 @@ def test_a_liar_cannot_speak_for_those_who_joined_while_a_member_slept():
     assert takes_part(swarm, sleeper)
 
 
+def test_an_offer_far_larger_than_the_roll_explains_is_not_fetched_while_a_smaller_one_comes():
+    swarm, sleeper = left_behind(4)
+    liar, junk = swarm.hosts[0], [Blob.of(bytes([n]) * MAX_PIECE_BYTES) for n in range(MAX_STATE_PIECES)]
+    liar.store.write_pack("initial", 1, junk)
+    pieces = tuple((piece.digest, piece.size) for piece in junk)
+    answer_with(liar, lambda _, got: structs.replace(got, pieces=pieces) if isinstance(got, Base) else got)
+    offers, wants = swarm.sent(Base), swarm.sent(Want)
+    swarm.partition([1], [2, 3])
+    swarm.start(sleeper)
+    assert swarm.run_until(lambda: offers, 30)
+    swarm.wait(1)
+    swarm.heal()
+    assert swarm.run_until(lambda: swarm.noted("snapshot", sleeper), 60)
+    assert not any(want.digest in dict(pieces) for _, _, want in wants)
+
+
+def test_a_true_state_that_is_far_larger_than_the_roll_explains_is_fetched_in_the_end(monkeypatch):
+    swarm, sleeper = left_behind(4)
+    monkeypatch.setattr(snapshots, "LIKELY_BYTES_PER_MEMBER", 1)
+    monkeypatch.setattr(snapshots, "MAX_PIECE_BYTES", len(canonical(swarm.checker.view.state)) // 20)
+    swarm.start(sleeper)
+    assert swarm.run_until(lambda: swarm.noted("snapshot", sleeper), 30)
+
+
+@pytest.mark.usefixtures("any_size")
 def test_a_liar_that_is_heard_first_cannot_stall_a_return_by_sending_slowly():
     swarm, sleeper = left_behind(4)
     swarm.stop_running_peers_at(swarm.step + 2)

@@ -203,6 +203,7 @@ def _foretell(founded: Run, forecast: Forecast) -> None:
             say(f"One machine alone {verb} be quicker. Pooling needs more peers, or larger batches.")
     if turnout := forecast.expected.turnout(founded.rules):
         say(f"{turnout}.")
+        say(f"At least {turnout.relays:,} of them must take calls, so that an honest relay is awake as well.")
 
 
 def _write_example(file: Path) -> None:

@@ -2,7 +2,8 @@
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
-from math import floor, sqrt
+from math import ceil, floor, log, sqrt
+from statistics import NormalDist
 
 from swarmgrad.protocol.rules.membership.admission import MAX_MEMBERS
 from swarmgrad.protocol.rules.parts.grid import fewest_voters, most_hostile, quorum
@@ -36,6 +37,13 @@ class Turnout:
     @property
     def suffices(self) -> bool:
         return self.awake - self.needed >= MARGIN * sqrt(self.awake * (1 - self.awake / self._honest))
+
+    @property
+    def relays(self) -> int:
+        """Of so many that take calls, an honest one is awake with the same margin. All attackers may."""
+        asleep = 1 - self.awake / self._honest
+        honest = ceil(log(NormalDist().cdf(-MARGIN)) / log(asleep)) if asleep > 0 else 1
+        return self.peers - self._honest + min(honest, self._honest)
 
     def __str__(self) -> str:
         return (

@@ -26,6 +26,7 @@ from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Block, decode_block, require
 from swarmgrad.protocol.types.messages import (
     MAX_COMMITS,
+    MAX_PIECE_BYTES,
     Base,
     Commits,
     Pruned,
@@ -44,6 +45,8 @@ SOURCES = 3
 FIRST_PATIENCE_SECONDS, LAST_PATIENCE_SECONDS = 2.0, 64.0
 SLOWEST_STATE = 8
 """In patiences. A false state shows only at its end, so others get a turn before a slow one is awaited."""
+LIKELY_BYTES_PER_MEMBER = 10_000
+"""Twice what a state takes. With a piece to spare, a larger offer waits until smaller ones have failed."""
 PAUSE_SECONDS = 0.2
 """Before each search for a peer, which bounds what a liar can cost me."""
 RENEW = "ask a member whom you trust for a line from `swarmgrad invite --renew`, and join with that"
@@ -335,8 +338,14 @@ class Snapshots:
             doubt = peer in self._failed, -trust.support(self._known, base), -counts[block]
             return *doubt, not base.first, len(base.pieces), -_step_of(base)
 
-        self._asked, self._offers = set(), sorted(self._offers, key=rank)
-        self._go_on(None, "too few of the members that I know have signed it")
+        likely = max(MAX_PIECE_BYTES, LIKELY_BYTES_PER_MEMBER * (self._known.later or self._known).members)
+        room = likely * self._patience / FIRST_PATIENCE_SECONDS
+        fitting = [offer for offer in self._offers if sum(size for _, size in offer[1].pieces) <= room]
+        fault = (
+            "it is unusually large" if self._offers else "too few of the members that I know have signed it"
+        )
+        self._asked, self._offers = set(), sorted(fitting, key=rank)
+        self._go_on(None, fault)
 
     def _go_on(self, best: _Transfer | None, fault: str) -> None:
         if self._offers and self._scope:
