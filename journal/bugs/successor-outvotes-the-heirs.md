@@ -9,9 +9,12 @@ Stopping all four at once left one of them a step ahead in 5 of 11 tries.
 
 **Fix.** A member needs `--at-step` if a quorum of the voters of its own last block has seats in the successor, and the successor has a quorum without them.
 
+That missed an heir that was away or had no vote in the founder's last block. A follower could not tell it from one that had left before the founder, as all do when the founder stops last.
+So a successor now names its founder's height, and a member with a later block counts all of its voters. A member that stopped after its vote for a change of the voters counts those of that block too.
+Take the latest block that any member of the successor's first quorum has. A quorum of its voters precommitted whatever followed, so either one of them is in that first quorum, or the member who has the block is asked.
+
 **Cost.** It is asked even if those heirs took no step.
 
-**Open.** Nobody is asked about an heir that was away or had no vote in the founder's last block. A successor names its step but no height, so a follower cannot tell that from an heir which left before the founder did, as all do when the founder stops last.
-By reading, nor is a member asked that crashed just after its vote for the block that took its seat. The heir keeps its steps, and refuses to follow.
+**Open.** Nothing proves the height. A founder who names too late a one, or runs 0.3.0, gets only the first check. The heir keeps its steps, and refuses to follow. To close that, each follower would have to fetch the blocks up to that height, or always be asked.
 
-**Tests.** `test_one_who_handed_the_run_over_is_asked_before_its_heirs_are_outvoted`, and the expected failure `test_it_is_also_asked_if_the_founder_last_saw_the_heir_away`.
+**Tests.** From `test_one_who_handed_the_run_over_is_asked_before_its_heirs_are_outvoted` on, in tests/cli/test_last_vote.py. The last is expected to fail.

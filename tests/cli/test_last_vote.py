@@ -7,10 +7,19 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
+from swarmgrad.crypto.hashing import digest
+from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import UserError
+from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.offline import stored_view
+from swarmgrad.node.inspect.offline import Reader, stored_view
+from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession.continuation import follow
+from swarmgrad.node.succession.last_vote import check_last_vote
+from swarmgrad.protocol.jobs import WalRecord
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.types.blocks import Phase, decode_commit, encode
+from swarmgrad.protocol.types.statements import Certified
 from tests.cli.conftest import Collective
 
 POWER_CUT = """
@@ -108,8 +117,41 @@ def test_one_who_handed_the_run_over_is_asked_before_its_heirs_are_outvoted(hand
     assert last.run().start == step
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a successor names no height")
 def test_it_is_also_asked_if_the_founder_last_saw_the_heir_away(handed_over, cli, tmp_path):
     run, last = successor_of_the_first_leaver(handed_over[0], cli, tmp_path)
     with pytest.raises(UserError, match="may have trained on"):
         follow(last, replace(run, origin=replace(run.origin, absent=(0,))).encode(), print)
+
+
+def test_nobody_is_asked_about_voters_whom_the_founder_saw_go(handed_over, cli, tmp_path):
+    run, last = successor_of_the_first_leaver(handed_over[0], cli, tmp_path)
+    origin = replace(run.origin, absent=(0,), height=stored_view(last).state.height)
+    follow(last, replace(run, origin=origin).encode(), print)
+    assert last.run().start == handed_over[1]
+
+
+def test_a_vote_for_the_block_that_takes_a_seat_counts_as_that_block(handed_over, cli, tmp_path):
+    run, last = successor_of_the_first_leaver(handed_over[0], cli, tmp_path)
+    with closing(Reader(last)) as reader:
+        after = ledger.genesis(reader.run, reader.run_id, Verifier())
+        for record in reader.store.records(1, reader.store.height()):
+            before, after = after, ledger.extend(after, (commit := decode_commit(record)).block, vouched=True)
+            if after.state.training.step and len(after.grid.voters) == 1:
+                break
+    assert len(before.grid.voters) > 1 == len(after.grid.voters)
+    lock = Certified(before.height, Phase.AUDITED, digest(commit.block), commit.certificate, None, -1)
+    with closing(Store(last.path)) as store:
+        store.put(WAL_RECORD, encode(WalRecord(before.height, prevoted=0, lock=lock, blocks=(commit.block,))))
+    check_last_vote(last, before, run, None)
+    with closing(Store(last.path)) as store:
+        store.put(WAL_RECORD, encode(WalRecord(before.height, 0, 0, 0, lock=lock, blocks=(commit.block,))))
+    with pytest.raises(UserError, match="peer 0 may have trained on"):
+        check_last_vote(last, before, run, None)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing proves the founder's height")
+def test_a_founder_cannot_hide_an_heir_behind_a_false_height(handed_over, cli, tmp_path):
+    run, last = successor_of_the_first_leaver(handed_over[0], cli, tmp_path)
+    origin = replace(run.origin, absent=(0,), height=1 << 30)
+    with pytest.raises(UserError, match="may have trained on"):
+        follow(last, replace(run, origin=origin).encode(), print)

@@ -52,7 +52,7 @@ SHOWN = {
 DERIVED = {
     "": "format checkpoint founders",
     "calibration.": "initial_digest",
-    "origin.": "run_id step banned former ancestors admitted passes state",
+    "origin.": "run_id step banned former ancestors admitted passes state height",
 }
 EXEMPT = {
     "": "libraries step_seconds nonce expected_peers",

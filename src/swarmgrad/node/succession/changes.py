@@ -44,7 +44,7 @@ _WORDED = """
 _DERIVED = """
     format checkpoint founders optimizer.spans calibration.initial_digest
     origin.run_id origin.step origin.banned origin.former origin.ancestors origin.admitted origin.passes
-    origin.state
+    origin.state origin.height
 """
 """A member holds these against the other settings, or against its own ledger."""
 _EXEMPT = {

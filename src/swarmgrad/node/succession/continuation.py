@@ -184,6 +184,7 @@ def _origin(
         ancestors=tuple(run.origin.lineage.items()) if run.origin else (),
         admitted=run.admitted + len(state.membership.invitations),
         state=bequest(run, state, charter.task, charter.seed, step, without),
+        height=state.height,
     )
 
 

@@ -23,12 +23,17 @@ from swarmgrad.protocol.types.blocks import decode_block, parse
 from swarmgrad.protocol.types.run import PeerId, Run, name_peers
 
 
-def _voted_for_next_step(home: Home, view: View) -> bool:
+def _last_vote(home: Home, view: View) -> tuple[bool, View | None]:
+    """Whether it was for the next step. If it was for a change of the voters, the view after that."""
+    voted = False
     with closing(Store(home.path, readonly=True)) as store, suppress(Invalid):
         record = parse(msgspec.msgpack.Decoder(WalRecord), store.get(WAL_RECORD) or b"")
         if record.height >= view.height and record.precommitted >= 0 and (lock := record.lock):
-            return all(decode_block(block).work for block in record.blocks if digest(block) == lock.subject)
-    return False
+            blocks = [block for block in record.blocks if digest(block) == lock.subject]
+            if not (voted := all(decode_block(block).work for block in blocks)):
+                after = ledger.extend(view, blocks[0], vouched=True)
+                return False, after if set(after.grid.voters) != set(view.grid.voters) else None
+    return voted, None
 
 
 def _first_view(successor: Run) -> View:
@@ -41,13 +46,25 @@ def _dispensable(first: View) -> set[PeerId]:
     return roll.members(first.state).difference(needed)
 
 
+def _is_news_to_the_founder(view: View, successor: Run) -> bool:
+    if not (origin := successor.origin) or origin.run_id != view.domain.run_id:
+        return False
+    return origin.height is not msgspec.UNSET and view.state.height > origin.height
+
+
 def _outvoted_heirs(view: View, successor: Run, behind: Collection[PeerId]) -> set[PeerId]:
-    """Voters of both runs, if a quorum of them in the earlier can be missing from one in the successor."""
+    """Voters of the earlier run, if a quorum of them can be missing from one in the successor.
+
+    Those to whom it gives no seat count only if its founder has not seen them go.
+    """
     if len(heirs := set(view.grid.voters).difference(behind)) < view.quorum:
         return set()
     first = _first_view(successor)
-    heirs.intersection_update(first.grid.voters)
-    return heirs if view.quorum <= min(len(heirs), len(first.grid.voters) - first.quorum) else set()
+    unseated = heirs.difference(first.grid.voters)
+    if not _is_news_to_the_founder(view, successor):
+        heirs, unseated = heirs - unseated, set()
+    spare = len(first.grid.voters) - first.quorum
+    return heirs if view.quorum <= min(len(heirs), len(unseated) + spare) else set()
 
 
 def check_last_vote(home: Home, view: View, successor: Run, at_step: int | None, key: bytes = b"") -> None:
@@ -65,9 +82,11 @@ def check_last_vote(home: Home, view: View, successor: Run, at_step: int | None,
         "compare `swarmgrad status`, and let a member who is ahead found the successor. "
         f"If nobody is, add --at-step {step}"
     )
-    if heirs := sorted(_outvoted_heirs(view, successor, behind)):
-        raise UserError(f"{name_peers(heirs)} may have trained on since this peer stopped: {advice}")
-    if _voted_for_next_step(home, view) and (
+    voted_for_next_step, handed_over = _last_vote(home, view)
+    for last in filter(None, (view, handed_over)):
+        if heirs := sorted(_outvoted_heirs(last, successor, behind)):
+            raise UserError(f"{name_peers(heirs)} may have trained on since this peer stopped: {advice}")
+    if voted_for_next_step and (
         others := sorted(_dispensable(_first_view(successor)) - behind - view.state.membership.away)
     ):
         raise UserError(

@@ -261,6 +261,8 @@ class Origin(Struct, frozen=True, forbid_unknown_fields=True):
     """Newest first."""
     state: dict[str, Any] = {}
     """What is inherited of the ledger's last state, by the names of its fields."""
+    height: int | UnsetType = UNSET
+    """Of the founder's last block. A member with a later one may know of voters that the founder did not."""
 
     @property
     def lineage(self) -> dict[bytes, int]:
