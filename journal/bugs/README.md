@@ -5,7 +5,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 
 ## Open
 
-- [A lost disk follows the ledger of a liar that once was the only voter](lost-disk-follows-a-past-only-voter.md)
 - [Members who left in turn could take their heir's steps again in a successor](successor-outvotes-the-heirs.md)
 - [A neighbour's junk blobs are not charged](junk-blobs-are-free.md)
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)

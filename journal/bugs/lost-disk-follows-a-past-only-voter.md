@@ -15,6 +15,7 @@ A peer in a swarm of seven or more also keeps a late block's digest in its `book
 The honest members' answers are no cure: the second ledger need not list them, or can evict them. To stop at the sight of a rival ledger would let the same liar stop every newcomer.
 So `join` refuses a key without a folder. It draws a code, and takes only a line that a member has made for that code (`tests/cli/test_early_invitations.py`, and on real peers in `tests/cli/test_nat.py`).
 At first a line that claimed a roll of seven passed, although its writer chooses that claim, and so did any run on loopback (Z2). Now every lost folder needs the code, unless the run file allows for no hostile member. That costs each owner one message to a member, and scripts a step.
+A folder that has its run file, but neither its ledger nor its bookmark, needs the code too. A bookmark from a roll of under seven names no block, so it is deleted once the roll has grown. A ledger that is lost before the next checkpoint then costs its owner that message.
 A peer that has followed the wrong ledger is [warned](rival-ledger-unnoticed.md) once it meets the other.
 
 The first rule took any line of the last hour. That left the hour open, and the founder could postdate its invitation.
@@ -22,9 +23,7 @@ The real peers also showed that the advised line, from `invite --renew` without 
 
 **Limit.** A newcomer knows only what its inviter has signed. A founder who alone had the say there also signs the invitations, so it can write a sequel with as many members as the true one, all of its own making.
 Exchange the two ledgers' roles, and the peer holds the same folder and hears the same bytes. So [no rule can choose](past-voters-sign-another-ledger.md), and to refuse both would keep every run from getting its second member.
-For the same reason a lost folder must trust whoever answers its code. A folder that keeps its run file but loses both its ledger and its bookmark is not asked for a code, and so knows no more than a newcomer.
+For the same reason a lost folder must trust whoever answers its code. An early backup looks like the folder of a member who has slept since.
 A second reader could not refute the argument for a newcomer whose line comes from that founder.
-
-**Open.** That argument does not cover the folder without ledger and bookmark, which could be asked for a code. That was not tried.
 
 Test: `test_a_liar_that_once_was_the_only_voter_does_not_make_a_lost_disk_resume`. Its case without a new invitation is a strict expected failure, which shows both.

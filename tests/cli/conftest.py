@@ -13,6 +13,7 @@ import pytest
 from swarmgrad.cli.main import main
 from swarmgrad.lab.local.sites import Loopback
 from swarmgrad.lab.local.watch import Tail
+from swarmgrad.node.bookmark import Bookmark
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 
@@ -60,6 +61,12 @@ class Running:
     def advances(self, steps=5):
         target = self.step + steps
         self.until(lambda: self.step >= target)
+
+    def keeps_a_bookmark(self):
+        """Without one, a lost ledger needs a new invitation."""
+        home = Home(self.home)
+        self.until(lambda: Bookmark(home, home.run_blob().digest).made_at)
+        return self
 
     def wait(self):
         return self.process.wait(PATIENCE_SECONDS)

@@ -14,6 +14,7 @@ from swarmgrad.cli import enrolment, join
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.setup.invitations import read_invite
+from swarmgrad.node.storage.store import DATABASE
 
 
 @pytest.fixture
@@ -36,9 +37,9 @@ def lost(tmp_path):
     return home
 
 
-def enrol(home, line):
+def enrol(home, *line):
     join.configure(parser := ArgumentParser())
-    enrolment.enrol(parser.parse_args([str(line), "--home", str(home.path), "--temporary"]))
+    enrolment.enrol(parser.parse_args([*map(str, line), "--home", str(home.path), "--temporary"]))
     assert home.run_file.exists()
 
 
@@ -77,3 +78,13 @@ def test_a_mistyped_code_gets_no_answer_and_a_folder_that_is_behind_gives_none(i
     command, ahead = ["invite", "--home", tmp_path / "organizer"], replace(invite(), anchor=(5, bytes(32)))
     assert "12 digits" in cli(*command, "--renew", "--code", "0" * 11, fails=True)
     assert "catch up" in cli(*command, "--renew", ahead, "--code", "0" * 12, fails=True)
+
+
+@pytest.mark.parametrize("gives_its_line", [True, False])
+def test_a_folder_that_has_lost_its_ledger_and_its_bookmark_needs_the_code(invite, tmp_path, gives_its_line):
+    enrol(home := Home(tmp_path / "member"), first := invite())
+    enrol(home, first)
+    (home.path / DATABASE).unlink()
+    with pytest.raises(UserError, match="invite --renew") as refusal:
+        enrol(home, *[first] * gives_its_line)
+    enrol(home, invite("--renew", first, "--code", re.search(r"--code (\w+)", str(refusal.value))[1]))

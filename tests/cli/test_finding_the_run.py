@@ -27,7 +27,7 @@ def test_an_organizer_without_a_seat_is_called_after_it_has_lost_its_ledger(coll
     collective.found()
     organizer = collective.join("organizer")
     member = dialable(collective, "member")
-    organizer.leave()
+    organizer.keeps_a_bookmark().leave()
     member.advances()
     reached = member.step
     for path in organizer.home.glob("ledger.sqlite*"):

@@ -100,7 +100,7 @@ def test_a_founder_hands_over_to_a_friend_behind_nat_who_waits_for_the_next_bloc
 def stopped_member(collective):
     found(collective)
     organizer = join(collective, "organizer")
-    member = join(collective, "member", *collective.invite()).takes_part()
+    member = join(collective, "member", *collective.invite()).takes_part().keeps_a_bookmark()
     member.leave()
     return organizer, member
 

@@ -120,6 +120,7 @@ class History:
         heir, sleeper = self.draws.sample([name for name in NAMES if name != victim], 2)
         self.start(heir)
         self.all_train()
+        self.running[victim].keeps_a_bookmark()
         self.stop(victim, cleanly=True)
         self.all_train()
         self.stop(heir)

@@ -57,3 +57,15 @@ def test_a_bookmark_from_the_future_counts_only_by_its_height(tmp_path, invited_
     trust = replace(running.latest(0).trust, height=invited_height)
     home.settings = lambda: Settings(trust=trust, invited_at=int(time.time()))
     assert Bookmark(home, b"run").latest(0).trust.height == max(33, invited_height)
+
+
+def test_a_bookmark_without_a_block_goes_once_the_roll_has_room_for_a_liar(tmp_path):
+    small, large = (WatchedSwarm(peers).checker.view for peers in (2, 7))
+    (running := Bookmark(home := SimpleNamespace(path=tmp_path), b"run")).resumed()
+    running.note(small.run.rules, small.state)
+    running.renew(small.run.rules, small.state, 0)
+    assert Bookmark(home, b"run").made_at
+    running.renew(large.run.rules, large.state, 0)
+    assert not Bookmark(home, b"run").made_at
+    running.note(large.run.rules, large.state)
+    assert Bookmark(home, b"run").made_at

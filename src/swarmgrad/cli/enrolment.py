@@ -12,6 +12,7 @@ from swarmgrad.cli.preview import costs
 from swarmgrad.errors import UserError
 from swarmgrad.node.amending.answers import mark_joined, read_answers
 from swarmgrad.node.amending.consent import unaccepted
+from swarmgrad.node.bookmark import Bookmark
 from swarmgrad.node.breaks import parse_hours
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import repair
@@ -30,6 +31,7 @@ from swarmgrad.node.setup.invitations import (
     read_invite,
     terms,
 )
+from swarmgrad.node.storage.store import DATABASE
 from swarmgrad.node.succession.checks import continues, predecessor
 from swarmgrad.node.succession.continuation import follow
 from swarmgrad.node.succession.swap import exclusive, vacant
@@ -140,12 +142,13 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
     data = _run_file(home, invite, settings)
     run = decode_run(data)
     following = not new and data != home.run_blob().data
-    lost = new and home.key_file.exists()  # Only the ledger can tell whether this key needs a pass.
+    # Only the ledger can tell whether such a key needs a pass.
+    lost = home.key_file.exists() and (new or not (following or settings.watching or _has_bearings(home)))
     if invite and not _is_founder(home, run) and (invite.secret or not (settings.invitation or lost)):
         check_admission(invite, run)
     if invite:
         _check_network(invite, run)
-    if invite and lost:
+    if lost:
         check_guides_a_lost_folder(home, invite, run)
     _check_address(settings, run, typed=bool(arguments.address or arguments.listen))
     if not arguments.temporary and addresses.run_network(settings, run) != "machine":
@@ -181,6 +184,10 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
         home.save_run(data)
     elif new:
         settle(home, data, fresh=True)
+
+
+def _has_bearings(home: Home) -> bool:
+    return (home.path / DATABASE).exists() or bool(Bookmark(home, home.run_blob().digest).made_at)
 
 
 def _is_founder(home: Home, run: Run) -> bool:

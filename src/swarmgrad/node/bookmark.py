@@ -74,6 +74,11 @@ class Bookmark:
         if time.time() - age >= self._started_at:
             # I am abreast for the first time since my start. A watcher never resumes.
             self._started_at, self._due = inf, -inf
+        if self._own.made_at and not self._own.anchor and trust_in(rules, state).faulty:
+            # One liar may have had the say in its time. Without it, a lost ledger asks for a new invitation.
+            with suppress(OSError):
+                self._path.unlink()
+            self._own, self._due = Bearings(0, None, None), -inf
         self._write_if_due(rules, state, age)
 
     def _write_if_due(self, rules: Rules, state: State, age: float) -> None:

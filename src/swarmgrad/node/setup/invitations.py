@@ -139,7 +139,7 @@ def new_sign_up_key(inviter: Identity, blank: Invite, per_day: int, uses: int, i
     return SignUpKey(seed, replace(terms, grant=inviter.sign(Domain(blank.run_id).delegation(terms))), blank)
 
 
-def check_guides_a_lost_folder(home: Home, invite: Invite, run: Run) -> None:
+def check_guides_a_lost_folder(home: Home, invite: Invite | None, run: Run) -> None:
     """Its block is all that such a peer knows. If one liar had the say there, it can sign any sequel.
 
     So the line must bear a code that was drawn after the loss. Its roll is only its writer's word.
@@ -148,7 +148,8 @@ def check_guides_a_lost_folder(home: Home, invite: Invite, run: Run) -> None:
         return
     if not home.code_file.exists():
         write_durably(home.code_file, secrets.token_bytes(32))
-    if invite.code != (code := derive("code", home.code_file.read_bytes()).hex()[:CODE_DIGITS]):
+    code = derive("code", home.code_file.read_bytes()).hex()[:CODE_DIGITS]
+    if not invite or invite.code != code:
         raise UserError(
             "this key may have voted before, and an old invitation could lead it to a second "
             f"ledger: ask a member whom you trust to run `swarmgrad invite --renew --code {code}`, "
