@@ -92,7 +92,7 @@ def test_hurried_interludes_repeat_no_reports():
     assert len({host for host, _, _ in reports}) <= 1, "only the last leader is at the next height"
 
 
-@pytest.mark.parametrize("mbit", [20, known(0.4, "the first guess at a step ignores the uplink")])
+@pytest.mark.parametrize("mbit", [20, 0.4])
 def test_a_calm_swarm_gives_up_no_exchange_whose_inputs_are_travelling(mbit):
     swarm = with_two_million_floats(14, few_train=False)
     set_uplinks(swarm, mbit)
@@ -100,7 +100,7 @@ def test_a_calm_swarm_gives_up_no_exchange_whose_inputs_are_travelling(mbit):
     assert not any(block.redraw for block in swarm.checker.blocks)
 
 
-@pytest.mark.parametrize("mbit", [10, known(0.25, "a request that was given up is still served")])
+@pytest.mark.parametrize("mbit", [10, 0.25])
 def test_slower_uplinks_carry_hardly_more_bytes_for_a_step(mbit):
     def sent(mbit):
         swarm = with_two_million_floats(20, few_train=True)

@@ -390,6 +390,8 @@ class Height:
             self._cell.on_proposal(work)
             hint = None if candidate.proposal.justification else self._slices.hint
             self._aggregate_store.secure(stage.step, work, self.touch, hint)
+            if self._cell.confirms(work):
+                self._aggregate_store.abandon_rivals(stage.step, work)
         if candidate:
             self._previewer.consider(candidate)
         may_vote = self._recovery.may_vote(stage.round)

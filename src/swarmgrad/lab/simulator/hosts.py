@@ -102,6 +102,8 @@ class Host:
     tick_at: float | None = None
     members_before: int = 0
     """How many its ledger listed before the last event."""
+    gauged: float = 0
+    """The seconds for a byte that its peer was last told of its own uplink."""
     sent_bytes: float = 0
     cpu_seconds: float = 0
     headers_until: float = 0

@@ -20,6 +20,8 @@ DEAD_LINK_SECONDS = 10.0
 REDIAL_SECONDS = 0.5
 PUNCH_SECONDS = 2.0
 """Two dials that begin within this time of each other can meet."""
+FLOW_SECONDS, GAUGE_SECONDS = 1.0, 3.0
+"""A blob's receiver hears of its speed after so long, and its sender's gauge finds the rate after so long."""
 CONTACTS = 3
 PROBER = PeerId(-1 << 32)
 
@@ -268,12 +270,37 @@ class Wires:
             if place == 0 or upload.send.expires is None or upload.send.expires >= below
         )
 
+    def unsend(self, host: Host, request: fx.Unsend) -> None:
+        if host.uploads and (other := self._host_of(host, request.peer)):
+            first, unwanted = host.uploads[0], (other.number, request.digest)
+            host.uploads = deque(
+                u for u in host.uploads if (u.to, u.send.blob and u.send.blob.digest) != unwanted
+            )
+            if not host.uploads or host.uploads[0] is not first:
+                host.sent_bytes += (self._clock.now - first.began) * host.profile.upload_bytes_per_second
+                self._upload(host)
+
+    def gauge(self, host: Host) -> None:
+        if host.gauged != (seconds := self._scale / host.profile.upload_bytes_per_second):
+            host.gauged = seconds
+            self._feed(host, fx.Flowing(None, seconds))
+
+    def _show_flow(self, sender: Host, upload: Upload) -> None:
+        host = self.hosts[upload.to]
+        if host.links.get(sender.number) == upload.serial and self._hear(sender, host):
+            seconds = self._scale / sender.profile.upload_bytes_per_second
+            self._feed(host, fx.Flowing(host.names[sender.number], seconds))
+
     def _upload(self, host: Host) -> None:
         """Blobs share the uplink one after another. Control messages overtake them."""
         if host.uploads:
             upload = host.uploads[0]
             upload.began, seconds = self._clock.now, upload.bytes_left / host.profile.upload_bytes_per_second
             self._clock.later(host, seconds, self._uploaded, host, upload)
+            if seconds > FLOW_SECONDS:
+                self._clock.later(host, FLOW_SECONDS, self._show_flow, host, upload)
+            if host.gauged or seconds * len(host.uploads) > GAUGE_SECONDS:
+                self._clock.later(host, min(seconds, GAUGE_SECONDS), self.gauge, host)
 
     def _uploaded(self, host: Host, upload: Upload) -> None:
         if host.uploads and host.uploads[0] is upload:

@@ -45,6 +45,8 @@ _SLOW_WRITE_S = 0.1
 _KEEPALIVE_TICKS = 5
 _UNWANTED_TICKS = 5
 _DEAD_TICKS = 14
+_FLOW_S = 0.25
+"""A blob that has been coming for so long tells the speed of its line."""
 _FALSE_ENDS = 2
 """An unfinished record may look so often as if it ended with another."""
 _FAREWELLS = {farewell.value: Cause[farewell.name] for farewell in Farewell}
@@ -96,7 +98,9 @@ class Link(asyncio.BufferedProtocol):
         self._ends: set[int] = set()
         """Where later records have seemed to end within the unfinished one."""
         self._piece_bytes = 4 * _MIN_PIECE_BYTES
-        self._blocked_at = 0.0
+        self._blocked_at = self._opened_at = 0.0
+        self._bytes_since = 0
+        """What has come since a large message last began to."""
         self._tcp: socket.socket | None = None
         self._distant = False
         """The other end is far enough away for queues to matter."""
@@ -139,6 +143,12 @@ class Link(asyncio.BufferedProtocol):
             self.dismiss(Farewell.UNWANTED)
         elif now - self._spoke_at >= _KEEPALIVE_TICKS and self.up:
             self.signal(Signal.WANT, self.wanted)
+
+    def seconds_per_byte(self) -> float:
+        """Of a large message that is still coming, or 0."""
+        seconds = time.monotonic() - self._opened_at
+        flowing = self.inbox.unfinished and self._bytes_since and seconds > _FLOW_S and not self._throttled
+        return seconds / self._bytes_since if flowing else 0
 
     def _swallows_records(self) -> bool:
         """A length is authenticated only with its record, which takes minutes if damage has raised it."""
@@ -235,6 +245,7 @@ class Link(asyncio.BufferedProtocol):
 
     def buffer_updated(self, nbytes: int) -> None:
         self._heard_at = self._ticks
+        self._bytes_since += nbytes
         if self._partial is None:
             self._consume(self._hub.scratch[:nbytes])
             return
@@ -322,6 +333,7 @@ class Link(asyncio.BufferedProtocol):
         return self._hub.limits(self.key)
 
     def _on_open(self) -> None:
+        self._opened_at, self._bytes_since = time.monotonic(), 0
         self._hub.opened(self)
 
     def _on_signal(self, kind: Signal, value: int) -> None:

@@ -91,7 +91,8 @@ class Pacemaker:
             return
         elif self.waiting and not (what == EMPTY_PREPARE and stage.training):
             # A redraw ends a wait only when it has timed out, so that time would compound.
-            ctx.pace.record(self.waiting, min(ctx.now - self._since, OUTLIER * self._patience))
+            longest = OUTLIER * max(self._patience, self._sending)
+            ctx.pace.record(self.waiting, min(ctx.now - self._since, longest))
         self.waiting, self._leaving = what, False
         self._since = ctx.now if what in ROUND_TRIPS else self._waits.since
         self._restart_timer()
@@ -125,7 +126,14 @@ class Pacemaker:
     def _after(self, seconds: float, action: Callable[[], None], waited: float = 0) -> None:
         """`seconds` after I have `waited` so long. A leader that inherits the wait has a moment to act."""
         left = self._since + waited + seconds - self._stage.ctx.now
-        self._timer.after(min(seconds, max(left, LEADERS_GRACE * self._round_trip)), action)
+        since = self._since - self._stage.ctx.now
+        delay = min(seconds, max(left, LEADERS_GRACE * self._round_trip))
+        self._timer.allow(delay, lambda: since + self._sending, action)
+
+    @property
+    def _sending(self) -> float:
+        """What the bytes behind this wait may take, on lines too slow for its usual time to tell."""
+        return self._stage.ctx.untimed_seconds * (self._stage.training and self.waiting not in ROUND_TRIPS)
 
     def _restart_timer(self) -> None:
         self._timer.close()

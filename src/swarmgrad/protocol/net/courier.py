@@ -118,7 +118,9 @@ class Courier:
             return
         guess = ctx.step_seconds / 2 if send.blob else 0.5
         patience = JITTER_SECONDS + 2 * ctx.pace.typical(delivery.kind, guess)
-        ctx.forever.after(patience, lambda: self._give_up_on(relay, name))
+        ctx.forever.allow(
+            patience, lambda: ctx.untimed_seconds if send.blob else 0, lambda: self._give_up_on(relay, name)
+        )
 
     def _give_up_on(self, relay: PeerId, name: bytes) -> None:
         if (delivery := self._open.get(name)) and relay == next(reversed(delivery.sent_at), None):

@@ -5,6 +5,7 @@ from statistics import median
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.detector import Duty
+from swarmgrad.protocol.line_speed import FALL
 from swarmgrad.protocol.types.run import PeerId
 
 SPREAD = 6
@@ -46,11 +47,16 @@ class Uplinks:
     @property
     def usual(self) -> float:
         ctx = self._ctx
-        return self._usual or FIRST_SHARE * ctx.step_seconds / ctx.view.codec(1).size("input")
+        if 0 < FALL * self._usual < ctx.line_speed.usual:
+            # The lines have fallen, and most of these would not be timed again for many steps.
+            self.timed, self._told, self._usual = {}, {}, 0
+        usual = self._usual or FIRST_SHARE * ctx.step_seconds / ctx.view.codec(1).size("input")
+        return max(usual, ctx.line_speed.usual)
 
     @property
     def own(self) -> float:
-        return self._bounded(median(self._told.values() or [self.usual]))
+        usual = self.usual
+        return self._bounded(max(median(self._told.values() or [usual]), self._ctx.line_speed.own))
 
     def of(self, peer: PeerId) -> float:
         return self._bounded(self.timed.get(peer) or self.usual)

@@ -105,7 +105,7 @@ class Gather:
     @property
     def _step(self) -> float:
         """Until one has been timed, it goes by the first half. Where few train, no checks follow that."""
-        if self._middle is None or self._timed:
+        if self._middle is None or (self._timed and self._ctx.untimed_seconds <= self._known_step):
             return self._known_step
         return (1 if self._stage.view.few_train else FIRST_STEP_FACTOR) * (self._middle - self._start)
 

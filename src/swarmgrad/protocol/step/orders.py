@@ -13,6 +13,7 @@ from functools import partial
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.effects import expiry
+from swarmgrad.protocol.net.fetch import withdraw
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.serving import REPEATS
 from swarmgrad.protocol.net.uplinks import Uplinks, supply
@@ -154,6 +155,7 @@ class Buyer:
             want.attempt, self._done[item] = -1, want
             self._uplinks.time(sender, blob)
             self._pardon(want, sender)
+            withdraw(self._ctx, want.asked - {sender}, blob.digest, blob.size)
             if want.source != sender:
                 self._withdraw(want)
 
@@ -173,7 +175,9 @@ class Buyer:
             if peer != want.source:
                 self._withdraw(want)
             want.source, want.promised = peer, True
-            self._wait(want, self._patience(want) + 1.25 * seconds * (1 if peer in ctx.links else 3))
+            seconds *= 1.25 * (1 if peer in ctx.links else 3)
+            queue = min(seconds / self._uplinks.usual, 2 * len(self._wants) * want.size)
+            self._wait(want, self._patience(want) + seconds, max(queue, 1.25 * want.size))
         elif peer == want.source or want.source is None or (want.sweeps and not want.promised):
             if peer == want.source:
                 want.source = None
@@ -217,9 +221,11 @@ class Buyer:
         longest = max(self._ctx.block_seconds / 4, 1)
         return float(hops * min(round_trip(self._stage) * 2 ** min(want.sweeps, 16), longest))
 
-    def _wait(self, want: _Want, seconds: float) -> None:
+    def _wait(self, want: _Want, seconds: float, size: float = 0) -> None:
+        """For no less than so many bytes take, since a promise may go by a wrong guess at the lines."""
         want.attempt, want.deadline = want.attempt + 1, self._ctx.now + seconds
-        self._stage.scope.after(seconds, partial(self._time_out, want, want.attempt))
+        time_out = partial(self._time_out, want, want.attempt)
+        self._stage.scope.allow(seconds, partial(self._ctx.sending, size), time_out)
 
     def _time_out(self, want: _Want, attempt: int) -> None:
         if attempt != want.attempt:
@@ -252,6 +258,7 @@ class Buyer:
             return self._wait(want, soonest + JITTER_SECONDS / 4) if want.due else None
         want.source = source = ctx.random.choices(free, [self._weight(want, peer) for peer in free])[0]
         want.asked.add(source)
+        ctx.sources.add(source)
         want.allowed = horizon
         order = Order(self._stage.height, want.item, want.allowed, self._uplinks.timed.get(source, 0))
         ctx.send([source], order, relay=True)
@@ -281,5 +288,5 @@ class Buyer:
         if ctx.suspects(peer) or peer in view.state.training.excluded:
             weight /= DISTRUST
         if peer in view.dialable:
-            weight /= (1 + max(len(view.grid.place) - len(view.willing), 0) / len(view.dialable)) ** SPARING
+            weight /= ctx.relaying**SPARING
         return float(weight)

@@ -230,7 +230,8 @@ class TileOwner:
         """Before I ask more attesters. It replaces any earlier wait."""
         self._waiting.close()
         self._waiting, upload = self._stage.scope.child(), self._stage.ctx.pace.typical("upload", 0)
-        self._waiting.after(JITTER_SECONDS + seconds + upload, self._ask_attesters)
+        least = lambda: self._stage.ctx.untimed_seconds / 2  # noqa: E731
+        self._waiting.allow(JITTER_SECONDS + seconds + upload, least, self._ask_attesters)
 
     def _unreliability(self, peer: PeerId) -> tuple[int, ...]:
         """Each one that is passed over makes a long line need more, so there a late input is no reason."""
