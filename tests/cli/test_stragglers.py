@@ -1,5 +1,6 @@
 """Real peers that are behind, away or without their disk, and those that stay for them."""
 
+import os
 import re
 import shutil
 import signal
@@ -105,6 +106,27 @@ def test_both_owners_learn_what_to_do_if_a_member_comes_back_too_late(collective
     assert "ask a member to serve its model" in collective.succeed("status", member.home)
     collective.join("organizer", "--stay")
     assert member.wait() == 0 and member.step == 100
+
+
+AS_A_SERVICE = "sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "sh"
+"""As systemd starts a service's main process."""
+
+
+def test_the_organizers_service_stays_for_a_member_that_comes_back_at_any_time(collective):
+    collective.found(steps=100, min_peers=2)
+    organizer = collective.join("organizer", prefix=AS_A_SERVICE)
+    assert collective.join("a", *collective.invite(), "--steps", 2).wait() == 0
+    organizer.until(lambda: organizer.events("lingering"))
+    assert organizer.events("lingering")[0]["stay"]
+    assert collective.join("a", prefix=AS_A_SERVICE).wait() == 0
+    assert "Wrote step 100" in collective.succeed("export", collective.folder / "a", collective.folder / "m")
+    organizer.leave()
+    assert collective.join("organizer", "--no-stay", prefix=AS_A_SERVICE).wait() == 0
+
+
+def test_the_organizers_peer_exits_if_a_services_script_has_started_it(collective):
+    collective.found(steps=3)
+    assert collective.join("organizer", SYSTEMD_EXEC_PID=str(os.getpid())).wait() == 0
 
 
 CRASHING = """

@@ -63,7 +63,11 @@ def configure(parser: ArgumentParser) -> None:
         help="follow a successor that gives up this folder's steps after K",
     )
     add("--trust-founder", action="store_true", help="follow a successor whose model nobody has proved")
-    add("--stay", action="store_true", help="after the last step, keep serving the model to latecomers")
+    add(
+        "--stay",
+        action=BooleanOptionalAction,
+        help="after the last step, serve the model to latecomers (default: only as the organizer's service)",
+    )
     add("--dashboard", metavar="[HOST:]PORT", help="serve the read-only dashboard, on loopback by default")
     add("--tensorboard", type=Path, metavar="DIR", help="write TensorBoard logs there")
     add("--export-every", nargs=2, metavar=("N", "DIR"), help="export each Nth step there, and the last")

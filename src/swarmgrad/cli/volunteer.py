@@ -21,6 +21,7 @@ from swarmgrad.cli.enrolment import enrol
 from swarmgrad.cli.exporter import Exporter, command_words
 from swarmgrad.cli.narrator import Narrator
 from swarmgrad.cli.outlet import outlet_of
+from swarmgrad.cli.service import stays_by_default
 from swarmgrad.errors import DiskError, UserError, describe
 from swarmgrad.node.amending.consent import reason_to_sit_out
 from swarmgrad.node.breaks import Breaks
@@ -60,6 +61,8 @@ def take_part(arguments: Namespace) -> NoReturn:
         _once_there_is_room(lambda: enrol(arguments))
     else:
         _once_there_is_room(lambda: migrate_if_safe(home))
+    if arguments.stay is None:
+        arguments.stay = not arguments.for_good and stays_by_default(home)
     keep_freed_memory()
     end_children = forks.keep_apart()
     narrator = Narrator(sys.stdout, home.settings())
@@ -237,6 +240,7 @@ def _start_again(command: list[str], arguments: Namespace, began_in: str) -> NoR
     """A new process gives back all the memory, the GPU's too. The remembered options need no repeating."""
     passing = {"home": arguments.home.path} | {name: getattr(arguments, name) for name in PASSING_OPTIONS}
     words = [f"--{name}" + ("" if value is True else f"={value}") for name, value in passing.items() if value]
+    words += ["--no-stay"] if stays_by_default(arguments.home) and not arguments.stay else []
     words += ["--export-every", *arguments.export_every] if arguments.export_every else []
     with suppress(OSError):  # The task may have moved, and PYTHONPATH may be relative.
         os.chdir(began_in)
