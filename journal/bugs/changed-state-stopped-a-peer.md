@@ -8,6 +8,6 @@
 
 **Fix.** A snapshot is used only if its own block's seal names it, or that block is damaged. Otherwise the peer replays the ledger and writes a new one. A peer that finds a wrong seal in a certified block checks its own state against the last seal, and stops with an error if they differ.
 
-**Limits of the fix.** A change that makes a block fail an earlier check, as in a voter's key, still stalls the peer until it restarts. We did not try that.
+**A change that fails an earlier check (Z41),** as in the voters' keys, still stalled the peer. It now checks its own state whenever it refuses a block. A liar can so make it hash its state, but only once a second.
 
-**Test.** The last two tests in `tests/protocol/test_seals.py`.
+**Test.** `test_a_peer_whose_state_changes_in_its_memory_stops_and_a_restart_mends_it` and `test_a_peer_stops_too_if_the_change_is_in_the_voters_keys` in `tests/protocol/test_seals.py`.

@@ -11,7 +11,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import commits
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Commits, Status, WantCommits, read_sent
+from swarmgrad.protocol.types.messages import MAX_COMMITS, Commits, Status, WantCommits, read_sent
 from swarmgrad.protocol.types.statements import Vote
 
 
@@ -104,3 +104,13 @@ def test_a_liar_that_always_answers_first_does_not_keep_a_block_damaged():
     swarm.observers.append(answer)
     swarm.feed(relay, fx.Rot(256))
     assert swarm.run_until(lambda: 20 in relay.store.sound_heights(), 10)
+
+
+def test_a_run_of_damaged_blocks_that_fills_several_messages_is_mended():
+    swarm, relay = rotten_relay([])
+    swarm.advance(2 * MAX_COMMITS, swarm.hosts)
+    damaged = range(10, 2 * MAX_COMMITS + 20)
+    for height in damaged:
+        relay.store._rows[height - 1] = _DAMAGED
+    swarm.feed(relay, fx.Rot(256))
+    assert swarm.run_until(lambda: relay.store.sound_heights() >= set(damaged), 10)

@@ -36,7 +36,7 @@ from swarmgrad.protocol.types.statements import Proposal, Vote
 REPLAY = """
 import sys, msgspec
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.lab.simulator.fakes import FakeVerifier
+from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.types.run import decode_run
 
@@ -250,3 +250,15 @@ def test_the_checker_allows_for_the_seats_that_an_inherited_census_keeps(swarm, 
     record = encode(replace(swarm.commits[0], block=block, **proofs))
     with nullcontext() if sound else pytest.raises(Invalid, match="lacks a quorum"):
         assert len(list(links(run.encode(), [record], FakeVerifier()))) == 2
+
+
+def test_a_peer_stops_too_if_the_change_is_in_the_voters_keys():
+    swarm = WatchedSwarm(7)
+    swarm.advance(3, swarm.hosts)
+    ctx = swarm.hosts[3].peer.ctx
+    state, stranger = ctx.view.state.draft(), FakeIdentity(bytes(32))
+    members = state.membership.members
+    state.membership.members = type(members)(replace(each, bls_key=stranger.bls_key) for each in members)
+    ctx.view = View(ctx.view.run, ctx.view.domain, ctx.view.verifier, state)
+    with pytest.raises(Damaged, match="start it again"):
+        swarm.wait(30)

@@ -24,6 +24,8 @@ HELD_LEDGER = "this peer holds another ledger than the one that its invitation n
 MAX_UNSAVED_BLOCKS = 256
 """With a full disk I stop following the ledger here, so that memory stays bounded."""
 REPEAT_SECONDS = 60.0
+CHECK_SECONDS = 1.0
+"""Between checks of my own state, which any false block calls for."""
 
 
 class Chain:
@@ -46,6 +48,7 @@ class Chain:
         self.last = last
         self._saved_height = ctx.view.state.height
         self._doubted = self._contradicted = False
+        self._check_at = 0.0
         self._dropped = 0, 0.0
         """The height of the last certified block that I said I had dropped, and when to say so again."""
         self._find_myself(0)
@@ -113,12 +116,10 @@ class Chain:
                 break
             try:
                 block, view = ledger.accept(ctx.view, commit, vouched=True)
-            except Forged:
-                break
             except Invalid as error:
-                if isinstance(error, ledger.WrongSeal):
-                    self._check_own_state()
-                self._report_dropped(commit, error)
+                self._check_own_state()
+                if not isinstance(error, Forged):
+                    self._report_dropped(commit, error)
                 break
             if (anchor := ctx.options.anchor) and anchor[0] == block.height and anchor[1] != view.state.tip:
                 ctx.refused(SECOND_LEDGER, Turn.SECOND_LEDGER)
@@ -149,8 +150,10 @@ class Chain:
 
     def _check_own_state(self) -> None:
         """With one flipped bit in it I would refuse every block, and nothing would say so."""
-        if self.last and decode_block(self.last.block).seal != seal_of(self._ctx.view.state):
-            raise Damaged("the ledger's state has changed in this peer's memory: start it again")
+        if self.last and self._ctx.now >= self._check_at:
+            self._check_at = self._ctx.now + CHECK_SECONDS
+            if decode_block(self.last.block).seal != seal_of(self._ctx.view.state):
+                raise Damaged("the ledger's state has changed in this peer's memory: start it again")
 
     def _report_dropped(self, commit: Commit, error: Invalid) -> None:
         """Only if its proofs hold, or any neighbour could raise the alarm."""
