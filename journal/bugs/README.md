@@ -32,11 +32,10 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Choices among true values still drag the model a little](steering-by-choice.md)
 - [Members without a vote can be most of a step, and all hostile](voteless-are-most-of-a-step.md)
 - [A few leaders or owners can make an honest member look slow](few-words-make-a-member-slow.md)
-- [Damage to the event log held back exports, and can still end a start](damaged-log-holds-back-exports.md)
 
 ## Limits of the design
 
-- [`leave` could answer while the peer's own request to join was pending](leave-overtakes-a-request-to-join.md)
+- [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
 - [Careful liars in a large model in float64 are not banned, and could veto steps without end](acquitted-liars-veto-steps.md)
 - [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
 - [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)

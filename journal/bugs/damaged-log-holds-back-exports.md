@@ -1,4 +1,4 @@
-# Damage to the event log held back exports, and can still end a start
+# Damage to the event log held back exports, and ended a start
 
 **Found by** an independent test of the fixes.
 
@@ -11,6 +11,6 @@ With a read error in either file of the log, `join`, `join --repair` and `export
 
 **Cost.** None.
 
-**Open.** A read error still ends those commands. No fix was tried. To skip an unreadable log is not plainly safe, since it also says whether a run was given up or undone.
+**A bad sector** in the log now reads as zeros, which spoil only its own lines. Without the line that a peer gave up, `init --from` asks for `--at-step`. Without that of a request to join, `leave` has [a second record](leave-overtakes-a-request-to-join.md).
 
-**Tests.** `test_a_step_that_damage_has_raised_in_the_log_hides_no_later_one` in `tests/cli/test_one_damaged_file.py`. `test_an_unreadable_old_log_stops_no_start` is expected to fail.
+**Tests.** `test_a_step_that_damage_has_raised_in_the_log_hides_no_later_one` and `test_an_unreadable_old_log_stops_no_start` in `tests/cli/test_one_damaged_file.py`, and [the sweep](one-damaged-file.md).

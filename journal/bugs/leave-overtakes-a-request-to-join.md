@@ -14,6 +14,6 @@
 
 **Without the log (Z16),** a folder did not know of its request. If it has blocks from before its log, it now takes it that it asked at the last of those (`test_a_leave_voids_a_request_whose_log_is_lost`).
 
-**Limit.** A folder with neither a log nor a block is the same as one that never ran. If a liar enters its request, that member expires like any absentee.
+That missed a plain `leave`, which has begun a new log by the time that it looks. It also missed a folder without a block, and a line that a full disk or a bad sector had cost. So the height is now also in the name of an empty file, which is synced before the request leaves (`test_a_leave_knows_of_a_request_to_join_without_the_log` in tests/cli/test_one_damaged_file.py).
 
 **Tests.** `test_a_leave_waits_for_a_request_to_join_that_the_voters_still_hold` and `test_a_request_that_a_liar_has_held_back_admits_nobody_who_has_left` in `tests/faults/test_leaving_among_liars.py`.

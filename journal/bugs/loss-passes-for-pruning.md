@@ -12,6 +12,8 @@
 
 **With a new log (Z16),** the same folder passed again. If the log's first start already had a ledger, the folder is now held to the steps before that too (`test_a_new_log_excuses_no_missing_step`).
 
-**What is left.** Gaps that are older than a rotated log look like skipped steps. `verify` names those steps, and the bans whose exhibits are gone, as resting on certificates alone. A folder holds no gradients of a step, so auditors who signed without computing leave no trace in it. The bans of an earlier format are not tried again, since that would take that release's arithmetic.
+**After a rotation (Z16),** gaps in the dropped lines' steps passed too. The log's summary now keeps the last stretch of steps without a gap (`test_a_step_whose_lines_the_log_has_dropped_is_still_missed`).
+
+**What is left.** Gaps in a log that an earlier release has rotated look like skipped steps. `verify` names those steps, and the bans whose exhibits are gone, as resting on certificates alone. A folder holds no gradients of a step, so auditors who signed without computing leave no trace in it. The bans of an earlier format are not tried again, since that would take that release's arithmetic.
 
 **Tests.** In tests/cli/test_verify.py, `test_steps_that_were_deleted_up_to_a_checkpoint_do_not_pass_for_pruned` and `test_missing_steps_are_a_fault_without_the_event_log_too`.

@@ -15,6 +15,7 @@ A copy that meets a far later vote of its own now stops 3 s later. That lets the
 
 **Cost.** Two messages. One stranger at a time can learn digests of blocks, though it is shown none. A liar can make a peer read up to forty pages of its ledger a second.
 
-**Limits of the fix.** The two sides must link. A peer that has pruned all the heights which the other holds cannot compare: a member that slept and one on a dead branch both show it a certified block of a height that it no longer has. The other side reports that fork.
+**Limit.** The two sides must link, and a peer that has pruned all the heights which the other holds is not told. A member that slept and one on a dead branch both show it a certified block of a height that it no longer has.
+To tell them apart it would need a record of every such height, or of who voted there, and a pruned folder must not grow with the run's age. An archive has that record. The other side stops if its own key has voted on the longer ledger, and reports a proved state that cannot follow from its own. It only refuses an unproved one, since any liar can sign that.
 
 **Tests.** tests/faults/test_rival_ledgers.py and tests/monitoring/test_silent_trouble.py.

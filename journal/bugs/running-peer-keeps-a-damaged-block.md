@@ -10,6 +10,9 @@
 
 **Cost.** The replay, in the background. Until the block is back, `status` leaves its step out of the members' credit.
 
-**Limits of the fix.** A damaged page of SQLite's own, or a run of damaged blocks that fills more than one message, is still mended only at the next start.
+**Two kinds of damage still waited for a start (Z41).** A run of blocks that fills several messages never reached a sound block that could confirm it. The peer now asks the same neighbour for the next page, and writes nothing until that confirmation.
+And no row can be written to a damaged page of SQLite's. The store then copies its sound rows and its votes, and SQLite's backup call puts the copy in place in one transaction. Restarting the peer instead would have cost it its votes.
 
-**Test.** `test_a_running_relay_mends_the_blocks_that_a_newcomer_asks_for` and `test_a_block_with_a_false_certificate_mends_nothing` in tests/faults/test_damaged_ledgers.py, and the last test of tests/cli/test_mending.py.
+**Limits of the fix.** If the page holds the votes or the last block, the peer stops, and its next start rescues the database. That start also cures a sector that cannot be read at all. A liar that begins a copy and falls silent delays the mending by 30 s each time that it is drawn.
+
+**Test.** `test_a_running_relay_mends_the_blocks_that_a_newcomer_asks_for` and `test_a_block_with_a_false_certificate_mends_nothing` in tests/faults/test_damaged_ledgers.py, `test_a_run_of_damaged_blocks_that_fills_several_messages_is_mended` there, tests/node/test_damaged_pages.py, and the last test of tests/cli/test_mending.py.

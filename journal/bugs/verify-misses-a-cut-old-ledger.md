@@ -6,6 +6,6 @@
 
 **Fix.** An old ledger must reach its own snapshot and its peer's last vote, as one of format 6 must.
 
-**Limits of the fix.** If those records are deleted too, only the log can show it. Without that (Z16), the folder is the same as that of a peer which stopped earlier and then followed the successor, so no check can refuse one and pass the other. `verify` says how many earlier blocks and steps it found.
+**With those records deleted too (Z16),** only the log could show it. A folder now notes its ledger's height in a file's name as it goes over to another run. We had thought that no check was possible, which holds only for a folder that an earlier release has moved on.
 
-**Test.** `test_verify_sees_that_without_the_log_too` in tests/migration/test_command.py.
+**Test.** `test_verify_sees_that_without_the_log_too` in tests/migration/test_command.py, and `test_verify_sees_an_earlier_ledger_that_was_cut_with_its_votes_and_the_log` in tests/cli/test_earlier_runs.py.

@@ -46,6 +46,14 @@ def test_verify_checks_the_earlier_runs(home, cli, collective):
     assert "holds no ledger" in cli("verify", home, fails=True)
 
 
+def test_verify_sees_an_earlier_ledger_that_was_cut_with_its_votes_and_the_log(home, cli):
+    (home / "events.jsonl").write_text("")
+    assert "No fault found" in cli("verify", home)
+    with closing(sqlite3.connect(*home.glob("earlier/*/ledger.sqlite"))) as database:
+        database.executescript("DELETE FROM ledger WHERE height > 5; DELETE FROM named")
+    assert "ends at block 5, but had reached" in cli("verify", home, fails=True)
+
+
 def test_verify_needs_no_rules_for_an_earlier_run_and_finds_a_forged_state(home, cli, monkeypatch):
     with monkeypatch.context() as patch:
         patch.delattr(ledger, "extend")
@@ -86,4 +94,6 @@ def test_verify_sees_that_an_earlier_ledger_is_an_old_copy(collective, cli):
     (earlier,) = home.glob("earlier/*")
     for name, content in old.items():
         (earlier / name).write_bytes(content)
+    assert "had reached block 13" in cli("verify", home, fails=True)
+    next(earlier.glob("ledger.sqlite.ended.*")).unlink()  # Earlier releases left only the log.
     assert "had reached step 12" in cli("verify", home, fails=True)

@@ -1,6 +1,13 @@
 """One damaged file costs an only voter no more than time, and any error names it."""
 
+import asyncio
+from contextlib import closing
+
 import pytest
+
+from swarmgrad.cli.endings import explain
+from swarmgrad.node.home import Home
+from swarmgrad.node.steward import Steward
 
 
 @pytest.fixture
@@ -38,8 +45,42 @@ def test_a_step_that_damage_has_raised_in_the_log_hides_no_later_one(collective,
     assert (tmp_path / "models" / "step-00000010.safetensors").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="an error in reading the log ends the start")
 def test_an_unreadable_old_log_stops_no_start(collective, stopped):
     (stopped / "events.jsonl.1").mkdir()
+    collective.succeed("join", "--home", stopped)
+
+
+def test_a_key_with_a_flipped_bit_is_put_right(collective, stopped):
+    good = (stopped / "key").read_text()
+    (stopped / "key").write_text(good[:-2] + ("1" if good[-2] == "0" else "0") + "\n")
     peer = collective.join("organizer")
-    assert peer.wait() == 0, peer.output
+    assert peer.wait() == 0 and peer.step == 12 and "put right" in peer.output, peer.output
+    assert (stopped / "key").read_text() == good
+
+
+def test_a_peer_that_has_stopped_keeps_no_block_in_sqlites_log(collective, stopped):
+    (stopped / "ledger.sqlite-wal").write_bytes(b"")
+    peer = collective.join("organizer")
+    peer.until(lambda: peer.events("started"))
+    assert peer.events("started")[0]["height"] >= 6
+
+
+def test_a_leave_knows_of_a_request_to_join_without_the_log(collective):
+    collective.found(min_peers=3)
+    collective.join("organizer")
+    volunteer = collective.join("volunteer", collective.invite(2)[0])
+    volunteer.until(lambda: volunteer.events("asking"))
+    volunteer.until(lambda: volunteer.events("joined"))
+    volunteer.process.kill()
+    volunteer.wait()
+    asked = volunteer.events("asking")[-1]["height"]
+    (volunteer.home / "events.jsonl").unlink()
+
+    async def first_event():
+        steward = Steward(Home(volunteer.home), [], explain, leave_at=None, stay=False, for_good=True)
+        steward.shell.stop()
+        with closing(steward.shell.engine.store):
+            await steward.run()
+        return steward.shell.first_events[0]
+
+    assert asyncio.run(first_event()).requested_at == asked

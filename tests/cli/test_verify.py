@@ -14,7 +14,7 @@ from safetensors import safe_open
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.node.compute.history import SNAPSHOT
-from swarmgrad.node.events import recent_events
+from swarmgrad.node.events import EventLog, recent_events
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.retrial import Ban, retry
@@ -205,6 +205,18 @@ def test_a_new_log_excuses_no_missing_step(home, cli, later):
     (home / "events.jsonl").write_text("".join(f"{json.dumps(event)}\n" for event in events))
     fails = later == "stopped"
     assert ("step 5 is missing" in cli("verify", home, fails=fails)) == fails
+
+
+@pytest.mark.parametrize("gap", [False, True])
+def test_a_step_whose_lines_the_log_has_dropped_is_still_missed(home, cli, gap):
+    with closing(EventLog(home / "events.jsonl", room=4096)) as log:
+        log.write("repaired" if gap else "stopped", {"files": 0})
+        for _ in range(100):
+            log.write("stopped", {})
+    assert "applied" not in {event["event"] for event in recent_events(home / "events.jsonl")}
+    assert "No fault found" in cli("verify", home)
+    remove(home, "aggregate.5")
+    assert ("step 5 is missing" in cli("verify", home, fails=not gap)) != gap
 
 
 def test_pruned_history_is_no_fault_and_is_named(home, cli):

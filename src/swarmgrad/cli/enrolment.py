@@ -262,7 +262,9 @@ def _run_file(home: Home, invite: Invite | None, settings: Settings) -> bytes:
         if invite.secret and not (settings.watching or _view_from_outside(home)):
             raise UserError(f"{home.path} belongs to another run: choose another --home")
     if invite is None:
-        raise UserError(f"{home.path} holds no run: give an invitation, or the --home of a peer to resume")
+        raise UserError(
+            f"{home.path} holds no run.bin: give an invitation, or the --home of a peer to resume"
+        )
     contacts = ", ".join(address for _, address in invite.contacts)
     if invite.network != "internet":
         say(f"The invitation is for a run on {_PLACES[invite.network]}: this peer will dial addresses there.")

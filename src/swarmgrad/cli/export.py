@@ -109,7 +109,9 @@ def _check_not_worse(target: Path, reader: Reader, step: int, saved_step: int) -
     """A folder that has lost steps must not pass off an untrained model, or replace a later export."""
     advice = "let the peer catch up, or export from another member's folder"
     if step == 0 < saved_step:
-        raise UserError(f"{reader.home.path} holds none of the run's {saved_step} steps: {advice}")
+        raise UserError(
+            f"{reader.home.path} holds none of the run's {saved_step} steps in its ledger and packs: {advice}"
+        )
     if (step < saved_step or step == reader.run.start) and target.is_file():
         facts = facts_of(target)
         held = facts.get("step", "")

@@ -10,14 +10,21 @@ from typing import Any
 
 import msgspec
 
+from swarmgrad.node.sectors import open_despite_errors, read_despite_errors
+
 ROTATE_BYTES, VOLUNTEERS_BYTES = 64 << 20, 2 << 20
 SUMMARY_BYTES = 256 << 10
 _LASTING = re.compile(rb'^\{"event":"(?:loss|continued|rival)".*', re.MULTILINE)
+_HOLDINGS = re.compile(
+    rb'^\{"event":"(applied|replayed|committed|started|repaired|pruned|continued)",'
+    rb'(?:(?:"pid":\d+,)?"(?:step|height)":(\d{1,18}))?',
+    re.MULTILINE,
+)
 Event = dict[str, Any]
 
 
 def parse_events(data: bytes) -> Iterator[Event]:
-    """A crash or a full disk may have cut a line short. Such lines are skipped."""
+    """A crash, a full disk or a bad sector may have spoilt a line. Such lines are skipped."""
     for line in data.splitlines():
         with suppress(msgspec.DecodeError, UnicodeDecodeError):
             yield msgspec.json.decode(line, type=Event)
@@ -27,7 +34,7 @@ def recent_events(path: Path, size: int = 1 << 20) -> list[Event]:
     """The events in the log's last `size` bytes."""
     data = b""
     for part in path, older(path):
-        with suppress(FileNotFoundError), part.open("rb") as file:
+        with suppress(OSError), open_despite_errors(part) as file:
             file.seek(max(0, os.fstat(file.fileno()).st_size - size + len(data)))
             data = file.read() + b"\n" + data
     return list(parse_events(data))
@@ -37,7 +44,7 @@ def lost_until(path: Path) -> int:
     """The height at which its peer began this log anew, having lost the earlier one. Otherwise zero."""
     if older(path).exists() or not path.exists():
         return 0
-    events = list(parse_events(path.read_bytes()))
+    events = list(parse_events(read_despite_errors(path)))
     continued = any(event.get("event") == "continued" for event in events)
     return 0 if continued else next(iter(numbers(events, "started", "height")), 0)
 
@@ -69,18 +76,51 @@ def lasting_events(path: Path) -> Iterator[Event]:
     """The changes of run, rivals and losses in the summary and both files, oldest first."""
     for part in summary(path), older(path), path:
         with suppress(OSError):
-            yield from parse_events(b"\n".join(_LASTING.findall(part.read_bytes())))
+            yield from parse_events(b"\n".join(_LASTING.findall(read_despite_errors(part))))
+
+
+class _Held(msgspec.Struct, tag_field="event", tag="held"):
+    """The summary's last line: the steps that were last taken without a gap, and the ledger's height."""
+
+    first: int = 0
+    last: int = -1
+    height: int = 0
+
+
+def _held(kept: bytes, dropped: bytes = b"") -> _Held:
+    held = _Held()
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+        held = msgspec.json.decode(kept.rstrip().rpartition(b"\n")[2], type=_Held)
+    for line in _HOLDINGS.finditer(dropped):
+        name, number = line[1], int(line[2] or 0)
+        if name in (b"applied", b"replayed"):
+            held.first = held.first if number <= held.last + 1 and held.first else number
+            held.last = max(held.last, number)
+        elif name == b"committed":
+            held.height = number
+        elif name != b"started" or number < held.height:
+            held = _Held()
+    return held
+
+
+def held_steps(path: Path) -> range:
+    """By the lines that the log has dropped."""
+    held = _held(read_despite_errors(summary(path)) if summary(path).exists() else b"")
+    return range(held.first, held.last + 1)
 
 
 def summarize(path: Path, dropped: bytes) -> None:
     """Add to the summary. Its losses are thinned evenly, so that it always spans the whole run."""
     target, draft = summary(path), summary(path).with_suffix(".draft")
     # A crash may have come between the summary and the dropping.
-    lines = dict.fromkeys(_LASTING.findall((target.read_bytes() if target.exists() else b"") + dropped))
+    kept = read_despite_errors(target) if target.exists() else b""
+    lines = dict.fromkeys(_LASTING.findall(kept + b"\n" + dropped))
     events, stride = list(parse_events(b"\n".join(lines))), 1
     while len(data := msgspec.json.Encoder().encode_lines(events)) > SUMMARY_BYTES and stride < 1 << 32:
         stride *= 2
         events = list(_thinned(events, stride))
+    if (held := _held(kept, dropped)).first:
+        data += msgspec.json.encode(held) + b"\n"
     with draft.open("wb") as file:
         file.write(data)
         file.flush()
@@ -120,7 +160,9 @@ class EventLog:
         self._path, self._most = path, file_limit(room)
         self._file = self._open()
         self._size = os.fstat(self._file).st_size
-        self._torn = self._size > 0 and os.pread(self._file, 1, self._size - 1) != b"\n"
+        with open_despite_errors(path) as file:
+            file.seek(max(0, self._size - 1))
+            self._torn = file.read(1) not in (b"", b"\n")
 
     def _open(self) -> int:
         return os.open(self._path, os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o644)
@@ -133,7 +175,7 @@ class EventLog:
             self._size += len(line)
             if self._size > self._most:
                 with suppress(OSError):
-                    summarize(self._path, older(self._path).read_bytes())
+                    summarize(self._path, read_despite_errors(older(self._path)))
                 self._path.replace(older(self._path))
                 old, self._file, self._size = self._file, self._open(), 0
                 os.close(old)

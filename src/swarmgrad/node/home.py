@@ -11,6 +11,7 @@ import msgspec
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
+from swarmgrad.node.sectors import read_whole
 from swarmgrad.node.settings import FORMAT, Settings
 from swarmgrad.node.storage.files import disk_errors, lock_directory, sync_directory, write_durably
 from swarmgrad.protocol.types.run import Run, decode_run
@@ -78,7 +79,7 @@ class Home:
 
     def _read(self, path: Path) -> bytes:
         try:
-            return path.read_bytes()
+            return read_whole(path)
         except (FileNotFoundError, NotADirectoryError):
             raise UserError(f"{self.path} is not a peer's folder: it has no {path.name}") from None
 
@@ -97,7 +98,7 @@ class Home:
             file.write(reason.encode(errors="backslashreplace")[:TROUBLE_BYTES].ljust(TROUBLE_BYTES))
 
     def trouble(self) -> str:
-        with suppress(FileNotFoundError):
+        with suppress(OSError):
             return self.trouble_file.read_text("utf-8", "replace").strip()
         return ""
 
@@ -106,11 +107,13 @@ class Home:
         """Make a key unless there is one."""
         self.path.mkdir(parents=True, exist_ok=True)
         if not self.key_file.exists():
-            secret = seed or secrets.token_bytes(32)
-            write_durably(self.key_file, f"{_KEY_PREFIX} {secret.hex()}\n".encode(), 0o600)
+            self.save_key(seed or secrets.token_bytes(32))
             with suppress(PermissionError):
                 sync_directory(self.path.parent)
         return self.identity()
+
+    def save_key(self, seed: bytes) -> None:
+        write_durably(self.key_file, f"{_KEY_PREFIX} {seed.hex()}\n".encode(), 0o600)
 
     def identity(self) -> Identity:
         words = self._read(self.key_file).decode("utf-8-sig", "replace").split()

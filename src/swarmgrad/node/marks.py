@@ -13,6 +13,7 @@ import stat
 import struct
 import tempfile
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -27,6 +28,7 @@ from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.history import WAL_RECORD, is_of_another_run, remember
 from swarmgrad.node.home import Home
+from swarmgrad.node.sectors import has_bad_sector, read_despite_errors
 from swarmgrad.node.storage.files import disk_errors, sync, sync_directory, write_durably
 from swarmgrad.node.storage.mounts import IN_MEMORY, file_system
 from swarmgrad.node.storage.store import DATABASE, Store
@@ -90,7 +92,7 @@ class Marks:
 
     def __init__(self, home: Home, run_id: bytes, place: Path | None = None) -> None:
         self._home, self._run_id = home, run_id
-        self._name = derive("mark", run_id, home.identity().key)
+        self._name = _name(run_id, home.identity().key)
         places = [place] if place else [machines_place(), *spare_places()]
         self.outers = [folder / self._name[:16].hex() for folder in places]
         self._vote, self._unproven_through = Vote(), ANY_HEIGHT
@@ -108,7 +110,7 @@ class Marks:
     def last_vote(self) -> Vote | None:
         """By the inner mark, if that is sound and is this key's."""
         with suppress(FileNotFoundError, struct.error):
-            vote = Vote(*_POSITION.unpack_from(mark := (self._home.path / INNER).read_bytes()))
+            vote = Vote(*_POSITION.unpack_from(mark := read_despite_errors(self._home.path / INNER)))
             return vote if mark == self._inner(vote) else None
         return None
 
@@ -146,6 +148,10 @@ class Marks:
         if inner is None or self._vote < max(inner, outer.vote if outer else inner):
             # On disk, since a reboot would take the outer mark's evidence away.
             store.put(WAL_RECORD, encode(replace(record, doubt=ANY_HEIGHT)))
+        if inner is None:
+            with suppress(OSError):  # A bad sector cannot be rewritten in part.
+                if has_bad_sector(path := self._home.path / INNER):
+                    path.unlink()
         if outer:
             # Resuming must not lower it, or the same backup would pass if it were restored again.
             self._vote = max(self._vote, outer.vote)
@@ -188,7 +194,7 @@ class Marks:
         return status.st_dev, status.st_ino
 
     def _inner(self, vote: Vote) -> bytes:
-        return _POSITION.pack(*vote) + derive("marked vote", self._name, _POSITION.pack(*vote))
+        return _marked(self._name, _POSITION.pack(*vote))
 
     @disk_errors()
     def _write_inner(self, folder: Path, vote: Vote) -> None:
@@ -205,6 +211,22 @@ class Marks:
         mark = _Outer(self._vote, self._folder, bytes(self._home.path.absolute()), self._unproven_through)
         for path in self.outers:
             _write_outer(path, mark)
+
+
+def _name(run_id: bytes, key: bytes) -> bytes:
+    return derive("mark", run_id, key)
+
+
+def _marked(name: bytes, position: bytes) -> bytes:
+    return position + derive("marked vote", name, position)
+
+
+def is_marked_for(home: Home) -> Callable[[bytes], bool] | None:
+    """Tells whether the inner mark is a given key's. None without such a mark."""
+    if not (path := home.path / INNER).exists():
+        return None
+    mark, run_id = read_despite_errors(path), home.run_blob().digest
+    return lambda key: mark == _marked(_name(run_id, key), mark[: _POSITION.size])
 
 
 @cache

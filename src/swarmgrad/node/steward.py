@@ -15,6 +15,8 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.migration import automatic
 from swarmgrad.node.setup import register
 from swarmgrad.node.shell import Parts, Shell
+from swarmgrad.node.storage.numbers import ASKED, read_number, write_number
+from swarmgrad.node.storage.store import DATABASE
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.lifecycle import Course, Turn
 
@@ -39,7 +41,7 @@ class Steward:
         address: Callable[[], str] | None = None,
     ) -> None:
         """`explain` has the words for a stop that is a failure. `address` is for one that may change."""
-        parts = Parts(observers=observers, on_stop=self._on_stop)
+        parts = Parts(observers=[*observers, self._note_request], on_stop=self._on_stop)
         self.shell = Shell(home, parts, moved=moved, leave_at=leave_at, stay=stay)
         self._home, self._ctx, self._explain = home, self.shell.peer.ctx, explain
         self.interrupted = self._for_good = for_good
@@ -68,7 +70,8 @@ class Steward:
     async def run(self) -> None:
         self._pass_on_invitations()
         if self._for_good:
-            asked = last_request(self._home.events_file, self._ctx.view.state.height)
+            logged = last_request(self._home.events_file, self._ctx.view.state.height)
+            asked = max(logged, read_number(self._home.path / DATABASE, ASKED))
             # Before the peer starts, or it would first ask for its seat back.
             self.shell.first_events.append(fx.Leave(for_good=True, requested_at=asked))
         watching = [asyncio.create_task(each) for each in (self._watch(), self._look_for_the_others())]
@@ -77,10 +80,17 @@ class Steward:
         finally:
             for task in watching:
                 task.cancel()
+            self.shell.engine.store.fold_log()
             if self._breaks:
                 self._breaks.save(self.shell.transport.sent_bytes)
         if self._failure:
             raise self._failure
+
+    def _note_request(self, event: Event) -> None:
+        """Before it leaves. The log may lose that line, and `leave` must still void the request."""
+        if event["event"] == "asking":
+            with suppress(OSError):
+                write_number(self._home.path / DATABASE, ASKED, event["height"])
 
     def _on_stop(self, stop: fx.Stop) -> None:
         if reason := self._explain(stop):

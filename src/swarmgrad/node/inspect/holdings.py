@@ -8,8 +8,9 @@ from pathlib import Path
 import msgspec
 
 from swarmgrad.errors import Diverged, Invalid
-from swarmgrad.node.events import EventLog, older, parse_events, recent_events
+from swarmgrad.node.events import EventLog, held_steps, older, parse_events, recent_events
 from swarmgrad.node.home import Home
+from swarmgrad.node.sectors import read_despite_errors
 from swarmgrad.node.storage.packs import Packs, check_packs
 from swarmgrad.node.storage.records import cast_suspicion
 from swarmgrad.node.storage.shelf import is_right
@@ -40,7 +41,7 @@ def _milestones_by_run(home: Home) -> list[list[Milestone]]:
     found: list[list[Milestone]] = [[]]
     for path in (older(home.events_file), home.events_file):
         with suppress(FileNotFoundError):
-            for event in parse_events(path.read_bytes()):
+            for event in parse_events(read_despite_errors(path)):
                 if event.get("event") == "continued":
                     found = [[]] if event.get("undone") else [*found, []]
                 elif event.get("event") in _MILESTONES:
@@ -49,6 +50,15 @@ def _milestones_by_run(home: Home) -> list[list[Milestone]]:
                     except msgspec.ValidationError as error:
                         raise Invalid(f"{path} has an altered line: {error}") from error
     return found
+
+
+def rotated_steps(home: Home) -> range:
+    """Those of the present run that its peer took without a gap, up to the oldest line that is left."""
+    path = home.events_file
+    whole = older(path).exists() and path.exists()
+    if not whole or any(b'"continued"' in read_despite_errors(part) for part in (older(path), path)):
+        return range(0)
+    return held_steps(path)
 
 
 def last_logged_step(home: Home) -> int:
@@ -89,12 +99,17 @@ class Duty:
     """The state hash that it logged for each step."""
 
 
-def duty_of(log: list[Milestone], step_at: Callable[[int], int], unlogged: Collection[int] = ()) -> Duty:
+def duty_of(
+    log: list[Milestone],
+    step_at: Callable[[int], int],
+    unlogged: Collection[int] = (),
+    rotated: range = range(0),
+) -> Duty:
     """`step_at` gives the number of steps that were committed at a height.
 
     Nothing shows that the peer skipped any of the steps whose log is lost, so it is held to those `unlogged`.
     """
-    duty, reached = Duty(set(unlogged)), 0
+    duty, reached = Duty({*unlogged, *rotated}), rotated.stop - 1 if rotated else 0
     for entry in log:
         if entry.event in ("applied", "replayed"):
             duty.aggregates.add(entry.step)
@@ -115,7 +130,7 @@ def duty_of(log: list[Milestone], step_at: Callable[[int], int], unlogged: Colle
 def _held_shards(home: Home, run: Run) -> dict[Path, bool]:
     """Each data shard that is here, and whether it is right."""
     paths = {home.shards / name.hex(): name for version in run.versions for name in version.task.shard_names}
-    return {path: is_right(name, path.read_bytes()) for path, name in paths.items() if path.exists()}
+    return {path: is_right(name, read_despite_errors(path)) for path, name in paths.items() if path.exists()}
 
 
 def earlier_runs(home: Home) -> list[Home]:

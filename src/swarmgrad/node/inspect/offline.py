@@ -9,7 +9,7 @@ from typing import NamedTuple, TypeVar
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.engine import regenerate
-from swarmgrad.node.compute.history import History, latest_view
+from swarmgrad.node.compute.history import History, is_of_another_run, latest_view
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.storage.shelf import Shelf
@@ -92,10 +92,10 @@ class Reader:
         return self.task_at(self._known[1])
 
     def genesis(self) -> View:
-        parent = self.run_id
-        with suppress(Invalid):  # Whoever needs a damaged first block will meet it.
-            parent = self.history.block(1).parent if self.store.height() else parent
-        require(parent == self.run_id, f"{self.home.run_file} is not the run file that the ledger began with")
+        require(
+            not is_of_another_run(self.store, self.run_id, Verifier()),
+            f"{self.home.run_file} is not the run file that the ledger began with",
+        )
         return ledger.genesis(self.run, self.run_id, Verifier())
 
     def view(self) -> View:

@@ -17,8 +17,10 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import holdings, sealed, stretches
 from swarmgrad.node.inspect.offline import TRIES, Reader
 from swarmgrad.node.inspect.retrial import Ban, retry
+from swarmgrad.node.storage.numbers import ENDED, read_number
 from swarmgrad.node.storage.packs import check_packs
 from swarmgrad.node.storage.pruning import pruned_below
+from swarmgrad.node.storage.records import Records
 from swarmgrad.node.storage.store import DATABASE, Store
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.jobs import WalRecord
@@ -28,6 +30,8 @@ from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Block, Commit, Work, decode_block, parse, require
 from swarmgrad.protocol.types.run import FORMAT, format_of
+
+_UNEXCUSED = f"is missing, and no file {DATABASE}.pruned-* covers it"
 
 
 @dataclass
@@ -55,11 +59,13 @@ class Report:
 
 def _check_present(home: Home, tries: int = TRIES) -> Report:
     # The log is read before the store is opened, so a running peer can only have more than it claims.
-    log = holdings.milestones(home)
+    rotated, log = holdings.rotated_steps(home), holdings.milestones(home)
+    if rotated != holdings.rotated_steps(home):
+        rotated = range(0)  # The log has just turned over, and the lines between the two are gone.
     with closing(Reader(home)) as reader:
         first = reader.store.first()
         try:
-            return _Verification(reader, log).run()
+            return _Verification(reader, log, rotated).run()
         except Invalid:
             if not tries or reader.store.first() == first:
                 raise
@@ -80,6 +86,10 @@ def _check_earlier(folder: Home, report: Report) -> int:
     """Its ledger and its files, whose number is returned. Older ledgers have a reader of their own."""
     blob = folder.run_blob()
     require(folder.path.name.startswith(blob.digest.hex()[:12]), f"{folder.run_file} is damaged")
+    if (ended := read_number(folder.path / DATABASE, ENDED)) and (folder.path / DATABASE).exists():
+        with closing(Records(folder.path / DATABASE, readonly=True)) as records:
+            last = records.height()
+        require(ended <= last, f"the ledger ends at block {last}, but had reached block {ended}")
     if format_of(bytes(blob.data)) != FORMAT:
         return check_packs(folder.packs)
     with closing(Store(folder.path, readonly=True)) as store:
@@ -115,13 +125,13 @@ def _voted_after(store: Store) -> int:
 
 
 class _Verification:
-    def __init__(self, reader: Reader, log: list[holdings.Milestone]) -> None:
+    def __init__(self, reader: Reader, log: list[holdings.Milestone], rotated: range = range(0)) -> None:
         self._reader, self._log, self._run, self._store = reader, log, reader.run, reader.store
         self._report = Report(reader.run.name, reader.run_id)
         self._step_at = {0: reader.run.start}
         self._hashes = {reader.run.start: reader.run.calibration.initial_digest}
         self._manifests = {reader.run.start: reader.run.checkpoint}
-        self._duty = holdings.Duty()
+        self._duty, self._rotated = holdings.Duty(), rotated
         self._cutter = Cutter(reader.run)
 
     def run(self) -> Report:
@@ -222,7 +232,9 @@ class _Verification:
         path = self._reader.home.events_file
         last = self._step_at.get(lost_until(path), 0) - 1 if path.exists() else state.training.hashed_step
         unlogged = range(self._run.start + 1, last + 1)
-        self._duty = holdings.duty_of(self._log, lambda height: self._step_at.get(height, -1), unlogged)
+        self._duty = holdings.duty_of(
+            self._log, lambda height: self._step_at.get(height, -1), unlogged, self._rotated
+        )
         for step, published in self._hashes.items():
             self._compare_with_log(step, published)
 
@@ -264,7 +276,7 @@ class _Verification:
         state_hash = self._reader.history.advance(model, work) if model else None
         if state_hash is None:
             if step in self._duty.aggregates and not all(map(self._store.has, work.digests)):
-                require(self._was_pruned("aggregate", step), f"the aggregate of step {step} is missing")
+                require(self._was_pruned("aggregate", step), f"the aggregate of step {step} {_UNEXCUSED}")
             return None
         published = self._hashes.get(step, state_hash)
         require(state_hash == published, f"replaying step {step} does not give its published state hash")
@@ -292,7 +304,7 @@ class _Verification:
         if held:
             self._report.checkpoints.append(step)
         elif step in self._duty.checkpoints:
-            require(self._was_pruned("checkpoint", step), f"the checkpoint of step {step} is missing")
+            require(self._was_pruned("checkpoint", step), f"the checkpoint of step {step} {_UNEXCUSED}")
         return model
 
     def _was_pruned(self, kind: str, step: int) -> bool:

@@ -16,6 +16,7 @@ from swarmgrad.node.overview.alarms import Alarms
 from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import Condition, Happening, Resources, Step
 from swarmgrad.node.overview.timing import Stopwatch
+from swarmgrad.node.sectors import open_despite_errors
 
 RECENT_STEPS = 120
 CURVE_POINTS = 600
@@ -121,7 +122,7 @@ class Log:
         return self._condition[1].startswith(FETCHING)
 
     def refresh(self) -> None:
-        with suppress(FileNotFoundError), self._path.open("rb") as file:
+        with suppress(FileNotFoundError), open_despite_errors(self._path) as file:
             status = os.fstat(file.fileno())
             if status.st_ino != self._inode or status.st_size < self._offset:
                 self._finish_rotated(status.st_size)
@@ -130,9 +131,9 @@ class Log:
 
     def _finish_rotated(self, following: int) -> None:
         if self._inode is None:
-            with suppress(FileNotFoundError), summary(self._path).open("rb") as file:
+            with suppress(FileNotFoundError), open_despite_errors(summary(self._path)) as file:
                 self._read(file, following)
-        with suppress(FileNotFoundError), older(self._path).open("rb") as file:
+        with suppress(FileNotFoundError), open_despite_errors(older(self._path)) as file:
             if os.fstat(file.fileno()).st_ino != self._inode:
                 self._offset = 0
             self._read(file, following)

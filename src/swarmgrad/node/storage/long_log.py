@@ -4,6 +4,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from swarmgrad.node.events import file_limit, older, summarize
+from swarmgrad.node.sectors import read_despite_errors
 from swarmgrad.node.storage.files import write_durably
 
 LINE_BYTES = 64 << 10
@@ -16,12 +17,12 @@ def trim_log(path: Path, room: int) -> None:
     with suppress(OSError):
         if path.stat().st_size > most + LINE_BYTES:
             with suppress(OSError):
-                summarize(path, older(path).read_bytes())
+                summarize(path, read_despite_errors(older(path)))
             path.replace(older(path))
             path.touch()
     with suppress(OSError):
         if (excess := older(path).stat().st_size - most) > LINE_BYTES:
-            data = older(path).read_bytes()
+            data = read_despite_errors(older(path))
             cut = data.find(b"\n", excess) + 1 or len(data)
             summarize(path, data[:cut])
             write_durably(older(path), data[cut:])

@@ -26,6 +26,7 @@ from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
+from swarmgrad.node.sectors import naming
 from swarmgrad.node.storage.files import sync, sync_directory
 from swarmgrad.node.storage.uncached import UncachedWriter
 
@@ -278,8 +279,9 @@ def check_packs(directory: Path) -> int:
     count = 0
     for path in sorted(directory.glob(f"*{_FINISHED}")):
         try:
-            if not _load(path).is_sound():
-                raise Invalid(f"{path} is damaged")
+            with naming(path):
+                if not _load(path).is_sound():
+                    raise Invalid(f"{path} is damaged")
             count += 1
         except (Invalid, FileNotFoundError, struct.error):
             # A running peer may have pruned it just now.

@@ -62,6 +62,7 @@ _ERRNO_OF = {
     sqlite3.SQLITE_READONLY: errno.EROFS,
     sqlite3.SQLITE_PERM: errno.EACCES,
 }
+_FOLD_SECONDS = 1.0
 _RACES = sqlite3.SQLITE_READONLY_RECOVERY, sqlite3.SQLITE_READONLY_CANTINIT
 _RACE_TRIES, _RACE_PAUSE_SECONDS = 200, 0.005
 
@@ -84,17 +85,56 @@ class Records:
             self._connect()
         try:
             self.created = not readonly and self._prepare()
-            self._read(self._check)
+            # A row that has gone has no checksum to fail, so the small table of promises is always checked.
+            self._read(partial(self._check, scope="1" if self.suspect else "named"))
         except BaseException:
             self.close()
             raise
 
     def append_many(self, first_height: int, records: Iterable[bytes]) -> None:
-        with self._writing() as database:
-            last = _height(database)
-            if not 1 <= first_height <= last + 1:
-                raise ValueError(f"record {first_height} cannot follow record {last}")
-            _insert(database, first_height, records)
+        rows = list(records)
+
+        def append() -> None:
+            with self._writing() as database:
+                last = _height(database)
+                if not 1 <= first_height <= last + 1:
+                    raise ValueError(f"record {first_height} cannot follow record {last}")
+                _insert(database, first_height, rows)
+
+        try:
+            append()
+        except Invalid:
+            self._rebuild()
+            append()
+
+    def _rebuild(self) -> None:
+        """No row can be written to a damaged page, so a copy of the sound rows replaces all pages at once."""
+        with (
+            self._write_lock,
+            self._plain_errors(),
+            closing(sqlite3.connect("", isolation_level=None)) as copy,
+        ):
+            self._check(self._writer, "named")
+            last = _height(self._writer)
+            (page_size,) = self._writer.execute("PRAGMA page_size").fetchone()
+            copy.executescript(f"PRAGMA page_size = {page_size}; {_SCHEMA} BEGIN;")
+            copy.executemany(
+                "INSERT INTO named VALUES (?, ?, ?)", self._writer.execute("SELECT * FROM named")
+            )
+            copy.executemany("INSERT OR REPLACE INTO ledger VALUES (?, ?, ?)", _sound_blocks(self._writer))
+            copy.execute("COMMIT")
+            if _height(copy) != last:
+                raise self._damage(f"the last record in {self._path} is damaged")
+            copy.backup(self._writer)
+
+    def fold_log(self) -> None:
+        """It gives way to a write or a reader that takes long."""
+        if self._write_lock.acquire(timeout=_FOLD_SECONDS):
+            try:
+                with self._plain_errors():
+                    self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+            finally:
+                self._write_lock.release()
 
     def begin_at(self, first_height: int, records: Iterable[bytes]) -> None:
         with self._writing() as database:
@@ -202,10 +242,8 @@ class Records:
             )
         return found
 
-    def _check(self, database: sqlite3.Connection) -> None:
+    def _check(self, database: sqlite3.Connection, scope: str) -> None:
         self._format(database)
-        # A row that has gone has no checksum to fail, so the small table of promises is always checked.
-        scope = "1" if self.suspect else "named"
         sound = database.execute(f"PRAGMA quick_check({scope})").fetchall() == [("ok",)]
         # A damaged definition may still parse, and hide every row.
         if not sound or tuple(sql for (sql,) in database.execute("SELECT sql FROM sqlite_master")) != _TABLES:
@@ -299,29 +337,33 @@ def cast_suspicion(path: Path) -> None:
 
 
 def _readable_rows(path: Path) -> Iterator[tuple[str, Any]]:
-    """Each block is looked up by itself, since a damaged page would end a scan."""
-
-    def sound(query: str, *arguments: int | bytes) -> list[Any]:
-        with suppress(sqlite3.DatabaseError, UnicodeDecodeError):
-            return [row for row in database.execute(query, arguments) if _is_sound(*row)]
-        return []
-
     with (
         suppress(sqlite3.DatabaseError, UnicodeDecodeError),
         closing(_connection(path, _untouching(path)[0])) as database,
     ):
-        yield from (("named", row) for row in sound("SELECT * FROM named") if _is_cache(row[0]))
-        for row in sound("SELECT * FROM named WHERE name = ?", LOWEST_LOSS.encode()):
+        yield from (("named", row) for row in _sound(database, "SELECT * FROM named") if _is_cache(row[0]))
+        for row in _sound(database, "SELECT * FROM named WHERE name = ?", LOWEST_LOSS.encode()):
             yield "named", row
-        height = last = 0
-        while height < _MAX_INTEGER // 4:
-            # Pruning leaves long holes, and damage may hide where one ends.
-            height += 1 + (height - last) // RECENT
-            for row in sound("SELECT * FROM ledger WHERE height >= ? LIMIT 1", height):
-                skipped = range(max(last, row[0] - RECENT) + 1, row[0])
-                rows = (old for at in skipped for old in sound("SELECT * FROM ledger WHERE height = ?", at))
-                yield from (("ledger", each) for each in (*rows, row))
-                height = last = max(height, row[0])
+        yield from (("ledger", row) for row in _sound_blocks(database))
+
+
+def _sound(database: sqlite3.Connection, query: str, *arguments: int | bytes) -> list[Any]:
+    with suppress(sqlite3.DatabaseError, UnicodeDecodeError):
+        return [row for row in database.execute(query, arguments) if _is_sound(*row)]
+    return []
+
+
+def _sound_blocks(database: sqlite3.Connection) -> Iterator[Any]:
+    """Each is looked up by itself, since a damaged page would end a scan."""
+    height = last = 0
+    while height < _MAX_INTEGER // 4:
+        # Pruning leaves long holes, and damage may hide where one ends.
+        height += 1 + (height - last) // RECENT
+        for row in _sound(database, "SELECT * FROM ledger WHERE height >= ? LIMIT 1", height):
+            for skipped in range(max(last, row[0] - RECENT) + 1, row[0]):
+                yield from _sound(database, "SELECT * FROM ledger WHERE height = ?", skipped)
+            yield row
+            height = last = max(height, row[0])
 
 
 def _beside(path: Path, suffix: str) -> Path:

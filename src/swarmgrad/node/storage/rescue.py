@@ -1,11 +1,13 @@
 """Moving a damaged database aside, and copying what is sound in it to a new one. This may be cut short."""
 
+import errno
 import shutil
 from contextlib import ExitStack, closing, suppress
 from itertools import count, takewhile
 from pathlib import Path
 
 from swarmgrad.errors import Invalid
+from swarmgrad.node.sectors import has_bad_sector, open_despite_errors
 from swarmgrad.node.storage.files import sync_directory
 from swarmgrad.node.storage.records import Records, cast_suspicion
 
@@ -20,7 +22,7 @@ def open_or_rescue(database: Path) -> Records:
     if unfinished.exists() and not database.exists() and (kept := _kept(database)):
         _move(database, kept[-1])
     try:
-        records = Records(database, readonly=False)
+        records = _open(database, readonly=False)
     except Invalid:
         unfinished.touch()
         sync_directory(database.parent)
@@ -40,6 +42,17 @@ def open_or_rescue(database: Path) -> Records:
     return records
 
 
+def _open(database: Path, *, readonly: bool) -> Records:
+    """An error in reading counts as damage if a sector still fails when it is read by itself."""
+    try:
+        return Records(database, readonly)
+    except OSError as error:
+        files = filter(Path.exists, (Path(f"{database}{suffix}") for suffix in _SUFFIXES))
+        if error.errno == errno.EIO and (bad := next(filter(has_bad_sector, files), None)):
+            raise Invalid(f"{bad} has a bad sector") from error
+        raise
+
+
 def _salvage_without_first_page(records: Records, damaged: Path, copy: Path) -> None:
     """SQLite reads nothing if that page is damaged. It only says where the tables are, as any other does."""
     _delete(copy)
@@ -50,7 +63,8 @@ def _salvage_without_first_page(records: Records, damaged: Path, copy: Path) -> 
         page[_PAGE_COUNT] = bytes(4)
         for suffix in _SUFFIXES[:2]:
             if (file := Path(f"{damaged}{suffix}")).exists():
-                shutil.copyfile(file, f"{copy}{suffix}")
+                with open_despite_errors(file) as source, open(f"{copy}{suffix}", "wb") as target:
+                    shutil.copyfileobj(source, target)
         with copy.open("r+b") as opened:
             opened.write(page)
         records.salvage(copy)
@@ -67,7 +81,7 @@ def rescue_if_damaged(database: Path) -> None:
     """For a reader that holds the folder, in which no peer of this run will start again."""
     if not Path(f"{database}.rescuing").exists():
         with suppress(Invalid):
-            return Records(database, readonly=True).close() if database.exists() else None
+            return _open(database, readonly=True).close() if database.exists() else None
     return open_or_rescue(database).close()
 
 

@@ -5,7 +5,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.errors import UserError
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.storage.files import disk_errors, lock_directory, sync_directory
 from swarmgrad.node.storage.mapped import Mapper
 from swarmgrad.node.storage.packs import Packs
@@ -44,7 +44,7 @@ class Store:
         with ExitStack() as opened:
             if readonly:
                 if not database.exists():
-                    raise UserError(f"{directory} holds no ledger: give the directory of a peer")
+                    raise UserError(f"{directory} holds no {DATABASE}: give the directory of a peer")
                 self._records = Records(database, readonly=True)
             else:
                 _make_directory(packs)
@@ -90,6 +90,11 @@ class Store:
     def compact(self) -> None:
         self._require_writable()
         self._records.compact()
+
+    def fold_log(self) -> None:
+        """Call as a peer stops. One flipped bit in SQLite's log would take all the later blocks in it."""
+        with suppress(OSError, Invalid):
+            self._records.fold_log()
 
     @disk_errors()
     def first(self) -> int:

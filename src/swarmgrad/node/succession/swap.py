@@ -14,11 +14,13 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.events import EventLog, recent_events
 from swarmgrad.node.home import Home
+from swarmgrad.node.key_repair import mend_key
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import register
 from swarmgrad.node.setup.capacity import with_disk_limit
 from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably, write_whole
+from swarmgrad.node.storage.numbers import ENDED, write_number
 from swarmgrad.node.storage.records import Records
 from swarmgrad.node.storage.shelf import DRAFT as SHARD_DRAFT
 from swarmgrad.node.storage.store import DATABASE, EARLIER, READY
@@ -39,6 +41,7 @@ def exclusive(home: Home) -> Iterator[None]:
     with lock_directory(home.path, f"another command is changing {home.path}"), home.locked():
         shutil.rmtree(home.path / DRAFT, ignore_errors=True)
         _finish(home)
+        mend_key(home)
         yield
 
 
@@ -97,8 +100,8 @@ def install(home: Home, source: Home) -> None:
     share_shards(source, home)
     if (database := home.path / DATABASE).exists():
         # Closing a database folds its log into it, which frees most of its room.
-        with suppress(Invalid, OSError):
-            Records(database, readonly=False).close()
+        with suppress(Invalid, OSError), closing(Records(database, readonly=False)) as records:
+            write_number(database, ENDED, records.height())
     source.path.rename(home.path / READY)
     sync_directory(home.path)
     _finish(home)

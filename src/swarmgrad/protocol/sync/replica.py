@@ -101,6 +101,20 @@ class Replica:
         return not self.stocked and bool(ctx.links) and ctx.now <= self._held_at + 2 * self._patience
 
     @property
+    def complaint(self) -> str:
+        """Only if I am alone, since a neighbour's answer may merely be slow."""
+        ctx, download = self._ctx, self._download
+        if ctx.links or self._busy or ctx.now <= self._held_at + STALLED_SECONDS:
+            return ""
+        if self._held < self._saved.training.step:
+            lacking = f"aggregate of step {self._held + 1:,}"
+        elif download and not download.idle:
+            lacking = f"checkpoint of step {download.step:,}"
+        else:
+            return ""
+        return f"the {lacking} is missing or damaged here, and no peer that could send it is linked"
+
+    @property
     def _patience(self) -> float:
         return max(STALLED_SECONDS, 2 * self._ctx.step_seconds, 2 * self._fetcher.bulk_patience())
 

@@ -380,7 +380,7 @@ def _decode(data: bytes, kind: type[T]) -> T:
     try:
         return msgspec.msgpack.decode(data, type=kind)
     except msgspec.DecodeError as error:
-        raise UserError(f"the run file is damaged ({error}): copy it from another peer") from error
+        raise UserError(f"the run file is damaged ({error}): copy another peer's run.bin") from error
 
 
 def format_of(data: bytes) -> int:

@@ -1,0 +1,69 @@
+"""Reading a file that may have a bad sector: either the error names it, or the sector counts as zeroed."""
+
+import errno
+import io
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, BinaryIO
+
+from swarmgrad.errors import DiskError
+
+SECTOR = 512
+
+
+@contextmanager
+def naming(path: Path) -> Iterator[None]:
+    """The system names a file that it cannot open, but not one that it cannot read."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        raise DiskError(error.errno, error.strerror, str(path)) from error
+
+
+def read_whole(path: Path) -> bytes:
+    with naming(path):
+        return path.read_bytes()
+
+
+class _Forgiving(io.FileIO):
+    zeroed = False
+
+    def readinto(self, buffer: Any) -> int | None:
+        start, room = self.tell(), memoryview(buffer)
+        sector = room[: SECTOR - start % SECTOR]
+        for part in room, sector:
+            try:
+                return super().readinto(part)
+            except OSError as error:
+                if error.errno != errno.EIO:
+                    raise
+        count = max(0, min(len(sector), self.seek(0, io.SEEK_END) - start))
+        sector[:count], self.zeroed = bytes(count), True
+        self.seek(start + count)
+        return count
+
+    def readall(self) -> bytes:
+        return io.RawIOBase.readall(self)
+
+    def read(self, size: int | None = -1) -> bytes:
+        return io.RawIOBase.read(self, -1 if size is None else size)
+
+
+def open_despite_errors(path: Path) -> BinaryIO:
+    """Only for a reader that can tell zeros from data."""
+    return io.BufferedReader(_Forgiving(path))
+
+
+def read_despite_errors(path: Path) -> bytes:
+    with open_despite_errors(path) as file:
+        return file.read()
+
+
+def has_bad_sector(path: Path) -> bool:
+    with _Forgiving(path) as file:
+        while file.read(1 << 20) and not file.zeroed:
+            pass
+        return file.zeroed
