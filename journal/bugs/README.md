@@ -15,8 +15,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [At revision 1, an amendment from a pause can pause the run again](amendment-outlasts-a-lifted-pause.md)
 - [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)
 - [A widened batch may compare data in the wrong type after a cast by `dtype`](single-times-lose-their-digits.md)
-- [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
-- [Not everybody catches up through a lone relay whose disk is full](lone-relay-with-full-disk.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
 - [Leavers that are killed while a handover waits can take the quorum](killed-leavers-take-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
@@ -45,6 +43,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Whoever follows a migration must trust the steps that it never saw](followers-trust-a-migration.md)
 - [A run whose founders leave before its first step cannot begin](founders-leave-before-the-start.md)
 - [Hostile relays cost honest owners their tiles](hostile-relays-rest-owners.md)
+- [A lone relay whose disk was full stopped peers that cannot punch](full-relay-stops-the-swarm.md)
 - [The last voter leaves without waiting for its successor](last-voter-leaves-its-successor.md)
 - [Leavers in a large swarm miss silent voters, and cannot hand over](leavers-miscount-the-silent.md)
 - [A member can make its neighbours dial a third party](members-aim-dials.md)

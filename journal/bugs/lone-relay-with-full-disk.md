@@ -1,4 +1,4 @@
-# Not everybody catches up through a lone relay whose disk is full
+# Not everybody caught up through a lone relay whose disk was full
 
 **Found by** a review of the project (K34).
 
@@ -13,8 +13,8 @@ Serving unsaved blocks would not have done, since the relay has no aggregates ei
 
 **Cost.** The ledger shows an idle relay only after 12 blocks, and attempts to punch back off meanwhile. While relays are idle, any member can make any other dial a third party, at the usual falling rate, and attackers can take the 8 places.
 
-**Open.** A member that cannot punch, and a newcomer, which cannot sign letters yet, still wait until the relay has room or another member can be dialled. Their only link then has nothing to give, as in [the pause behind such a relay](full-relay-stops-the-swarm.md).
+**Second fix (Z27).** A member that cannot punch, and a newcomer, which cannot sign letters yet, still waited, since their only link had nothing to give. The relay now [goes on from memory](full-relay-stops-the-swarm.md), and serves them from there.
 
 **Test.** `test_a_peer_catches_up_behind_a_lone_relay_whose_disk_is_full` and the test after it in `tests/faults/test_stalls.py`. On seven real peers the restarted member caught up, where it had stayed at step 15 of 140.
 
-For what is left, `test_a_peer_that_can_link_only_to_a_lone_relay_whose_disk_is_full_catches_up` in `tests/faults/test_stalls.py` is expected to fail.
+`test_a_peer_that_can_link_only_to_a_lone_relay_whose_disk_is_full_catches_up` in `tests/faults/test_stalls.py` shows the second fix.

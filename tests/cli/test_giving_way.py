@@ -22,3 +22,41 @@ def test_a_peer_gives_up_spare_history_rather_than_stop(collective):
     peer.until(lambda: peer.step >= 130)
     peer.leave()
     assert peer.events("disk") and "No fault found" in collective.succeed("verify", peer.home)
+
+
+FULL_DISK = """
+import errno
+from pathlib import Path
+from swarmgrad.node.storage.packs import Packs
+from swarmgrad.node.net.transport import Transport
+from swarmgrad.node.storage.records import Records
+
+def unless_full(write, folder_of):
+    def attempt(self, *given):
+        if (folder_of(self).parent / "full").exists():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return write(self, *given)
+    return attempt
+
+Transport.punch = lambda *_: None
+Packs.write = unless_full(Packs.write, lambda packs: packs._directory)
+Records._writing = unless_full(Records._writing, lambda records: records._path)
+"""
+
+
+def test_peers_that_cannot_punch_train_on_while_their_only_relay_cannot_write(collective):
+    (collective.folder / "sitecustomize.py").write_text(FULL_DISK)
+    collective.found(checkpoint_steps=8, min_peers=4)
+    lines, relay = collective.invite(3), collective.join("organizer")
+    others = [collective.join(name, line) for name, line in zip("abc", lines, strict=True)]
+    others[0].until(lambda: all(peer.step >= 30 for peer in others))
+    (full := relay.home / "full").touch()
+    others[0].advances(100)
+    assert relay.events("disk") and "free some space" in collective.succeed("status", "--home", relay.home)
+    full.unlink()
+    relay.until(lambda: "free some space" not in collective.succeed("status", "--home", relay.home))
+    others.pop().process.kill()
+    relay.advances(10)
+    relay.process.kill()
+    relay.wait()
+    assert "No fault found" in collective.succeed("verify", relay.home)

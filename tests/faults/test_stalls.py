@@ -5,14 +5,12 @@ import pytest
 from swarmgrad.cli.endings import explain
 from swarmgrad.lab.simulator import Profile, wires
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute import horizon, upkeep
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.jobs import SaveCommits
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.types.messages import Commits, Status
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+from swarmgrad.protocol.types.statements import Vote
 
 
 def need(condition, what):
@@ -69,7 +67,6 @@ def test_a_member_without_a_seat_returns_through_a_lone_relay_whose_disk_is_full
     assert swarm.run_until(lambda: swarm.contributed(late), 30)
 
 
-@known("its only link has no blocks to give")
 @pytest.mark.parametrize("who", ["newcomer", "member that cannot punch"])
 def test_a_peer_that_can_link_only_to_a_lone_relay_whose_disk_is_full_catches_up(who):
     swarm = WatchedSwarm(1)
@@ -88,16 +85,62 @@ def test_a_peer_that_can_link_only_to_a_lone_relay_whose_disk_is_full_catches_up
     assert swarm.run_until(lambda: swarm.step_of(late) >= goal, 10)
 
 
-@known("the relay passes on no broadcast, and is the only member that may own tiles")
 def test_peers_that_cannot_punch_train_on_behind_a_lone_relay_whose_disk_is_full():
     swarm = training(4, hidden=range(1, 4))
     swarm.hosts[0].store.full = True
     assert goes_on(swarm, 120)
 
 
+@pytest.fixture
+def short_memories(monkeypatch):
+    monkeypatch.setattr(upkeep, "HISTORY_STEPS", 8)
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 8)
+
+
+def behind_a_full_relay(peers, **options):
+    swarm = training(peers, hidden=range(1, peers), rules={"checkpoint_steps": 4}, **options)
+    (relay := swarm.hosts[0]).store.full = True
+    votes = swarm.sent(Vote)
+    return swarm, relay, lambda: [vote for host, send, vote in votes if send.message.signer == 0]
+
+
+@pytest.mark.usefixtures("short_memories")
+@pytest.mark.parametrize(("peers", "steps"), [(4, 300), (8, 100), (14, 20)])
+def test_a_lone_relay_goes_on_in_bounded_memory_and_votes_only_once_all_is_on_its_disk(peers, steps):
+    swarm, relay, its_votes = behind_a_full_relay(peers)
+    saved, store = relay.store.height(), relay.engine.overflow
+    assert swarm.run_until(lambda: swarm.step >= steps, 120 + steps)
+    assert not its_votes() and relay.store.height() == saved == relay.peer._status().saved_height
+    assert len(store.packs("aggregate")) < 64 and store.height() - store.first() < 64
+    relay.store.full = False
+    assert swarm.run_until(its_votes, 10) and relay.store.height() >= its_votes()[0].height - 1
+    swarm.restart(swarm.hosts)
+    swarm.advance(3, swarm.hosts)
+    assert not swarm.noted("downloading", relay) and not swarm.noted("snapshot", relay)
+
+
+@pytest.mark.usefixtures("short_memories")
+def test_a_lone_relay_that_restarts_on_its_full_disk_catches_up_and_relays_again():
+    swarm, relay, its_votes = behind_a_full_relay(5)
+    assert swarm.run_until(lambda: swarm.step >= 80, 200)
+    swarm.restart([relay])
+    assert goes_on(swarm, 120) and not its_votes()
+
+
+def test_a_lone_relay_without_memory_to_spare_waits_for_its_disk():
+    swarm, relay, its_votes = behind_a_full_relay(4)
+    assert goes_on(swarm, 120)
+    relay.engine.overflow.has_memory = lambda _: False
+    swarm.wait(10)
+    assert not goes_on(swarm, 10)
+    relay.store.full = False
+    assert goes_on(swarm, 30) and swarm.run_until(its_votes, 10)
+
+
 def test_a_pause_behind_a_lone_relay_names_its_full_disk_and_ends_once_it_has_room():
     swarm = training(4, hidden=range(1, 4))
     relay, *others = swarm.hosts
+    relay.engine.overflow.has_memory = lambda _: False
     relay.store.full = True
     swarm.wait(60)
     assert "Make room on my disk" in swarm.noted("paused", relay)[-1]["reason"]

@@ -46,6 +46,8 @@ class Bench:
     def save(self, record, then):
         self.writes.append((record, then))
 
+    saves = True
+
     def send_vote(self, vote):
         self.votes.append(
             " ".join(filter(None, [VOTES[vote.phase], self.names.get(vote.subject), str(vote.round)]))

@@ -5,11 +5,18 @@ from typing import TYPE_CHECKING
 from swarmgrad.protocol.effects import (
     Issued,
 )
+from swarmgrad.protocol.rules.parts.grid import quorum
 from swarmgrad.protocol.types.blocks import Application, Block, Entry, Signed
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Presence
 
 if TYPE_CHECKING:
     from swarmgrad.protocol.context import Context
+
+
+def can_do_without(voters: frozenset[PeerId], absent: set[PeerId], me: PeerId) -> bool:
+    """Whether these would have a quorum if I had a seat among them and never voted."""
+    return len(voters - absent - {me}) >= quorum(len(voters | {me}))
 
 
 class OwnMembership:
@@ -46,6 +53,15 @@ class OwnMembership:
             self._ctx.me in self._ctx.view.state.membership.offering if self.punches is None else self.punches
         )
         return known and not self.address
+
+    @property
+    def lets_its_seat_go(self) -> bool:
+        """While I cannot vote, I keep it only for those who need my tiles and broadcasts."""
+        ctx, roll = self._ctx, self._ctx.view.state.membership
+        if ctx.held_after is None or self.leaving:
+            return False
+        dependent = set(range(len(roll.members))) - ctx.view.willing - roll.away - roll.banned
+        return not (dependent and can_do_without(ctx.view.grid.voters, roll.away, ctx.me))
 
     def _is_of_this_start(self, entry: Entry) -> bool:
         ctx = self._ctx

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Curve, Identity, Verifier
-from swarmgrad.errors import Invalid
+from swarmgrad.errors import DiskError, Invalid
 from swarmgrad.node.storage.mapped import Mapper
 from swarmgrad.node.storage.store import Store
 
@@ -137,7 +137,7 @@ class MemoryStore(Store):
 
     def _require_writable(self) -> None:
         if self.full:
-            raise OSError(errno.ENOSPC, "the simulated disk is full")
+            raise DiskError(errno.ENOSPC, "the simulated disk is full")
 
     def append_many(self, first_height: int, records: Iterable[bytes]) -> None:
         self._require_writable()

@@ -37,6 +37,10 @@ class Candidate:
 class Host(Protocol):
     """All that agreement needs of the rest of a peer."""
 
+    @property
+    def saves(self) -> bool:
+        """False while anything that I have stored may be only in memory."""
+
     def accepts(self, candidate: Candidate) -> bool:
         """The checks that need my model and my disk."""
 
@@ -182,6 +186,8 @@ class Agreement:
 
     def vote(self) -> None:
         """Cast whichever vote has become possible."""
+        if not self._host.saves:
+            return
         candidate, lock = self.candidate, self.lock
         # A justification has become my lock if it was the newer, so an older lock never stands in the way.
         free = candidate and (lock is None or lock.subject == candidate.subject)
@@ -194,7 +200,7 @@ class Agreement:
 
     def time_out(self, send: Callable[[Vote], None]) -> None:
         """A round ends only once a quorum has it on disk, which bounds what a lost disk can have held."""
-        if self._doubt == ANY_HEIGHT:
+        if self._doubt == ANY_HEIGHT or not self._host.saves:
             return
         if self.saved_round == self.round:
             send(self._ballot(Phase.TIMEOUT, NO_SUBJECT))
@@ -211,7 +217,8 @@ class Agreement:
             if self.round == round:
                 then()
 
-        self._host.save(self.record, saved)
+        if self._host.saves:
+            self._host.save(self.record, saved)
 
     def _ballot(self, phase: Phase, subject: bytes) -> Vote:
         height = self._view.height

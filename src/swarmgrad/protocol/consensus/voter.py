@@ -35,6 +35,10 @@ class Voter:
         self._tallies: dict[tuple[int, Phase], Tally] = {}
         self._collector = Collector(stage)
 
+    @property
+    def saves(self) -> bool:
+        return self._stage.ctx.held_after is None
+
     def save(self, record: WalRecord, then: Callable[[], None]) -> None:
         self._stage.voting.run(SaveRecord(record), lambda _: then())
 

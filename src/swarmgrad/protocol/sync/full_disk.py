@@ -1,0 +1,49 @@
+"""Going on from memory while my disk is full, if members behind NAT may have no other relay."""
+
+from collections.abc import Callable
+
+from swarmgrad.errors import DiskError
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.jobs import HoldWrites, ReleaseWrites
+from swarmgrad.protocol.own_membership import can_do_without
+from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.types.run import PeerId
+
+RELEASE_SECONDS = 2.0
+"""Between two attempts to write out. It is longer than the host takes to repeat the write that has failed."""
+
+
+class FullDisk:
+    """`ctx.held_after` is set before the host holds any write, and cleared only once all are on the disk."""
+
+    def __init__(self, ctx: Context, on_room: Callable[[], None]) -> None:
+        self._ctx, self._on_room, self._saved = ctx, on_room, ctx.view.state
+
+    def saved(self, state: State) -> None:
+        self._saved = state
+
+    def on_failure(self, unsaved: set[PeerId]) -> None:
+        """`unsaved` are the members whose disks seem to be full as well."""
+        ctx, view, before = self._ctx, self._ctx.view, self._saved.membership
+        if ctx.held_after is not None or ctx.me not in view.dialable:
+            return
+        others = view.dialable & view.grid.voters - view.quiet - ctx.down - unsaved - {ctx.me}
+        hidden = len(view.dialable) < len(view.state.membership.members)
+        # I will hand out blocks that a crash makes me forget, so others must be able to remind me of them.
+        spared = all(
+            ctx.me not in voters or can_do_without(voters, set(), ctx.me)
+            for voters in (frozenset(before.layout.seats) - before.banned, view.grid.voters)
+        )
+        if hidden and spared and len(others) <= view.hostile:
+            ctx.held_after = self._saved.height
+            ctx.forever.run(HoldWrites(), lambda _: self._try_later())
+
+    def _try_later(self) -> None:
+        forever = self._ctx.forever
+        forever.after(RELEASE_SECONDS, lambda: forever.run(ReleaseWrites(), self._on_attempt))
+
+    def _on_attempt(self, error: DiskError | None) -> None:
+        if error:
+            return self._try_later()
+        self._ctx.held_after = None
+        return self._on_room()
