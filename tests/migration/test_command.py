@@ -79,6 +79,8 @@ def test_verify_sees_that_a_migrated_ledger_has_lost_its_end(home, capsys):
     migrate(home)
     with closing(sqlite3.connect(*home.path.glob("earlier/*/ledger.sqlite"))) as database, database:
         database.executescript("DELETE FROM ledger WHERE height > 10; DELETE FROM named")
+    assert main(["verify", str(home.path)]) and "but had reached block" in capsys.readouterr().err
+    next(home.path.glob("earlier/*/ledger.sqlite.ended.*")).unlink()  # Earlier releases wrote none.
     assert main(["verify", str(home.path)]) and "had reached step 21" in capsys.readouterr().err
 
 
@@ -89,6 +91,8 @@ def test_verify_sees_that_without_the_log_too(home, capsys):
     assert not main(["verify", str(home.path)])
     with closing(sqlite3.connect(*home.path.glob("earlier/*/ledger.sqlite"))) as database, database:
         database.execute("DELETE FROM ledger WHERE height > 10")
+    assert main(["verify", str(home.path)]) and "but had reached block" in capsys.readouterr().err
+    next(home.path.glob("earlier/*/ledger.sqlite.ended.*")).unlink()  # Earlier releases wrote none.
     assert main(["verify", str(home.path)]) and "ends at block 10, but had" in capsys.readouterr().err
 
 
