@@ -145,6 +145,25 @@ def test_a_paused_peer_keeps_looking_for_the_others(monkeypatch):
     assert times[-1] - times[-2] <= 30
 
 
+@pytest.mark.parametrize("damage", [b"", b"\n\xff torn\nab" * 20], ids=["whole", "damaged"])
+@on_uvloop
+async def test_a_peer_that_restarts_during_a_long_outage_soon_notices_its_end(monkeypatch, tmp_path, damage):
+    """Each dial of an address that has never answered would wait many times longer than the last."""
+    for name, value in ("STEADY_S", 0.01), ("SEARCHING_S", 0.01), ("STEADY_FAILURES", 0), ("PATIENCE", 1e9):
+        monkeypatch.setattr(backoff, name, value)
+    (file := tmp_path / "answered").write_bytes(damage)
+    caller, sleeper = Peer(1, answered_file=file), await Peer(2).listen()
+    caller.want(sleeper)
+    await until(lambda: sleeper.key in caller.up)
+    for peer in caller, sleeper:
+        await peer.transport.close()
+    caller = Peer(1, answered_file=file)
+    caller.transport.want({sleeper.key: sleeper.address}, searching=True)
+    await until(lambda: len(caller.failures) > 3)
+    await Peer(2).listen(sleeper.port)
+    await until(lambda: sleeper.key in caller.up)
+
+
 @pytest.mark.skipif(
     not (shutil.which("ip") and shutil.which("unshare"))
     or subprocess.run(["unshare", "-rn", "true"]).returncode,

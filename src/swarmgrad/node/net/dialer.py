@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 
 from swarmgrad.crypto.keys import Identity
+from swarmgrad.node.net.answered import Answered
 from swarmgrad.node.net.backoff import SEARCHING_S, STEADY_S, Backoff, jitter, short_wait_s
 from swarmgrad.node.net.failures import Cause, LinkError, from_socket
 from swarmgrad.node.net.frames import Farewell
@@ -29,13 +30,16 @@ class Dialer:
         hub: Hub,
         wrap: Callable[[Link], asyncio.BaseProtocol],
         failed: Callable[[bytes, LinkError], None],
+        answered: Answered,
     ) -> None:
         self._hub = hub
         self._wrap = wrap
         self._failed = failed
         self._dials: dict[bytes, _Dial] = {}
         self._call_backs: dict[bytes, asyncio.Task[None]] = {}
-        self._backoff = Backoff()
+        self._backoff, self._answered = Backoff(), answered
+        for key, address in answered.latest.items():
+            self._backoff.answered(key, address)
         self._spare: Mapping[bytes, str] = {}
 
     def search(self, searching: bool, spare: Mapping[bytes, str]) -> None:
@@ -60,6 +64,7 @@ class Dialer:
             dial.task.cancel()
             if dial.link and dial.link.up:
                 self._backoff.answered(key, dial.address)
+                self._answered.note(key, dial.address)
             elif dial.link:
                 # Or a member could have any number of dials, by changing its address before each has failed.
                 self._backoff.failed(key, dial.address)
