@@ -6,6 +6,7 @@ import pytest
 
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.step.intake import Intake
 
 
 def known(reason):
@@ -38,6 +39,22 @@ def test_peers_that_have_just_restarted_soon_pass_over_two_leaders_without_power
     for number in leaders[:2]:
         swarm.crash(swarm.hosts[number], power=True)
     assert swarm.advance(2) < 6
+
+
+def test_two_draws_of_silent_trainers_in_a_row_do_not_stall_a_quick_swarm(monkeypatch):
+    """Steps take 0.3 s. Each draw takes three redraws, and only one of its four trainers speaks."""
+    swarm, draws, contributed = WatchedSwarm(14, rules={"few_train": True}), [], Intake.contributed
+
+    def withheld(intake, own):
+        view, me = intake._stage.view, intake._stage.ctx.me
+        if view.state.training.step == 13 and view.state.training.draw not in draws:
+            draws.append(view.state.training.draw)
+        if view.state.training.draw not in draws[:2] or me == min(view.authors):
+            contributed(intake, own)
+
+    monkeypatch.setattr(Intake, "contributed", withheld)
+    swarm.advance(13)
+    assert swarm.advance(1) < 30 and len(draws) == 3
 
 
 @pytest.fixture
