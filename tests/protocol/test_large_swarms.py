@@ -1,13 +1,16 @@
 """Costs that only show among a thousand members or more, here at small sizes."""
 
-from functools import lru_cache
+import dataclasses
+from functools import lru_cache, partial
 from math import inf
 from unittest.mock import patch
 
 from msgspec.structs import replace
 
 from swarmgrad.crypto import keys
+from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute.history import remember
 from swarmgrad.protocol.consensus import beats
 from swarmgrad.protocol.net import batches, routes
 from swarmgrad.protocol.rules.parts import lines
@@ -63,6 +66,32 @@ def test_a_restarted_member_polls_no_faster_than_it_could_read_the_answers(monke
     swarm.restart([host := swarm.hosts[9]])
     assert swarm.run_until(lambda: host.peer.recovery.done, 60)
     assert 0 < sum(asked) <= 2 * max(asked)
+
+
+def test_a_restarted_member_polls_no_faster_than_the_answers_come():
+    """After a general reboot they wait in the relays' queues, which each repeat would lengthen."""
+    swarm = WatchedSwarm(60, rules={"mesh_peers": 4}, gradient=1)
+    swarm.advance(1)
+    swarm.restart([host := swarm.hosts[9]])
+    poll, asked = host.peer._status_poll.poll, []
+    host.peer._status_poll.poll = lambda *given, **named: asked.append(poll(*given, **named)) or asked[-1]
+    for distant in set(swarm.hosts) - {swarm.hosts[peer] for peer in (9, *host.peer._neighbourhood.wanted)}:
+        swarm.pause(distant)
+        swarm.at(3.5, partial(swarm.resume, distant))
+    assert swarm.run_until(lambda: host.peer.recovery.done, 10)
+    assert 0 < sum(asked) <= 64
+
+
+def test_a_grid_soon_leaves_the_rounds_that_all_sit_out_after_a_reboot():
+    swarm = WatchedSwarm(50, rules={"mesh_peers": 4}, gradient=1, delay=0.02, options={"floats": 64})
+    swarm.advance(2)
+    for host in swarm.hosts:
+        swarm.crash(host, power=True)
+    for host in swarm.hosts:
+        memory = remember(host.store, swarm.run, swarm.run_id, FakeVerifier())
+        swarm.start(host, dataclasses.replace(memory, unproven=True))
+    height = swarm.checker.view.height
+    assert swarm.run_until(lambda: swarm.checker.view.height > height, 3)
 
 
 def test_a_detour_costs_a_few_copies_and_a_first_poll_takes_none(monkeypatch):

@@ -325,7 +325,7 @@ class Height:
         stage, ctx = self.stage, self.stage.ctx
         if stage.leader in ctx.down or stage.round in (self._resigned_round, self.agreement.divided_round):
             return True
-        if self._departures.has_gone(stage.leader):
+        if self._departures.has_gone(stage.leader) or self._recovery.sits_out_with_many(stage.round):
             return True
         sitting_out = self._sitting_out(stage.round) | (set() if may_vote else {ctx.me})
         absent = ctx.down | sitting_out

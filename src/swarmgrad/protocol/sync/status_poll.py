@@ -1,5 +1,6 @@
 """Where the other voters stand. Neighbours say so on their links, and the rest are polled through relays."""
 
+from collections import deque
 from collections.abc import Callable, Iterable
 from itertools import filterfalse
 from math import inf
@@ -15,6 +16,10 @@ from swarmgrad.protocol.types.run import PeerId
 
 POLLS_PER_LINK = 10
 """The polls that I send through one link at once. A relay passes on that many in one heartbeat."""
+POLLS_UNDER_WAY = 64
+"""After a general reboot all poll all, and the relays' queues hold about so many polls of each."""
+LEAST_WAIT_SECONDS, LONGEST_WAIT_SECONDS, VOTERS_PER_SECOND = 1.0, 8.0, 16
+"""The bounds on the time after which a poll counts as lost. Few voters cannot fill a queue for long."""
 SEARCH_SECONDS = 3.0
 """While the ledger stands still, I ask this often after the distant voters that are silent."""
 ANSWER_LIFE_SECONDS = 60.0
@@ -25,6 +30,10 @@ SILENCE_SHARE, BRIEF_SECONDS, RAREST_SECONDS = 1 / 16, 1.0, 30.0
 """In a pause, a silent member is polled again after this share of its silence, once that is not brief."""
 SOUGHT_AT_ONCE = 16
 """The new voters that one search polls. Silence may come of overload, so they are few."""
+
+
+def _sits_out(said: Status, height: int, round: int) -> bool:
+    return said.height == height and said.muted_through >= round
 
 
 class StatusPoll:
@@ -40,6 +49,10 @@ class StatusPoll:
         self._asked_at = 0.0
         self._in_vain: dict[PeerId, tuple[float, float]] = {}
         """The times of the first and the last poll that each member has left unanswered."""
+        self._polled_at: dict[PeerId, float] = {}
+        self._last_polls: deque[tuple[PeerId, float]] = deque(maxlen=3 * POLLS_UNDER_WAY)
+        self._sitting_out: tuple[tuple[int, int], set[PeerId]] = (0, 0), set()
+        """For the last height and round that were asked about. Every answer leads to that question."""
 
     def hear(self, peer: PeerId, status: Status) -> None:
         if peer >= 0:
@@ -47,27 +60,51 @@ class StatusPoll:
             self._in_vain.pop(peer, None)
             if status.muted_through >= 0:
                 self._muted[peer] = status
+                turn, peers = self._sitting_out
+                peers.add(peer) if _sits_out(status, *turn) else peers.discard(peer)
+
+    @property
+    def room(self) -> int:
+        """For further polls. More would only lengthen the queues in which the last ones wait.
+
+        A poll is lost after twice the time that a third of them have needed, as the rest may be to the dead.
+        """
+        now, heard_at = self._ctx.now, self._heard_at
+        ages = [now - at for peer, at in self._last_polls if heard_at.get(peer, -inf) < at]
+        times = sorted(ages + [heard_at[p] - at for p, at in self._last_polls if heard_at.get(p, -inf) >= at])
+        longest = min(len(self._ctx.view.grid.voters) / VOTERS_PER_SECOND, LONGEST_WAIT_SECONDS)
+        lost = max(min(2 * times[len(times) // 3] if times else 0, longest), LEAST_WAIT_SECONDS)
+        return max(POLLS_UNDER_WAY - sum(age < lost for age in ages), 0)
 
     def _rests(self, peer: PeerId) -> bool:
         first, last = self._in_vain.get(peer, (0, 0))
         rest = min(SILENCE_SHARE * (last - max(first, self._ctx.committed_at)), RAREST_SECONDS)
         return rest > max(BRIEF_SECONDS, self._ctx.now - last)
 
-    def poll(self, peers: Iterable[PeerId], *, detour: bool, dialled_too: bool = True) -> int:
-        """Returns how many were asked."""
+    def poll(
+        self, peers: Iterable[PeerId], *, detour: bool, dialled_too: bool = True, paced: bool = False
+    ) -> int:
+        """Returns how many were asked. Those whom I have asked least lately go first."""
         ctx, distant = self._ctx, sorted(filterfalse(self._rests, set(peers) - self._ctx.links))
         if not dialled_too:
             distant = [peer for peer in distant if not self._router.is_dialled(peer)]
         signed = ctx.sign(Poll(ctx.view.height))
-        count = min(len(distant), POLLS_PER_LINK * len(ctx.links))
-        for peer in ctx.random.sample(distant, count):
-            unanswered = peer in self._in_vain
+        count = min(len(distant), POLLS_PER_LINK * len(ctx.links), self.room if paced else len(distant))
+        distant = ctx.random.sample(distant, len(distant) if count else 0)
+        if count < len(distant):
+            distant.sort(key=lambda peer: self._polled_at.get(peer, -inf))
+        for peer in distant[:count]:
+            unanswered, self._polled_at[peer] = peer in self._in_vain, ctx.now
             self._in_vain[peer] = self._in_vain.get(peer, (ctx.now,))[0], ctx.now
+            self._last_polls.append((peer, ctx.now))
             if self._router.routes.star:
                 # I need only most of the answers, and soon ask again.
                 self._router.scatter(peer, signed, MIN_RELAYS)
-            else:
+            elif unanswered or len(distant) <= POLLS_UNDER_WAY:
                 self._router.to(peer, signed, detour=detour and unanswered)
+            else:
+                relays = self._router.relays(peer)
+                ctx.send(ctx.random.sample(relays, min(MIN_RELAYS, len(relays))), Routed(peer, signed))
         return count
 
     def look_for(self, peers: set[PeerId], everybody: bool = False) -> set[PeerId]:
@@ -158,8 +195,13 @@ class StatusPoll:
             if said.height == ctx.view.height and said.saved_height < ctx.view.state.height
         }
 
+    def is_in_doubt(self, peer: PeerId) -> bool:
+        """It has said that it sits out some rounds of my height."""
+        return peer in self._muted and self._muted[peer].height == self._ctx.view.height
+
     def sitting_out(self, round: int) -> set[PeerId]:
         """The voters that have said that they will not vote in this round of my height."""
-        height = self._ctx.view.height
-        self._muted = {peer: said for peer, said in self._muted.items() if said.height >= height}
-        return {p for p, said in self._muted.items() if said.muted_through >= round and said.height == height}
+        if (turn := (self._ctx.view.height, round)) != self._sitting_out[0]:
+            self._muted = {peer: said for peer, said in self._muted.items() if said.height >= turn[0]}
+            self._sitting_out = turn, {peer for peer, said in self._muted.items() if _sits_out(said, *turn)}
+        return set(self._sitting_out[1])
