@@ -81,6 +81,45 @@ async def test_a_rate_that_is_far_too_low_rises_on_near_and_distant_links(monkey
     await eventually(lambda: gauge.bytes_per_s > LINE / 8)
 
 
+def test_a_backlog_in_the_kernel_is_drained_but_only_while_it_fills_a_queue():
+    gauge = Gauge(lambda _: None)
+    for _ in range(5):
+        gauge.adjust(LINE, queue_s=0.2, unsent_bytes=int(LINE))
+    assert gauge.bytes_per_s < LINE / 2
+    for _ in range(30):
+        gauge.limiting = True
+        gauge.adjust(gauge.bytes_per_s, queue_s=0, unsent_bytes=int(LINE))
+    assert gauge.bytes_per_s > LINE
+
+
+@on_uvloop
+async def test_a_slow_blob_tells_its_speed_as_it_comes_and_can_be_withdrawn():
+    flows = {}
+    sender = Peer(1, upload_bytes_per_s=MB / 8, on_flow=flows.__setitem__)
+    receiver, blob = Peer(2, on_flow=flows.__setitem__), Blob.of(bytes(16 * MB))
+    await linked(receiver, sender)
+    sender.send(receiver, b"unwanted", blob, Lane.STEP)
+    sender.send(receiver, b"next", Blob.of(b"small"), Lane.STEP)
+    await eventually(lambda: len(flows) == 2)
+    assert flows[None] == 8 / MB and flows[sender.key] > 4 / MB
+    sender.transport.unsend(receiver.key, blob.digest)
+    await eventually(lambda: receiver.inbox)
+    assert receiver.headers == [b"next"]
+
+
+@needs_houses
+def test_the_rate_of_a_real_uplink_is_found_although_no_link_of_it_is_busy():
+    line, lines = 50_000, [Line(upload_mbit=0.4, delay_ms=40), *[Line(delay_ms=40)] * 4]
+    with ExitStack() as stack:
+        sender, *receivers = (Machine(house, stack) for house in stack.enter_context(internet(lines)))
+        for receiver in receivers:
+            receiver.listen()
+        sender.want(*receivers)
+        for receiver in receivers:
+            sender.do(sender.peer.send, receiver, b"", Blob.of(bytes(MB)), Lane.STEP)
+        until(lambda: line / 2 < sender.transport._uplink.gauge.bytes_per_s < 2 * line)
+
+
 @needs_houses
 @pytest.mark.parametrize("bbr", [True, False])
 def test_a_real_uplinks_rate_is_found_whether_or_not_bbr_is_allowed(bbr):

@@ -17,6 +17,8 @@ from typing import NamedTuple, Protocol
 
 TICK_S, SAMPLE_TICKS = 0.1, 3
 """Acknowledgements come in bunches, so a rate is taken over several ticks."""
+SAMPLE_BYTES, MOST_SAMPLE_TICKS = 24 * 1024, 30
+"""On a slow line it is taken over as many as deliver these bytes, since one packet would sway it."""
 SAMPLES, QUANTILE = 200, 0.9
 """The line's rate is taken to be this quantile of so many samples. The highest are bunches."""
 DISTANT_S = 0.004
@@ -28,8 +30,14 @@ STANDING_TICKS, FORGET_TICKS = 4, 60
 ticks, and ends when none has for the second."""
 BUSY_BYTES = 8192
 """Delivered in a tick. A quieter link's round trips include its receiver's delay in acknowledging."""
+ACKNOWLEDGING_S = 0.1
+"""That delay. No link of a slow line is busy, so there the quiet ones show a queue by what exceeds it."""
+SLOWEST_BYTES_PER_S = 4096
+"""Receivers that read slowly can hold the rate no lower."""
 LOW, HIGH, GROWTH = 0.85, 1.1, 1.05
 """While there is a queue, the rate swings between these multiples of the line's."""
+BACKLOG_S, DRAINING = 0.5, 0.4
+"""No vote can overtake the kernel's backlog. While that is longer than this, the rate is this multiple."""
 ALLOW_BBR = "sudo modprobe tcp_bbr; sudo sysctl net.ipv4.tcp_allowed_congestion_control='reno cubic bbr'"
 
 _INFO = struct.Struct("=16xI4xII36xI48xQ16xII")
@@ -44,13 +52,16 @@ class Progress(NamedTuple):
     idle: bool
     round_trip_s: float
     shortest_s: float
+    unsent_bytes: int
+    """It is 0 while nothing is in flight, since the receiver is then what holds them back."""
 
 
 def progress(tcp: Socket) -> Progress | None:
     with suppress(OSError, ValueError, AttributeError, struct.error):
         info = tcp.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _INFO.size)
         segment, flying, sacked, round_trip, acked, unsent, shortest = _INFO.unpack(info)
-        return Progress(acked + sacked * segment, not (flying or unsent), round_trip / 1e6, shortest / 1e6)
+        delivered, backlog = acked + sacked * segment, unsent if flying else 0
+        return Progress(delivered, not (flying or unsent), round_trip / 1e6, shortest / 1e6, backlog)
     return None
 
 
@@ -81,7 +92,7 @@ class Gauge:
         """Set this whenever data has to wait for the rate."""
         self._queued_ticks = self._calm_ticks = 0
         self._watched: dict[Socket, int] = {}
-        self._totals: deque[tuple[float, int]] = deque(maxlen=SAMPLE_TICKS + 1)
+        self._totals: deque[tuple[float, int]] = deque(maxlen=MOST_SAMPLE_TICKS + 1)
         self._rates: deque[float] = deque(maxlen=SAMPLES)
 
     def watch(self, tcp: Socket) -> None:
@@ -93,19 +104,24 @@ class Gauge:
             self._watched[tcp] = now.delivered_bytes
 
     def _tick(self) -> None:
-        total, queues, limiting = self._totals[-1][1], [], self.limiting
-        watched, self._watched = self._watched, {}
+        total, queues, quiet, limiting = self._totals[-1][1], [], [], self.limiting
+        watched, self._watched, unsent = self._watched, {}, 0
         for tcp, before in watched.items():
             if now := progress(tcp):
                 total += now.delivered_bytes - before
+                unsent += now.unsent_bytes
                 if now.delivered_bytes - before >= BUSY_BYTES:
                     queues.append(now.round_trip_s - now.shortest_s)
+                elif not now.idle:
+                    quiet.append(now.round_trip_s - now.shortest_s - ACKNOWLEDGING_S)
                 if not now.idle:
                     self._watched[tcp] = now.delivered_bytes
         self._totals.append((time.monotonic(), total))
         if len(self._totals) > SAMPLE_TICKS:
-            (start, earlier), end = self._totals[0], self._totals[-1][0]
-            self.adjust((total - earlier) / (end - start), min(queues, default=0))
+            starts = list(self._totals)[:-SAMPLE_TICKS]
+            ample = [start for start in starts if total - start[1] >= SAMPLE_BYTES]
+            (start, earlier), end = ample[-1] if ample else starts[0], self._totals[-1][0]
+            self.adjust((total - earlier) / (end - start), min(queues or quiet, default=0), unsent)
         # At a rate that is far too low, every link is idle between its turns.
         if self._watched or limiting:
             asyncio.get_running_loop().call_later(TICK_S, self._tick)
@@ -113,7 +129,7 @@ class Gauge:
             self._totals.clear()
             self._queued_ticks = 0
 
-    def adjust(self, delivered_per_s: float, queue_s: float) -> None:
+    def adjust(self, delivered_per_s: float, queue_s: float, unsent_bytes: int = 0) -> None:
         self._rates.append(delivered_per_s)
         before, line = self.bytes_per_s, sorted(self._rates)[int(QUANTILE * len(self._rates))]
         self._queued_ticks = self._queued_ticks + 1 if queue_s > QUEUE_S else 0
@@ -121,8 +137,10 @@ class Gauge:
         self._calm_ticks = 0 if standing else self._calm_ticks + 1
         if self._calm_ticks > FORGET_TICKS:
             self.bytes_per_s = inf
+        elif standing and unsent_bytes > BACKLOG_S * line > 0:
+            self.bytes_per_s = max(DRAINING * line, SLOWEST_BYTES_PER_S)
         elif self._queued_ticks and before > HIGH * line > 0 and (standing or before < inf):
-            self.bytes_per_s = LOW * line
+            self.bytes_per_s = max(LOW * line, SLOWEST_BYTES_PER_S)
         elif self.limiting:
             self.bytes_per_s *= GROWTH
         self.limiting = False

@@ -112,6 +112,7 @@ class Link(asyncio.BufferedProtocol):
         if tcp and (path := progress(tcp)) and path.shortest_s > DISTANT_S:
             self._distant = True
             prefer_bbr(tcp)
+            self._set_piece_bytes(_MIN_PIECE_BYTES)
         if not self.dialled:
             self.outbox.signal(Signal.ACCEPT, next(self._hub.credentials.serials))
             if self.host and ":" not in self.host:
@@ -207,7 +208,10 @@ class Link(asyncio.BufferedProtocol):
             prefix = PREFIX.pack(channel << 24 | len(plaintext))
             parts += prefix, self._sending.encrypt(prefix, plaintext)
         if self._write(parts) >= self._piece_bytes < MAX_PIECE_BYTES and self.writable:
-            self._set_piece_bytes(2 * self._piece_bytes)
+            # The kernel takes a few pieces at once, however slow the line.
+            path = progress(self._tcp) if self._tcp and self._distant else None
+            if not path or path.delivered_bytes >= 4 * self._piece_bytes:
+                self._set_piece_bytes(2 * self._piece_bytes)
 
     def pause_writing(self) -> None:
         self.writable = False
