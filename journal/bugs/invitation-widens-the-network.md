@@ -8,12 +8,17 @@
 
 **Fix.** Once it has the run file, `join` refuses an invitation whose network opens more addresses than the organizer's own address does. The one call for the run file comes before that, so on a terminal `join` first names the addresses and asks.
 
-**Open.** An unattended `join` still calls once. Anybody can found a true run on loopback or a private network, with any port, and hand out its invitation. That is byte for byte what a user's own script gets from their own swarm. So signing the network, or binding it into the run's id, would stop no attacker. Only the user can tell the two apart, and an option that they must give would break every script for a swarm on one machine or LAN.
+**Second fix (Z47).** An unattended `join` still called, and a run file that named such a network made it go on to dial whatever the members announced. An outsider could serve that file from its own public address, and so search a home network or loopback for as long as it liked. Three rules take that away.
+
+- The file of a private run is fetched only from contacts inside that network, and each name is looked up once. So an outsider cannot open the network, and no contact or name server of its own sees how the calls went.
+- Loopback is called only if the owner has given an address there, if this user has that run on loopback, or if a process of swarmgrad listens at the port. The marks outside the folders show the second, also those of 0.3.0 and behind a proxy.
+- A renewed line no longer changes a folder's network. An organizer that had put a private address into the run file could invite for the internet first, and widen that later without any question.
+
+Signing the network, or binding it into the run's id, would stop no attacker, since anybody can found a true run. An option for all private runs was not chosen, because it would break every script for a home network.
+
+**Open.** An unattended `join` still greets up to four contacts on a private network, for 20 seconds. That line is byte for byte what a user's own swarm on another machine gives, and nothing on this machine tells them apart.
 The call cannot carry a command to another service: it is a fixed preamble, a fresh key and a hash of those, and `test_that_call_carries_no_byte_that_the_inviter_chose` keeps it so.
-If a contact then serves a run file that names such a network, the peer goes on to dial that run's members there, with the same bytes.
 
-**Cost.** One more question for such runs, and one look-up of the organizer's name. A name that does not resolve leaves the invitation's word standing.
+**Cost.** On a terminal, one more question for such runs, and one look-up of the organizer's name. A script that joins a loopback run through a tunnel, or as another user, must add `--listen`.
 
-**Test.** tests/cli/test_invited_network.py.
-
-For the one call, `test_an_unattended_join_calls_no_private_address_on_an_invitations_word` in `tests/cli/test_invited_network.py` is expected to fail.
+**Test.** `tests/cli/test_invited_network.py`. For the call on a private network, `test_an_unattended_join_calls_no_private_address_on_an_invitations_word` is expected to fail.

@@ -63,12 +63,16 @@ def complain(error: Exception, *, verbose: bool) -> int:
     return 1 if isinstance(error, Invalid) else 2
 
 
+def is_attended() -> bool:
+    return bool(sys.stdin and sys.stdin.isatty()) or _is_watched()
+
+
 def confirm(question: str) -> bool:
     """Ask on a terminal. Anywhere else nobody could answer, and the answer is yes."""
     with ExitStack() as opened:
         keyboard, screen = sys.stdin, sys.stderr
         if not (keyboard and keyboard.isatty()):
-            if not _is_watched():
+            if not is_attended():
                 return True
             keyboard, screen = opened.enter_context(open(TTY)), opened.enter_context(open(TTY, "w"))
         print(f"{inert(question)} [y/N] ", end="", file=screen, flush=True)

@@ -1,6 +1,8 @@
 """Nobody signs an invitation's network, so it must not open more addresses than the run's founder did."""
 
+import socket
 from argparse import ArgumentParser
+from functools import partial
 from io import StringIO
 
 import pytest
@@ -11,7 +13,10 @@ from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
+from swarmgrad.node.net import addresses
 from swarmgrad.node.net.greeting import Credentials, Greeting
+from swarmgrad.node.setup import first_call
+from swarmgrad.node.setup.bootstrap import fetch_run
 from swarmgrad.node.setup.invitations import Invite
 
 
@@ -27,6 +32,7 @@ def test_an_invitation_cannot_widen_the_network_of_an_internet_run(collective, m
 
     monkeypatch.setattr(enrolment, "fetch_run", fetch_run)
     monkeypatch.setattr(enrolment, "confirm", lambda _: True)
+    monkeypatch.setattr(enrolment, "is_attended", lambda: True)
     invite = Invite(digest(run.encode()), "machine", ((founder.key, founder.address),), None)
     join.configure(parser := ArgumentParser())
     arguments = parser.parse_args([str(invite), "--home", str(collective.folder / "a"), "--temporary"])
@@ -49,23 +55,90 @@ def test_no_private_address_is_called_before_the_volunteer_has_agreed(
     assert address in asked[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a user's own swarm gives the same line")
-def test_an_unattended_join_calls_no_private_address_on_an_invitations_word(tmp_path, monkeypatch):
-    """Nothing is dialled."""
+@pytest.fixture
+def unattended(tmp_path, monkeypatch):
+    """Joins, and returns the addresses that it would have dialled. None is."""
     called = []
 
-    async def fetch_run(_, contacts, __):
-        called.extend(contacts)
-        raise UserError("nobody answers")
+    async def refuse(ip, port):
+        called.append(f"{ip}:{port}")
+        raise ConnectionRefusedError
 
-    monkeypatch.setattr(enrolment, "fetch_run", fetch_run)
+    async def no_router(*_):
+        return False
+
+    monkeypatch.setattr(addresses, "open_socket", refuse)
+    monkeypatch.setattr(addresses, "answers_at_first_hop", no_router)
+    monkeypatch.setattr(enrolment, "fetch_run", partial(fetch_run, seconds=0.5))
+    monkeypatch.setattr(first_call, "PATIENCE_SECONDS", 0)
     for stream in "stdin", "stdout", "stderr":
         monkeypatch.setattr(f"sys.{stream}", StringIO())
-    invite = Invite(bytes(32), "machine", ((bytes(32), "127.0.0.1:1"),), None)
+
+    def run(invite, *words):
+        join.configure(parser := ArgumentParser())
+        with pytest.raises(UserError):
+            enrolment.enrol(
+                parser.parse_args([str(invite), "--home", str(tmp_path / "a"), "--temporary", *words])
+            )
+        return set(called)
+
+    return run
+
+
+def naming(network, *places):
+    contacts = tuple((Identity(bytes([n]) * 32).key, place) for n, place in enumerate(places))
+    return Invite(bytes(32), network, contacts, None)
+
+
+PRIVATE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a user's own swarm gives the same line"
+)
+
+
+@pytest.mark.parametrize(
+    ("network", "address"), [("machine", "127.0.0.1:1"), pytest.param("private", "10.0.0.1:1", marks=PRIVATE)]
+)
+def test_an_unattended_join_calls_no_private_address_on_an_invitations_word(unattended, network, address):
+    assert not unattended(naming(network, address))
+
+
+def test_no_contact_outside_a_private_network_can_open_it_to_an_unattended_join(unattended):
+    assert unattended(naming("private", "11.0.0.1:1", "10.0.0.1:1", "127.0.0.1:1")) == {"10.0.0.1:1"}
+
+
+def test_an_owner_that_listens_on_loopback_has_it_called_and_nothing_else(unattended):
+    invite = naming("machine", "11.0.0.1:1", "10.0.0.1:1", "127.0.0.1:1")
+    assert unattended(invite, "--listen", "127.0.0.1:2") == {"127.0.0.1:1"}
+
+
+@pytest.mark.parametrize("network", ["machine", "internet"])
+def test_loopback_is_called_for_a_run_that_this_user_has_there(collective, unattended, network):
+    """Its peer need not be up yet, and may be behind a proxy."""
+    collective.found()
+    home = Home(collective.folder / "organizer")
+    home.save_settings(replace(home.settings(), network=network))
+    invite = Invite(home.run_blob().digest, "machine", ((home.identity().key, "127.0.0.1:1"),), None)
+    assert unattended(invite) == ({"127.0.0.1:1"} if network == "machine" else set())
+
+
+def test_a_port_on_loopback_is_called_if_a_peer_listens_there_and_not_if_another_program_does(
+    collective, unattended
+):
+    collective.found(address := collective.address())
+    peer = collective.join("organizer")
+    peer.until(lambda: peer.events("started"))
+    with socket.create_server(("127.0.0.1", 0)) as other:
+        assert unattended(naming("machine", address, f"127.0.0.1:{other.getsockname()[1]}")) == {address}
+
+
+def test_a_renewed_line_does_not_change_the_network_of_a_folder(collective):
+    collective.found()
+    home = Home(collective.folder / "organizer")
+    home.save_settings(replace(home.settings(), network="internet"))
+    invite = Invite(home.run_blob().digest, "machine", ((home.identity().key, "127.0.0.1:1"),), None)
     join.configure(parser := ArgumentParser())
-    with pytest.raises(UserError):
-        enrolment.enrol(parser.parse_args([str(invite), "--home", str(tmp_path / "a"), "--temporary"]))
-    assert not called
+    enrolment.enrol(parser.parse_args([str(invite), "--home", str(home.path), "--temporary"]))
+    assert home.settings().network == "internet"
 
 
 def test_that_call_carries_no_byte_that_the_inviter_chose():

@@ -23,6 +23,7 @@ from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.setup.bootstrap import Asker, Superseded, ask_for_directions, fetch_run
+from swarmgrad.node.setup.first_call import vouched_contacts
 from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.setup.invitations import (
     Invite,
@@ -42,7 +43,7 @@ from swarmgrad.tasks.builtin import hf
 from swarmgrad.tasks.custom.custom import check_code, import_factory, is_script
 from swarmgrad.tasks.extras import NUMERIC_LIBRARIES, installed_version, require
 from swarmgrad.tasks.registry import BUILT_IN
-from swarmgrad.terminal import confirm, say
+from swarmgrad.terminal import confirm, is_attended, say
 
 _PLACES = {"machine": "this machine", "private": "a private network", "internet": "the internet"}
 
@@ -130,7 +131,7 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
         keeps_pass = resuming or settings.watching or _view_from_outside(home)
         settings = replace(
             settings,
-            network=invite.network,
+            network=(resuming and settings.network) or invite.network,
             contacts=invite.callees,
             invitation=invite.entry_pass or (settings.invitation if keeps_pass else None),
             anchor=invite.anchor,
@@ -271,11 +272,14 @@ def _run_file(home: Home, invite: Invite | None, settings: Settings) -> bytes:
         # Anybody can write such an invitation, and only the run file could show it false.
         if not confirm(f"Call {contacts}?"):
             raise UserError("nothing was dialled, and nothing was changed")
+    # Whoever served the run file from outside could have this peer search that network, and hear the result.
+    confined = invite.network != "internet" and not is_attended()
+    callees = vouched_contacts(invite, settings, home) if confined else invite.callees
     say(f"Asking {contacts} for the run file.")
     identity = home.identity() if home.key_file.exists() else None
     asker = Asker(identity, settings.invitation, "" if home.run_file.exists() else settings.listen)
-    with addresses.runner(invite.network) as runner:
-        return runner.run(fetch_run(invite.run_id, invite.callees, asker))
+    with addresses.runner(invite.network, confined=confined) as runner:
+        return runner.run(fetch_run(invite.run_id, callees, asker))
 
 
 def _check_network(invite: Invite, run: Run) -> None:

@@ -229,6 +229,14 @@ def is_marked_for(home: Home) -> Callable[[bytes], bool] | None:
     return lambda key: mark == _marked(_name(run_id, key), mark[: _POSITION.size])
 
 
+def folders_of(run_id: bytes, key: bytes) -> list[Path]:
+    """Where this user has had that member of that run, since this machine's last boot."""
+    marks = (
+        _read_outer(place / _name(run_id, key)[:16].hex()) for place in (machines_place(), *spare_places())
+    )
+    return [Path(os.fsdecode(mark.path)) for mark in marks if mark]
+
+
 @cache
 def _claims(place: Path) -> int:
     """An empty file, of which each running peer locks one byte. Closing it would release that."""

@@ -91,8 +91,10 @@ class GuardedLoop(uvloop.Loop):
     A name is resolved once, and what is dialled is the address that was checked.
     """
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, *, confined: bool = False) -> None:
+        """If `confined`, it calls nobody beyond that network, and no name server sees how its calls fare."""
         super().__init__()
+        self._confined, self._resolved = confined, dict[str, list[str]]()
         self._network, self._resolver, self._started = network, Resolver(), time.monotonic()
         self.seen_as: dict[bytes, IPv4Address] = {}
         """This machine's address, according to each peer that it has dialled."""
@@ -102,11 +104,16 @@ class GuardedLoop(uvloop.Loop):
     ) -> Any:
         """Whoever connects a `sock` of its own must `vet` the address first."""
         if sock is None:
-            found = [host] if _is_ip(host) else await self._resolver.resolve(host)
-            if not (ips := [ip for ip in found if belongs(network_of(ip), self._network)]):
+            found = [host] if _is_ip(host) else self._resolved.get(host) or await self._resolver.resolve(host)
+            if self._confined:
+                self._resolved[host] = found
+            if not (ips := list(filter(self._admits, found))):
                 raise LinkError(Cause.OUTSIDE_NETWORK)
             sock = await first_of(partial(self._connect, port=port), ips[:MAX_IPS_OF_A_NAME])
         return await super().create_connection(factory, sock=sock)
+
+    def _admits(self, ip: str) -> bool:
+        return network_of(ip) == self._network if self._confined else belongs(network_of(ip), self._network)
 
     async def _connect(self, ip: str, port: int) -> socket.socket:
         await self.vet(ip, port)
@@ -114,7 +121,7 @@ class GuardedLoop(uvloop.Loop):
 
     async def vet(self, ip: str, port: int) -> None:
         """Raises `LinkError` if this must not be dialled."""
-        if not belongs(network_of(ip), self._network):
+        if not self._admits(ip):
             raise LinkError(Cause.OUTSIDE_NETWORK)
         address = _unwrapped(ip)
         # Neither sign would do alone: a peer can lie, and some networks pass any packet in one hop.
@@ -126,8 +133,8 @@ class GuardedLoop(uvloop.Loop):
             raise LinkError(Cause.OWN_ROUTER)
 
 
-def runner(network: Network) -> asyncio.Runner:
-    return asyncio.Runner(loop_factory=partial(GuardedLoop, network))
+def runner(network: Network, *, confined: bool = False) -> asyncio.Runner:
+    return asyncio.Runner(loop_factory=partial(GuardedLoop, network, confined=confined))
 
 
 def run_network(settings: Settings, run: Run) -> Network:
