@@ -58,3 +58,4 @@ A pooled run of the same case had not ended after twice the processor time, and 
 With 320 members, of whom 41 honest and 48 lurking were dialable, five steps took 112 s when pooled and 102 s in a star, and the last three took 25 s and 24 s. That is one seed.
 
 **Still open.** In the simulated 1,100, the busiest peer had 891 links after its second step, where one layout explains about 400. A peer also links to its neighbours in a coming layout, which is the likely cause. Among 1,800 the busiest had 1,443 links and read 23,165 messages, so both aims are missed well before 10,000.
+Counted from the routes and tiles of 1,800 alone, one layout gives the busiest 371 to 497 links, two in a row 672 to 861, and three 894 to 1,125. So two layouts do not explain that figure, and links that outlast their layout in a run's first steps may. No cure was tried.

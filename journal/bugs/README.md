@@ -6,7 +6,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 ## Open
 
 - [Members who left in turn could take their heir's steps again in a successor](successor-outvotes-the-heirs.md)
-- [A neighbour's junk blobs are not charged](junk-blobs-are-free.md)
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
 - [A successor stopped counting the invited, and a migration still does at first](successor-uncounts-the-invited.md)
 - [With spare invitations, an upgrade or a successor seats members who have gone](upgrade-seats-the-departed.md)

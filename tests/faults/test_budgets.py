@@ -103,6 +103,20 @@ def test_strangers_that_spend_their_common_account_starve_no_newcomer():
     assert served[0] == 0 and served[-1] >= 4
 
 
+def test_only_blobs_that_were_asked_for_and_a_few_gradients_are_due():
+    swarm = WatchedSwarm(4)
+    swarm.advance(2, swarm.hosts)
+    peer, blob = swarm.hosts[0].peer, Blob.of(bytes(CHUNK_BYTES))
+    gradient = peer.ctx.view.grid.columns * peer.ctx.view.codec().size("input")
+    peer.fetcher.get(blob.digest, blob.size, peer.ctx.forever, lambda _: None, [1])
+    peer.fetcher.arrived(1, blob)
+    assert peer.fetcher.was_due(1, blob.size)
+    assert [peer.fetcher.was_due(1, gradient) for _ in range(6)] == [True] * 4 + [False] * 2
+    assert peer.fetcher.was_due(2, gradient)
+    swarm.advance(1, swarm.hosts)
+    assert peer.fetcher.was_due(1, gradient)
+
+
 @pytest.mark.parametrize("lead", [0.1, 0.002])
 def test_polls_that_lead_a_relays_heartbeat_cost_no_other_poller_its_answers(lead):
     swarm, beats = WatchedSwarm(14), 10

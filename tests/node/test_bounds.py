@@ -185,9 +185,7 @@ async def test_a_neighbours_messages_are_charged_for_their_processor_time(monkey
     assert charged
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a neighbour's messages are charged")
-@on_uvloop
-async def test_a_neighbour_pays_for_decrypting_blobs_that_nobody_wants(monkeypatch):
+async def with_costly_bytes(monkeypatch):
     neighbour, host = await linked(Peer(1), Peer(2))
     host.want(neighbour)
     meter, read, charged = Meter(host, monkeypatch), link.Link._read, []
@@ -199,9 +197,36 @@ async def test_a_neighbour_pays_for_decrypting_blobs_that_nobody_wants(monkeypat
     monkeypatch.setattr(link.Link, "_read", costly)
     monkeypatch.setattr("swarmgrad.node.net.turnstile.time", transport.time)
     monkeypatch.setattr(crowd.Turnstile, "charge", lambda _, seconds: charged.append(seconds))
-    neighbour.send(host, b"junk", Blob.of(bytes(MB // 2)))
+    return neighbour, host, meter, charged
+
+
+@pytest.mark.parametrize("blobs", [1, 64])
+@on_uvloop
+async def test_a_neighbour_pays_for_decrypting_blobs_that_nobody_wants(monkeypatch, blobs):
+    neighbour, host, meter, charged = await with_costly_bytes(monkeypatch)
+    for _ in range(blobs):
+        neighbour.send(host, b"junk", Blob.of(bytes(MB // 2 // blobs)))
+    await until(lambda: meter.heard.total() == blobs)
+    assert sum(charged) > 0.4 + 0.01 * (blobs - 1)
+
+
+@on_uvloop
+async def test_a_neighbour_pays_nothing_for_the_bytes_of_a_blob_that_was_due(monkeypatch):
+    neighbour, host, meter, charged = await with_costly_bytes(monkeypatch)
+    object.__setattr__(host.transport._hub, "was_due", lambda *_: True)
+    neighbour.send(host, b"due", Blob.of(bytes(4 * MB)))
     await until(lambda: meter.heard)
-    assert sum(charged) > 0.4
+    assert sum(charged) < 0.05
+
+
+@on_uvloop
+async def test_a_neighbour_pays_for_a_blob_that_it_never_finishes(monkeypatch):
+    neighbour, host, meter, charged = await with_costly_bytes(monkeypatch)
+    neighbour.transport.send(host.key, b"junk", Blob.of(bytes(60 * MB)), Lane.STEP, 1)
+    await until(lambda: meter.spent > 0.5)
+    neighbour.transport.expire(2)
+    await until(lambda: not half_received(host))
+    assert not meter.heard and sum(charged) > 0.4
 
 
 class Meter:

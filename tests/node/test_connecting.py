@@ -9,11 +9,14 @@ import subprocess
 import sys
 import threading
 from pathlib import Path
+from random import Random
 from types import SimpleNamespace
 
 import pytest
 
+from swarmgrad.crypto.keys import Identity
 from swarmgrad.node.net import addresses, backoff, connecting, transport
+from swarmgrad.node.net.transport import Transport
 
 from .loopback import PEERS, Peer, linked, on_uvloop, until
 
@@ -138,6 +141,42 @@ def dials(monkeypatch, seconds, address_of, searching=False, answering=(), once_
 def test_a_false_address_is_dialled_ever_less_whatever_its_owner_does(monkeypatch, address_of, searching):
     times = dials(monkeypatch, 365 * DAY, address_of, searching, answering=["true:1"])
     assert sum(time < DAY for time in times) < 250 and len(times) < 400
+
+
+@pytest.mark.parametrize("address_of", [lambda _: "victim:25", lambda n: f"victim:{n}"])
+def test_a_restart_adds_one_dial_of_a_false_address_even_after_a_crash(tmp_path, address_of):
+    clock, count = SimpleNamespace(now=0.0), 0
+    for hour in range(1, 25):
+        waits = backoff.Backoff(lambda: clock.now, Random(hour))
+        waits.keep_in(tmp_path / "unanswered")
+        assert waits.wait_s(b"key", address_of(count)) <= 0
+        while (due := clock.now + max(0, waits.wait_s(b"key", address_of(count)))) < hour * 3600:
+            clock.now = due
+            waits.failed(b"key", address_of(count))
+            count += 1
+        clock.now = hour * 3600
+    assert count < 250 + 24
+
+
+@on_uvloop
+async def test_a_transport_goes_on_from_the_failed_dials_of_its_last_start(tmp_path, monkeypatch):
+    monkeypatch.setattr(backoff, "STEADY_FAILURES", 4)
+    absent, file = await Peer(2).listen(), tmp_path / "unanswered"
+    await absent.transport.close()
+    for failures in 3, 1:
+        caller = Peer(1)
+        caller.transport = Transport(Identity(bytes(32)), bytes(32), caller, failures_file=file)
+        caller.want(absent)
+        await until(lambda caller=caller, failures=failures: len(caller.failures) >= failures)
+        await caller.transport.close()
+    assert caller.transport._dialer._backoff._members[absent.key].failures.total() >= 4
+
+
+@pytest.mark.parametrize("damage", [b"", b"\x81\xc4", b"\x81\xc4\x01k\x92\x00\x81\xa1\xff\x01"])
+def test_a_damaged_count_of_dials_is_ignored(tmp_path, damage):
+    (file := tmp_path / "unanswered").write_bytes(damage)
+    (waits := backoff.Backoff()).keep_in(file)
+    assert not waits.wait_s(b"k", "host:1")
 
 
 def test_a_paused_peer_keeps_looking_for_the_others(monkeypatch):

@@ -3,9 +3,13 @@
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from math import inf
+from pathlib import Path
 from random import Random, SystemRandom
+
+import msgspec
 
 FIRST_S, STEADY_S = 0.05, 2.0
 SEARCHING_S = 30.0
@@ -13,6 +17,10 @@ STEADY_FAILURES = 40
 PATIENCE = 0.06
 """After so many failures, each wait is longer than the last by this share, and so is about this share of
 the time for which dials have failed."""
+SAVE_SECONDS = 60.0
+
+_Streaks = dict[bytes, tuple[float, dict[str, int]]]
+"""By member: for how long dials have failed, and how often at each address that has never answered."""
 
 jitter = SystemRandom().uniform
 
@@ -41,6 +49,30 @@ class Backoff:
         self._now, self._jitter = now or time.monotonic, chance.uniform if chance else jitter
         self._members: defaultdict[bytes, _History] = defaultdict(_History)
         self._searching_since: float | None = None
+        self._file: Path | None = None
+        self._saved: tuple[float, _Streaks] = -inf, {}
+
+    def keep_in(self, file: Path) -> None:
+        """Go on from the counts of my last start. Each member gets one dial at once, and no more."""
+        self._file = file
+        with suppress(OSError, msgspec.DecodeError, UnicodeError):
+            self._saved = -inf, msgspec.msgpack.decode(file.read_bytes(), type=_Streaks)
+        for key, (seconds, failures) in self._saved[1].items():
+            history = self._members[key]
+            history.failures.update({name: n for name, n in failures.items() if name not in history.true})
+            history.first, history.last = self._now() - seconds, -inf
+
+    def save(self) -> None:
+        """A file that is lost or torn only brings more dials."""
+        streaks = _Streaks()
+        for key, history in self._members.items():
+            failures = {name: n for name, n in history.failures.items() if name not in history.true}
+            if sum(failures.values()) > STEADY_FAILURES // 2:
+                streaks[key] = self._now() - history.first, failures
+        if self._file and (streaks or self._saved[1]):
+            with suppress(OSError):
+                self._file.write_bytes(msgspec.msgpack.encode(streaks))
+        self._saved = self._now(), streaks
 
     def search(self, searching: bool) -> None:
         """While the swarm cannot go on without new links, waits start afresh from `SEARCHING_S`.
@@ -70,6 +102,8 @@ class Backoff:
         if not history.failures:
             history.first = history.last
         history.failures[address] += 1
+        if self._file and history.last >= self._saved[0] + SAVE_SECONDS:
+            self.save()
 
     def answered(self, key: bytes, address: str) -> None:
         """Only this address's failures are forgiven, or a true one would pay for any number of false."""

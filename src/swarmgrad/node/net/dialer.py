@@ -4,6 +4,7 @@ import asyncio
 import secrets
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.node.net.answered import Answered
@@ -31,6 +32,7 @@ class Dialer:
         wrap: Callable[[Link], asyncio.BaseProtocol],
         failed: Callable[[bytes, LinkError], None],
         answered: Answered,
+        failures_file: Path | None = None,
     ) -> None:
         self._hub = hub
         self._wrap = wrap
@@ -40,6 +42,8 @@ class Dialer:
         self._backoff, self._answered = Backoff(), answered
         for key, address in answered.latest.items():
             self._backoff.answered(key, address)
+        if failures_file:
+            self._backoff.keep_in(failures_file)
         self._spare: Mapping[bytes, str] = {}
 
     def search(self, searching: bool, spare: Mapping[bytes, str]) -> None:
@@ -75,6 +79,7 @@ class Dialer:
             self.stop(key)
         for task in self._call_backs.values():
             task.cancel()
+        self._backoff.save()
 
     def attempt(self, key: bytes) -> Link | None:
         """The link on which `key` is being greeted."""

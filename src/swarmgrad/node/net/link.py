@@ -31,7 +31,7 @@ from swarmgrad.node.net.gauge import DISTANT_S, prefer_bbr, progress
 from swarmgrad.node.net.greeting import Credentials, Greeting
 from swarmgrad.node.net.noise import TAG_BYTES
 from swarmgrad.node.net.pacing import TIMER_S, Pace, Uplink
-from swarmgrad.node.net.turnstile import Turnstile
+from swarmgrad.node.net.turnstile import Tab, Turnstile
 
 FRAMES_PER_S = 5000
 FRAME_BURST_S = 1.0
@@ -40,6 +40,8 @@ SCRATCH_BYTES = 2 * MAX_PIECE_BYTES
 
 _PIECE_COST = 0.25
 _READ_AHEAD_BYTES = 2048
+_SMALL_RECORD_BYTES = 2048
+"""`FRAMES_PER_S` bounds what these cost."""
 _MIN_PIECE_BYTES = 16 * 1024
 _SLOW_WRITE_S = 0.1
 _KEEPALIVE_TICKS = 5
@@ -73,6 +75,8 @@ class Hub:
     """A large message has begun to arrive."""
     seen_as: Callable[[bytes, Endpoint], None]
     """A peer that we have dialled says where the call came from."""
+    was_due: Callable[[bytes, int], bool] = lambda _, __: False
+    """Whether the blob of this size that a neighbour has just brought was asked for, or within its share."""
 
 
 class Link(asyncio.BufferedProtocol):
@@ -93,6 +97,7 @@ class Link(asyncio.BufferedProtocol):
         self._ticks = self._heard_at = self._spoke_at = self._wanted_at = 0
         self._frame_pace = Pace(FRAMES_PER_S)
         self._throttled = False
+        self._tab = Tab()
         self._partial: memoryview | None = None
         self._filled = self._needed = 0
         self._ends: set[int] = set()
@@ -277,7 +282,7 @@ class Link(asyncio.BufferedProtocol):
                     turnstile.wait(self._pause(data))
                     return
                 elif self.wanted:
-                    self._read(data[:needed])  # A neighbour pays for its messages, and not for their bytes.
+                    self._read_on_credit(data[:needed], turnstile)
                 else:
                     turnstile.meter(partial(self._read, data[:needed]))
                 data = data[needed:]
@@ -287,6 +292,15 @@ class Link(asyncio.BufferedProtocol):
             # The rest of `data` is lost, and loss must always show as a link going down.
             self.close(Cause.LOCAL)
             raise
+
+    def _read_on_credit(self, record: memoryview, turnstile: Turnstile) -> None:
+        """A neighbour pays for the bytes that are neither part of a due blob nor of an unfinished message."""
+        if len(record) > _SMALL_RECORD_BYTES:
+            self._tab.meter(len(record), partial(self._read, record))
+        else:
+            self._read(record)
+        if self._tab.bytes and (seconds := self._tab.settle(self._tab.bytes - self.inbox.open_bytes)):
+            turnstile.charge(seconds)
 
     def _pause(self, data: memoryview) -> Callable[[], None]:
         """Stop reading until the result is called."""
@@ -328,7 +342,9 @@ class Link(asyncio.BufferedProtocol):
             self._frame_pace.spend(_PIECE_COST)
 
     def _on_message(self, header: bytes, blob: Blob | None) -> None:
-        self._hub.received(self.key, header, blob)
+        self._tab.beside(partial(self._hub.received, self.key, header, blob))
+        if blob and self._hub.was_due(self.key, blob.size):
+            self._tab.settle(blob.size)
 
     def _limits(self) -> tuple[int, int]:
         """Asked as each message begins."""

@@ -71,3 +71,33 @@ class Turnstile:
         finally:
             self._has_turn = self._scheduled = False
             self._schedule()
+
+
+class Tab:
+    """The time that one link's bytes have taken to decrypt and hash, until it shows whether they were due."""
+
+    def __init__(self) -> None:
+        self.bytes, self._seconds = 0, 0.0
+        self._since: float | None = None
+
+    def meter(self, size: int, work: Callable[[], None]) -> None:
+        self.bytes += size
+        self._since = time.thread_time()
+        work()
+        self._seconds, self._since = self._seconds + time.thread_time() - self._since, None
+
+    def beside(self, work: Callable[[], None]) -> None:
+        """Leave out some of the work that is being metered."""
+        if self._since is None:
+            return work()
+        self._seconds += time.thread_time() - self._since
+        work()
+        self._since = time.thread_time()
+        return None
+
+    def settle(self, size: int) -> float:
+        """Takes so many bytes off, and returns their seconds."""
+        size = min(max(size, 0), self.bytes)
+        seconds = self._seconds * size / self.bytes if size else 0.0
+        self.bytes, self._seconds = self.bytes - size, self._seconds - seconds
+        return seconds
