@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import time
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -25,6 +26,8 @@ from swarmgrad.protocol.types.signing import Domain
 
 MAX_RUN_BYTES = 16 << 20
 PATIENCE_SECONDS = 20.0
+SLOWEST_BYTES_PER_S, FLOW_SECONDS = 2048, 3.0
+"""Beyond that, I wait on for a run file that comes no more slowly, and look again so often."""
 INQUIRY_SECONDS = 1.0
 """Contacts that have not sent a run file by then are asked whether they are in a successor."""
 
@@ -72,13 +75,20 @@ class _Caller:
         self._run_id, self._contacts, self._asker = run_id, contacts, asker
         # A key of its own keeps this call from displacing the link of a peer that is running.
         self._identity = identity or Identity(secrets.token_bytes(32))
-        self.transport = Transport(self._identity, run_id, self)
+        self.transport = Transport(self._identity, run_id, self, on_flow=self._on_flow)
+        self._began, self.flowing_until = time.monotonic(), 0.0
         self._shown: set[bytes] = set()
         self.refusals: dict[bytes, str] = {}
         self._denied: set[bytes] = set()
         self.answer: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
         self.failures: dict[bytes, LinkError] = {}
         self.sender = b""
+
+    def _on_flow(self, key: bytes | None, seconds_per_byte: float) -> None:
+        """A contact that sends junk without end gets only the time of the largest run file."""
+        if key and seconds_per_byte * SLOWEST_BYTES_PER_S <= 1:
+            latest = self._began + PATIENCE_SECONDS + MAX_RUN_BYTES * seconds_per_byte
+            self.flowing_until = max(self.flowing_until, min(time.monotonic() + FLOW_SECONDS, latest))
 
     def link_up(self, key: bytes) -> None:
         self.failures[key] = LinkError(Cause.BROKEN_RULE, "it does not send the run file")
@@ -200,7 +210,9 @@ async def fetch_run(
         caller.transport.want({contact.key: contact.address for contact in contacts})
         answers = [each.answer for each in callers]
         news: list[asyncio.Future[Any]] = [*answers, inquirer.organizers]
-        await asyncio.wait(news, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
+        while seconds > 0 and not any(each.done() for each in news):
+            await asyncio.wait(news, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
+            seconds = max(each.flowing_until for each in callers) - time.monotonic()
         data = next(filter(None, (answer.result() for answer in answers if answer.done())), None)
         if data and (organizer := inviter_of(data)) != caller.sender:
             # The sender may have stayed behind in a run that the others have left.
