@@ -23,15 +23,14 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Where few train, attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
 - [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
-- [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
-- [On slow uplinks, a calm swarm gives up its exchange or asks for blobs again and again](timers-assume-quick-uplinks.md)
 - [Choices among true values still drag the model a little](steering-by-choice.md)
 - [Members without a vote can be most of a step, and all hostile](voteless-are-most-of-a-step.md)
 - [A few leaders or owners can make an honest member look slow](few-words-make-a-member-slow.md)
 
 ## Limits of the design
 
+- [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
 - [Careful liars in a large model in float64 are not banned, and could veto steps without end](acquitted-liars-veto-steps.md)
 - [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)

@@ -4,8 +4,12 @@
 
 **How it showed.** The manual promised under twice. Seven real peers fetched twice what they trained on, and twenty about 4.5 times.
 
-**Cause.** Each checker of a gradient fetches its batch too.
+**Cause.** Each checker of a gradient fetches its batch too. The promise dates from when few gradients were checked.
 
-**Open.** No fix was tried. A checker cannot repeat a gradient without its batch, and fewer checkers would let more lies through. Asking the batch's owner first would spare the source, but not lower the total. The manual now gives the measured figures.
+**Limit.** A checker cannot repeat a gradient without its batch. So each batch must reach its trainer and every checker, and keeping shards ahead only moves those downloads to another time.
+A factor under two would need less than one checker for each gradient. Twenty members may hold three liars. With only two checkers, a liar has its allies in those places in about one step of 170, and one wrong gradient can plant a backdoor.
+The source could check without a download, but everybody would then have to trust it. So the factor is one more than the [lead](../lines.md), and the manual says so.
 
-**Test.** `test_twenty_peers_fetch_under_twice_what_they_train_on` in tests/protocol/test_streaming.py is expected to fail. It measures 4.2 times.
+**Not done.** Asking the batch's trainer before the source would move uploads from the source to volunteers, and leave the total as it is.
+
+**Test.** `test_peers_fetch_a_batch_only_for_its_trainer_and_the_checkers_that_it_needs` in tests/protocol/test_streaming.py. It shows that one checker fewer is unsafe, and that peers fetch under a tenth more than that floor.

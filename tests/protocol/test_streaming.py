@@ -15,6 +15,8 @@ from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.rules.parts import lines
+from swarmgrad.protocol.rules.parts.grid import most_hostile
 from swarmgrad.protocol.rules.state import batches
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.training.holders import KEEPERS, Ring
@@ -77,9 +79,12 @@ def test_no_batch_is_used_twice_in_an_epoch_and_little_more_is_fetched(streaming
     assert not events(swarm, "awaiting_data")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each checker fetches the batch again")
-def test_twenty_peers_fetch_under_twice_what_they_train_on(streaming):
-    swarm = streaming([Profile() for _ in range(20)], 4000, 60)
+@pytest.mark.parametrize(("peers", "checkers"), [(7, 1), (20, 3)])
+def test_peers_fetch_a_batch_only_for_its_trainer_and_the_checkers_that_it_needs(streaming, peers, checkers):
+    """With one checker fewer, a liar and its allies would get a gradient through too often."""
+    swarm = streaming([Profile() for _ in range(peers)], 4000, 60)
+    allies = most_hostile(peers) - 1
+    assert lines.capture(peers - 1, allies, checkers - 1) > lines.RUN_ODDS
 
     def totals(step):
         if not reaches(swarm, step):
@@ -89,7 +94,7 @@ def test_twenty_peers_fetch_under_twice_what_they_train_on(streaming):
 
     stocked = totals(10)
     fetched, used = totals(30) - stocked
-    assert fetched < 2 * used
+    assert fetched < 1.1 * (1 + checkers) * used
 
 
 def test_a_batch_is_lacking_only_until_it_has_come(streaming):
