@@ -39,7 +39,7 @@ Fewer than 30% were asleep at once. But the processors that we looked at were al
 
 These were changed together, so no gain is known for one alone.
 
-By a mistake in our script, a start before this one had every disk unproven, as after a reboot of all machines. All polled all, and no block came in the 139 s that we gave it. That was not tried again.
+By a mistake in our script, a start before this one had every disk unproven, as after a reboot of all machines. All polled all, and no block came in the 139 s that we gave it. [That is mended](bugs/reboot-floods-the-relays.md), but was not tried again at this size.
 
 ## The second run stalled at night
 

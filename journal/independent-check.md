@@ -699,7 +699,7 @@ Three loads ran on 3fb9b799. None had a fork, an honest ban, a lost step or a wr
 
 | Way, peers, seed | Steps | Faults | Verdicts |
 |---|---|---|---|
-| few, 14, 21 | 622 | 60 | None failed, but [one step took 121 s](bugs/slow-resumption.md). It ended before its partition and blackout |
+| few, 14, 21 | 622 | 60 | None failed, but [one step took 121 s](bugs/silent-draws-stall-a-step.md). It ended before its partition and blackout |
 | all, 10, 22 | 706 | 95 | `two-thirds` failed for blocks 598 to 603 |
 | rounds, 10, 23 | 780 | 99 | None failed |
 

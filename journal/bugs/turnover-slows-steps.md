@@ -12,6 +12,8 @@ A whole cure needs an exchange that outlasts a change of voters.
 
 Where members are awake for a sixth of the day, `init` allows few hostile, so committees have four to six members. Steps of 9 s then had gaps of up to 9 steps, which ended with a redraw.
 Most likely a committee had lost its majority, which members without links to it learn only by timeouts. A test of that alone gives 2.4 to 3.2 steps, so the rest is not explained.
+With eight seeds that test now gives 1.8 to 4.6 steps. If every member were told of the dead as their links close, its three seeds would give 1.8. But only relays have all those links, and their word would let a liar force redraws.
+We let a leader give up once it had lost one of a committee's silent members and had no link to the others. That gave 1.8 to 3.4 steps, and would let a liar force a redraw beside two slow members, so it was not kept.
 In another run the only dialable member awake was the attacker, and the run stopped. `init` does not count relays in its margin.
 
 [1,800 real peers](../collective.md#the-second-run-stalled-at-night) took no step in 560 s, for most of which 2.5 went to sleep each second. Blocks went on. [Hurried beats](hurried-beats-starve-steps.md) are the likely cause, but no test repeats it at that size.
