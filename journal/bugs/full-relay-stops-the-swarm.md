@@ -29,4 +29,5 @@ The first version stuck after a restart on the full disk. Its announcements look
 The stalled members then name the relay and its disk. Room ends the pause, and nothing is lost.
 
 **Tests.** Those with `lone_relay` in `tests/faults/test_stalls.py` run for up to 300 steps, through a restart, and back to voting. `tests/node/test_overflow.py` compares the store with a plain one, and `tests/cli/test_giving_way.py` has four real peers.
+On a file system that was really full, five real peers paused for a few seconds, went on at the same pace for over 700 steps, and took in a newcomer. The folder then verified.
 In 306 random schedules of faults behind such a relay, no promise of safety broke. Two did not recover after the relay had changed its address, and neither did they with room on its disk.

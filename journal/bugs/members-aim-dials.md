@@ -13,7 +13,7 @@ Having others vouch for an address only moves the dials to them. So the dials ca
 Rechecked on the real backoff with a simulated clock, six runs gave 210 to 214 dials in the first day and 343 to 353 in a year.
 That is for each neighbour. The guard for a peer's own router has still been tried on no home router.
 
-**Restarts (Z48).** The count began again at each restart, so a neighbour that restarted every hour made about ten times as many dials. A peer now keeps the counts of addresses that have never answered in its file `unanswered`, which it writes at most once a minute and as it stops. After a start each member gets one dial at once, and then the wait goes on where it was.
+**Restarts (Z48).** The count began again at each restart, so a neighbour that restarted every hour made 3,369 dials in a simulated day. A peer now keeps the counts of addresses that have never answered in its file `unanswered`, which it writes at most once a minute and as it stops. After a start each member gets one dial at once, and then the wait goes on where it was.
 The cost is that a restart no longer brings a run of quick dials to a member whose address has never answered. Its presence in the ledger, or a pause, still shortens the wait. `test_a_restart_adds_one_dial_of_a_false_address_even_after_a_crash` shows the bound.
 
 **Test.** `test_a_false_address_is_dialled_ever_less_whatever_its_owner_does` in `tests/node/test_connecting.py` holds the bound, and passes.
