@@ -2,6 +2,7 @@
 
 import gc
 import weakref
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -206,7 +207,7 @@ def test_a_small_committee_behind_nat_that_loses_its_majority_costs_at_most_one_
 UNNOTICED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dead link shows only after 10 s")
 
 
-@pytest.mark.parametrize("seconds", [20, 15, pytest.param(10, marks=UNNOTICED)])
+@pytest.mark.parametrize("seconds", [20, 15, 10, 7, pytest.param(3, marks=UNNOTICED)])
 def test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute(seconds, monkeypatch):
     monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 4)
     swarm = WatchedSwarm(17, gradient=3600, rules={"hostile_percent": 8}, options={"floats": 64})
@@ -219,6 +220,23 @@ def test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minu
         swarm.wait(seconds)
     blocks = len(swarm.checker.blocks)
     assert swarm.run_until(lambda: len(swarm.checker.blocks) > blocks, 120)
+
+
+@pytest.mark.parametrize("way", ["freeze", "leave"])
+def test_steps_go_on_while_members_go_beside_attackers_who_withhold_their_votes(way, monkeypatch):
+    """Of nine spare votes four are hostile, so the quorum is gone by the time that five show as lost."""
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 2)
+    attack, options = "swarmgrad.lab.attacks.network:Abstain", {"floats": 64}
+    swarm = WatchedSwarm(28, hostile=range(4), attack=attack, delay=0.04, gradient=6, options=options)
+    calm = swarm.advance(1)
+    for turn, host in enumerate(swarm.hosts[-8:]):
+        leaves = way == "leave" and not turn % 2
+        swarm.at(
+            8 * turn,
+            partial(swarm.feed, host, fx.Leave()) if leaves else partial(swarm.crash, host, power=True),
+        )
+    for _ in range(3):
+        swarm.advance(1, seconds=3 * calm)
 
 
 def in_a_long_step(members, monkeypatch, **options):

@@ -193,7 +193,7 @@ def test_leavers_whom_the_quorum_needs_hand_over_before_a_shutdown_kills_them(pe
     assert outlasts_a_shutdown(peers, leavers)
 
 
-@pytest.mark.parametrize("deaths", [1, known(2, "the handover waits, since the deaths have yet to show")])
+@pytest.mark.parametrize("deaths", [1, 2])
 def test_voters_may_die_while_a_handover_waits_for_a_step(deaths):
     assert outlasts_a_shutdown(10, 2, deaths)
 

@@ -6,7 +6,7 @@ One who means to come back may leave its notice with the voters, if they do not 
 """
 
 from swarmgrad.protocol.attendance.bearings import QUIET_SECONDS, Bearings
-from swarmgrad.protocol.consensus.departures import QUICK_SECONDS
+from swarmgrad.protocol.consensus.departures import QUICK_SECONDS, STAY_SECONDS
 from swarmgrad.protocol.context import NOBODY
 from swarmgrad.protocol.lifecycle import Wait
 from swarmgrad.protocol.rules import ledger
@@ -100,7 +100,8 @@ class Leaver:
         quick = ctx.now < ctx.committed_at + NOTICE_SECONDS
         unsettled = membership.needs_handover(view.run.rules, view.state) or not self._others_have_voted()
         soon = self._bearings.poll.searching or (quick and unsettled)
-        if self._departures.hurried or (soon and ctx.now < told_at + QUICK_SECONDS):
+        wanted = self._departures.hurried and ctx.now < told_at + STAY_SECONDS
+        if self._departures.at_stake or wanted or (soon and ctx.now < told_at + QUICK_SECONDS):
             return Wait.SEAT
         trainees = ctx.now < ctx.committed_at + QUICK_SECONDS
         return Wait.HEIR if self._expects_heirs(trainees=trainees) else None

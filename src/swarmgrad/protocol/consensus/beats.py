@@ -51,9 +51,15 @@ class Beats:
         return not (clock.stands(state) and self._departures.has_silent_seats)
 
     @property
+    def _is_last(self) -> bool:
+        return self._seats_a_layout and not self._departures.evicts
+
+    @property
     def _hurried_at(self) -> float:
         """A handover's interludes come at once. Its last beat would end the exchange."""
-        spared = self._spared_until if self._seats_a_layout else -inf
+        spared = self._spared_until if self._is_last else -inf
+        if self._departures.steps_are_quick and not self._departures.at_stake:
+            spared = max(spared, self._stage.started + 2 * self._ctx.step_seconds)
         return max(self._departures.hurried_since + GRACE_SECONDS, spared)
 
     @property
@@ -73,7 +79,7 @@ class Beats:
 
     def reports_due_at(self, began: float) -> float:
         """They would only delay a hurried interlude's votes. But its leader may know of no hurry."""
-        if self._seats_a_layout or self._hurried_at > began + IDLE_SECONDS:
+        if self._is_last or self._hurried_at > began + IDLE_SECONDS:
             return -inf
         return began + IDLE_SECONDS + GRACE_SECONDS + 2 * self._ctx.round_trip_seconds
 
@@ -107,4 +113,6 @@ class Beats:
         retried = self._stage.round > 0 and 0 < ctx.resumed_height == self._stage.view.state.height
         timely = bool(beat.seconds) or ctx.now >= patient or retried
         harmless = beat.interlude or self.may_regroup(under_way=self._under_way())
-        return (timely and harmless) or self._departures.allows_hurry(after, interlude=beat.interlude)
+        return (timely and harmless) or self._departures.allows_hurry(
+            after, harmless=beat.interlude or not self._under_way()
+        )

@@ -3,9 +3,13 @@
 A leaver tells every voter. While few have gone, it need not wait for a block: the others hold its notice for
 the next one. Once the quorum is at stake, beats are *hurried*: they come at once, until a layout without the
 leavers has committed a block. The leavers vote in those.
+
+The hostile may keep their seats and withhold their votes, so the honest have fewer to spare than it seems.
+Once those run low, beats are hurried only as far as undoes no work, and the step's block seats the layout.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Set
+from functools import partial
 from math import inf
 
 from swarmgrad.errors import Invalid
@@ -15,6 +19,7 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.parts.grid import quorum
 from swarmgrad.protocol.rules.state import clock, roll
+from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Block, Entry, Signed
 from swarmgrad.protocol.types.messages import Submit
@@ -29,6 +34,10 @@ STAY_SECONDS = 30.0
 """So much of a leaver's minute may go on a step. The rest is for the handover's last two blocks."""
 KILL_SECONDS = 10.0
 """A shutdown may kill a leaver so soon. No handover waits while that alone would take the quorum."""
+QUICK_ROUND_TRIPS = 8
+"""A step that takes no more than these and the grace changes the seats nearly as soon as beats would."""
+TOGETHER_SECONDS = 2.0
+"""Notices so close may be of one shutdown. If they hold half of the spare votes, no handover waits."""
 FREE_HANDOVERS, RESPITE = 3, 1 / 3
 """Each handover restarts the exchange. After so many, a step is left alone for this share of its age."""
 
@@ -48,9 +57,13 @@ class Departures:
         self._unanswered: Set[PeerId] = frozenset()
         self._due_since: float | None = None
         self._due_height = 0
+        self.at_stake = False
+        """The quorum is, so the hurry may end an exchange."""
+        self._later_seats_gain = False
+        """A layout that was dealt now would have more votes to spare, and the coming one holds that up."""
         self._seated_at = -inf
         """When the present layout began."""
-        self._after_hurried_beat = False
+        self._after_hurried_beat = self._tick_is_late = False
         self._handovers, self._step_began, self._respite = 0, ctx.view.state.clock, -inf
         """The times are on the ledger's clock, so that voters agree on them."""
         self._away_before = frozenset[PeerId]()
@@ -72,25 +85,35 @@ class Departures:
     @property
     def counting(self) -> bool:
         """Whether to poll the voters, since their loss may make a leaver needed."""
-        return self._due_since is not None or self._ctx.now < self.noticed_at + QUICK_SECONDS
+        return self.at_stake or self._ctx.now < self.noticed_at + QUICK_SECONDS
 
     @property
     def hurried(self) -> bool:
-        """Blocks come at once for the sake of leavers, who must stay to vote in them."""
+        """Blocks come at once to change the seats, and leavers stay to vote in them."""
         return self._due_since is not None
+
+    @property
+    def steps_are_quick(self) -> bool:
+        return self._ctx.step_seconds <= GRACE_SECONDS + QUICK_ROUND_TRIPS * self._ctx.round_trip_seconds
 
     @property
     def can_wait_until(self) -> float:
         """A handover can wait while leavers still vote, unless two thirds of the spare votes are silent."""
+        if not self.at_stake:
+            return inf
         view, lost = self._ctx.view, self._lost()
         voters, coming = view.grid.voters, view.state.membership.next_layout
         seats = set(coming.seats) if coming else voters - lost
         spare, silent = len(voters) - view.quorum, len(voters & lost)
-        gains = len(seats - lost) - quorum(len(seats)) > spare - silent
-        if (gains and 3 * silent >= 2 * spare) or view.grid.lacks_a_committee(lost):
+        gains = len(seats - lost) - quorum(len(seats)) > spare - silent or self._later_seats_gain
+        reliable = spare if self._has_respite or self.steps_are_quick else max(1, spare - view.hostile)
+        if (gains and 3 * silent >= 2 * reliable) or view.grid.lacks_a_committee(lost):
             return -inf
         staying = sorted(map(self._heard_at.__getitem__, self.gone() & voters & self._heard_at.keys() - lost))
-        if sum(self._ctx.now < at + KILL_SECONDS for at in staying) > spare:
+        recent = [at for at in staying if self._ctx.now < at + KILL_SECONDS]
+        halves = zip(recent, recent[max(1, spare // 2) :], strict=False)
+        together = not self._handovers and any(last < first + TOGETHER_SECONDS for first, last in halves)
+        if len(recent) > spare or together:
             return -inf
         # It goes by the first leaver that the quorum cannot spare, so a few who never go change nothing.
         needed = staying[max(0, spare // 2 - silent) :]
@@ -104,12 +127,18 @@ class Departures:
         return bool(silent) or membership.awaits_layout(view)
 
     @property
+    def evicts(self) -> bool:
+        """Interludes are of use although a layout is ready, since the next roster would have the dead."""
+        return self.hurried and bool(self._evictable(self._ctx.view.state))
+
+    @property
     def hurried_since(self) -> float:
         return inf if self._due_since is None else self._due_since
 
     def learn(self, block: Block) -> None:
         self._after_hurried_beat = not block.state_hash and (self.hurried or not block.seconds)
         state = self._ctx.view.state
+        self._tick_is_late = not block.seconds and self._ctx.stopwatch.tick(self._ctx.now) > 0
         if state.membership.layout_since == state.height:
             self._seated_at = self._ctx.now
         if not state.training.cast:
@@ -124,16 +153,21 @@ class Departures:
         if signed.signer not in self._notices:
             self._ctx.view.check_signed(signed)
             if self._is_news(signed, presence):
+                together = self._ctx.now < max(self._heard_at.values(), default=-inf) + TOGETHER_SECONDS
                 self._notices[signed.signer] = signed, presence
                 self._heard_at[signed.signer] = self._ctx.now
                 self._router.spread(signed.signer, signed)
+                if together and not self.hurried and self._is_short_of_votes():
+                    self._review_hurry()
+                    self._on_change()
 
     def has_gone(self, peer: PeerId) -> bool:
         """Its notice must tell me, since I have no link that could fail. No hurry keeps it here."""
         ctx = self._ctx
         if peer not in self._notices or peer in ctx.links:
             return False
-        return self._due_since is None and ctx.now >= self._heard_at[peer] + QUICK_SECONDS
+        stay = STAY_SECONDS if self.hurried else QUICK_SECONDS
+        return not self.at_stake and ctx.now >= self._heard_at[peer] + stay
 
     def _is_news(self, signed: Signed, presence: Presence) -> bool:
         try:
@@ -148,6 +182,10 @@ class Departures:
     def _lost(self) -> set[PeerId]:
         """Those who are silent, with notice or without."""
         return self._ctx.down.union(self._ctx.view.unseen, self._unanswered)
+
+    @property
+    def _has_respite(self) -> bool:
+        return self._ctx.view.state.clock <= self._respite
 
     def _is_fickle(self, peer: PeerId) -> bool:
         state = self._ctx.view.state
@@ -172,33 +210,82 @@ class Departures:
         ):
             lost, spare = gone.intersection(seats), max(1, len(seats) - quorum(len(seats)))
             fickle = min(view.hostile, sum(map(self._is_fickle, lost)))
-            feigned = state.clock <= self._respite and len(lost - self._away_before) <= view.hostile
+            feigned = self._has_respite and len(lost - self._away_before) <= view.hostile
             doubted = (len(lost) if feigned else fickle) * (len(lost) <= spare)
             yield len(lost) - doubted, spare - doubted
 
     def _is_short_of_votes(self) -> bool:
-        """Above the floor, half of the spare votes is more than the hostile hold."""
         view, short = self._ctx.view, any(2 * lost > spare for lost, spare in self._losses())
         return short or view.grid.lacks_a_committee(self._lost())
 
-    def _frees_seats(self, entries: Iterable[Entry]) -> bool:
-        view = self._ctx.view
-        rules, state = view.run.rules, ledger.foresee(view, [*self.notices, *entries])
-        lost, tick = self._lost(), clock.ticks_ago(state, 0)
-        for peer in lost & view.grid.voters - state.membership.away:
-            if state.membership.seen[peer] < tick:
-                roll.mark_away(state, peer)  # As a few hurried beats would.
-        return membership.needs_handover(rules, state) or membership.could_gain_votes(rules, state, lost)
+    def _foresee(self, entries: Iterable[Entry]) -> State:
+        state = ledger.foresee(self._ctx.view, [*self.notices, *entries])
+        for peer in self._evictable(state):
+            roll.mark_away(state, peer)
+        return state
 
-    def _is_due(self) -> bool:
-        state = self._ctx.view.state
+    def _evictable(self, state: State) -> list[PeerId]:
+        """The silent whom a few hurried beats would mark as away. The first of those may be a tick."""
+        ctx, members = self._ctx, state.membership
+        tick = inf if ctx.stopwatch.tick(ctx.now) else clock.ticks_ago(state, 0)
+        return [
+            peer for peer in self._lost() & ctx.view.grid.voters - members.away if members.seen[peer] < tick
+        ]
+
+    def _gains_votes(self, state: State) -> bool:
+        return membership.could_gain_votes(self._ctx.view.run.rules, state, self._lost())
+
+    def _frees_seats(self, entries: Iterable[Entry]) -> bool:
+        state = self._foresee(entries)
+        return membership.needs_handover(self._ctx.view.run.rules, state) or self._gains_votes(state)
+
+    def _honest_votes(self) -> tuple[int, int]:
+        """How many are known to be gone, and how many more could go if none of the hostile voted.
+
+        Leavers vote for a while yet, and quick steps free their seats in that time.
+        """
+        view = self._ctx.view
+        gone = len(view.grid.voters & (self._lost() if self.steps_are_quick else self.gone()))
+        return gone, len(view.grid.voters) - view.quorum - view.hostile - gone
+
+    def _may_be_prudent(self) -> bool:
+        view, (gone, left) = self._ctx.view, self._honest_votes()
+        return gone > 0 and 8 * gone >= left and len(view.grid.voters) >= view.voters_to_begin
+
+    def _is_prudent(self, entries: Iterable[Entry], *, begun: bool) -> bool:
+        """Over a quarter of the honest spare votes are gone, or fewer if others have come for the seats."""
+        view, (gone, left) = self._ctx.view, self._honest_votes()
+        state = self._foresee(entries)
+        come = len(roll.members(state) - state.membership.away - view.grid.voters)
+        many = (1 + begun) * (3 * gone + come) > left + 2
+        return many and self._gains_votes(state)
+
+    def _honest_votes_run_out(self, weight: int) -> bool:
+        """The hostile can feign this, so a step has its respite, and notices count only for one handover."""
+        gone, left = self._honest_votes()
+        counted = len(self._lost() & self._ctx.view.grid.voters) if self._handovers else gone
+        left += gone - counted
+        return counted > 0 and not self._has_respite and (left <= 0 or left + 1 < weight * counted)
+
+    def _review_hurry(self) -> None:
+        ctx, state, begun = self._ctx, self._ctx.view.state, self._after_hurried_beat
         if self.hurried and state.height == state.membership.layout_since > self._due_height:
+            return
+        short = self._is_short_of_votes() or (begun and self._may_be_short_of_votes())
+        short = short and self._is_due(self._frees_seats)
+        prudent = not short and self._may_be_prudent()
+        prudent = prudent and self._is_due(partial(self._is_prudent, begun=begun or self.hurried))
+        self.at_stake = short or (prudent and self._honest_votes_run_out(1))
+        self._later_seats_gain = self.at_stake and self._gains_votes(self._foresee(()))
+        if not (short or prudent):
+            self._due_since = None
+        elif self._due_since is None:
+            self._due_since, self._due_height = ctx.now, state.height
+
+    def _is_due(self, helps: Callable[[Iterable[Entry]], bool]) -> bool:
+        if helps(()):
             return True
-        if not (self._is_short_of_votes() or (self._after_hurried_beat and self._may_be_short_of_votes())):
-            return False
-        if self._frees_seats(()):
-            return True
-        if not self._frees_seats(pending := self._pending()):
+        if not ((pending := self._pending()) and helps(pending)):
             return False
         # The heirs have told only a few voters that they are here. One asks only once it is ready.
         ctx = self._ctx
@@ -213,14 +300,16 @@ class Departures:
         likely = any(3 * lost > spare and lost > self._ctx.view.hostile for lost, spare in self._losses())
         return likely or self._is_short_of_votes()
 
-    def allows_hurry(self, after: View, *, interlude: bool = False) -> bool:
+    def allows_hurry(self, after: View, *, harmless: bool = False) -> bool:
         """Whether to vote for an early beat. That takes less than to call for one.
 
-        An `interlude` takes least, since it undoes no work, and shows me whom the others have lost.
+        One that is `harmless` takes least, since it undoes no work, and shows me whom the others have lost.
         """
-        curious = interlude and any(4 * lost > spare for lost, spare in self._losses())
-        if self.hurried or not (curious or self._may_be_short_of_votes()):
-            return self.hurried
+        if self.at_stake or (harmless and (self.hurried or self._may_be_prudent())):
+            return True
+        curious = harmless and any(4 * lost > spare for lost, spare in self._losses())
+        if not (curious or self._may_be_short_of_votes() or self._honest_votes_run_out(3)):
+            return False
         return membership.needs_handover(after.run.rules, after.state) or self._frees_seats(())
 
     def review(self, unanswered: Set[PeerId]) -> None:
@@ -234,10 +323,9 @@ class Departures:
             del self._notices[peer]
             if peer not in ctx.view.state.membership.away:
                 self._retracted[peer] = ctx.view.state.training.step
-        if not self._is_due():
-            self._due_since = None
-        elif self._due_since is None:
-            self._due_since, self._due_height = ctx.now, ctx.view.state.height
+        self._review_hurry()
+        # A block shows those who signed its parent. If it were the tick, the dead would last until the next.
+        ctx.stopwatch.defers = self.evicts and not self._tick_is_late
         if self._notices or self.hurried:
             self._on_change()
         if ctx.membership.leaving:

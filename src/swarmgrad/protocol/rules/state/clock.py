@@ -60,6 +60,8 @@ class Stopwatch:
     def __init__(self) -> None:
         self._since: float | None = None
         self._exact = False
+        self.defers = False
+        """My next block leaves the tick to the one after it."""
 
     def restart(self, now: float, *, exact: bool) -> None:
         """It is `exact` if I have taken part in the block that advanced the clock."""
