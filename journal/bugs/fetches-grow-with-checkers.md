@@ -10,6 +10,8 @@
 A factor under two would need less than one checker for each gradient. Twenty members may hold three liars. With only two checkers, a liar has its allies in those places in about one step of 170, and one wrong gradient can plant a backdoor.
 The source could check without a download, but everybody would then have to trust it. So the factor is one more than the [lead](../lines.md), and the manual says so.
 
+The same twenty real peers now fetch 12 times what they train on in 120 steps. Most of that comes once, in the first ten steps: about two copies of the corpus, which fits what keepers with little room now hold. After those steps they fetch 3.8 times.
+
 **Not done.** Asking the batch's trainer before the source would move uploads from the source to volunteers, and leave the total as it is.
 
 **Test.** `test_peers_fetch_a_batch_only_for_its_trainer_and_the_checkers_that_it_needs` in tests/protocol/test_streaming.py. It shows that one checker fewer is unsafe, and that peers fetch under a tenth more than that floor.
