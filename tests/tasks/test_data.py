@@ -61,6 +61,30 @@ def test_parquet_gives_the_same_shards(founder, shards_of, tmp_path):
         shards_of("b.parquet", path.read_bytes()[:-20])
 
 
+def test_tables_that_were_joined_into_one_file_lose_no_rows(shards_of):
+    arrow, parquet = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
+
+    def written(writer, rows):
+        table, sink = arrow.table({"text": rows}), arrow.BufferOutputStream()
+        with writer(sink, table.schema) as out:
+            out.write_table(table)
+        return sink.getvalue().to_pybytes()
+
+    stream, file, whole = arrow.ipc.new_stream, arrow.ipc.new_file, shards_of("a.jsonl", CLEAN["a.jsonl"])
+    assert shards_of("a.arrow", written(file, DOCUMENTS)) == whole
+    for last in stream, file:
+        assert (
+            shards_of("a.arrow", written(stream, DOCUMENTS[:999]) + written(last, DOCUMENTS[999:])) == whole
+        )
+    for name, *writers in (
+        ("a.arrow", file, file),
+        ("a.arrow", file, stream),
+        ("a.parquet", *[parquet.ParquetWriter] * 2),
+    ):
+        with pytest.raises(UserError, match="several files in one"):
+            shards_of(name, b"".join(written(writer, DOCUMENTS) for writer in writers))
+
+
 @pytest.mark.parametrize(
     ("name", "content", "message"),
     [

@@ -2,6 +2,7 @@
 
 import io
 import json
+import os
 import re
 import shutil
 import tempfile
@@ -28,6 +29,7 @@ TOKENS = "input_ids"
 
 _JSON, _TABLES, _SEPARATED = (".jsonl", ".ndjson", ".json"), (".parquet", ".arrow"), (".csv", ".tsv")
 _RENAME = "let the name of a file of JSON records end in .jsonl"
+_ARROW, _MOST_PADDING = b"ARROW1", 64
 _JSON_TYPE = "extension<arrow.json"
 _WORD_START = re.compile(r"(?<=\S)\s")
 _BLANK_LINES = re.compile(r"\A\s*[\r\n]")
@@ -261,8 +263,7 @@ def _json_values(file: IO[str], path: Path, field: str) -> Iterator[_Record]:
 
 def _table_values(file: IO[bytes], kind: str, path: Path, field: str) -> Iterator[_Record]:
     require("pyarrow")
-    from pyarrow import ArrowException, ipc
-    from pyarrow.parquet import ParquetFile
+    from pyarrow import ArrowException
 
     if not file.seekable():
         with tempfile.TemporaryFile() as copy:
@@ -271,22 +272,55 @@ def _table_values(file: IO[bytes], kind: str, path: Path, field: str) -> Iterato
             yield from _table_values(copy, kind, path, field)
         return
     try:
-        if kind == ".parquet":
-            table = ParquetFile(file, buffer_size=1 << 20, pre_buffer=False)
-            schema = table.schema_arrow
-            batches = table.iter_batches(TABLE_ROWS, columns=_columns(schema, field, path))
-        else:
-            # Arrow's file format is its stream format, behind a mark of eight bytes.
-            file.seek(8 if file.read(6) == b"ARROW1" else 0)
-            batches = ipc.open_stream(file)
-            schema = batches.schema
-        wanted = _columns(schema, field, path)
-        rows = (row for batch in batches for row in _rows_of(batch.select(wanted)))
+        batches = (_parquet_batches if kind == ".parquet" else _arrow_batches)(file, path, field)
+        rows = (row for batch in batches for row in _rows_of(batch))
         for number, row in enumerate(rows, 1):
             yield _Record(f"row {number} of {str(path)!r}", row)
     except (ArrowException, OSError) as error:
         problem = f"is not a readable {kind[1:].title()} file"
         raise UserError(f"{str(path)!r} {problem}: write or fetch it again") from error
+
+
+def _parquet_batches(file: IO[bytes], path: Path, field: str) -> Iterator[Any]:
+    """Of joined files only the last footer is read, and its offsets point into the first file."""
+    from pyarrow.parquet import ParquetFile
+
+    table = ParquetFile(file, buffer_size=1 << 20, pre_buffer=False)
+    wanted, groups = _columns(table.schema_arrow, field, path), table.num_row_groups
+    last = table.metadata.row_group(groups - 1).to_dict()["columns"] if groups else []
+    ends = ((x["dictionary_page_offset"] or x["data_page_offset"]) + x["total_compressed_size"] for x in last)
+    file.seek(max(ends, default=0))
+    seam, seen = b"PAR1PAR1", b""
+    while more := file.read(1 << 20):
+        if seam in (seen := seen[-len(seam) :] + more):
+            raise _joined(path)
+    for batch in table.iter_batches(TABLE_ROWS, columns=wanted):
+        yield batch.select(wanted)
+
+
+def _arrow_batches(file: IO[bytes], path: Path, field: str) -> Iterator[Any]:
+    """Of every stream in the file. Arrow's file format is a stream between a mark and a footer."""
+    from pyarrow import ipc
+
+    size, start = file.seek(0, os.SEEK_END), file.seek(0)
+    while True:
+        has_footer = file.read(len(_ARROW)) == _ARROW
+        file.seek(start + 8 * has_footer)
+        stream = ipc.open_stream(file)
+        wanted = _columns(stream.schema, field, path)
+        yield from (batch.select(wanted) for batch in stream)
+        if (start := file.tell()) == size:
+            return
+        if has_footer:
+            end = file.seek(size - len(_ARROW) - 4)
+            footer = int.from_bytes(file.read(4), "little")
+            if file.read() != _ARROW or end - footer - start >= _MOST_PADDING:
+                raise _joined(path)
+            return
+
+
+def _joined(path: Path) -> UserError:
+    return UserError(f"{str(path)!r} is several files in one, or is cut short: give each as a whole file")
 
 
 def _columns(schema: Any, field: str, path: Path) -> list[str]:
