@@ -35,7 +35,9 @@ A healthy run's gradient is mostly rounding near an optimum, so a check fails on
 
 **Errors of 15 to 50% (Z13)** let a run go on, as a review of the known bugs noted. A lower limit for any error would end runs over noise that steps average away, as they do the packing's. So the check now also takes the part of the error that four batches share, and fails if that is over 20% of the gradient, plus three times a nudge's effect. In ten parity problems and `text`, checked every 25 steps, it stayed under 0.4%. No pretrained language model was tried. A model that is over 20% off in one batch pays about twenty gradients for each check.
 
-**Limits of the fix.** The slack from 15 to 20% is meant: this check ends a run, and a model founded at 14% must not be stopped at 16%. A check that runs out of memory is skipped. A fault in what no weight reaches is seen only at founding.
+**A check that ran out of memory (Z13)** counted as passed, and cleared the failures before it. It now counts for nothing, and is tried again after 1, 2, 4 and at most 16 steps. That costs a peer which never has the room about two gradients in 16 steps. `test_a_check_that_runs_out_of_memory_is_made_later` shows it.
+
+**Limits of the fix.** The slack from 15 to 20% is meant: this check ends a run, and a model founded at 14% must not be stopped at 16%. A peer that never has the memory for a check trains without one. A fault in what no weight reaches is seen only at founding.
 
 **Tests.** `tests/tasks/exact/test_blind_spots.py`, and `test_founding_notices_a_gradient_of_the_right_length_in_a_wrong_direction` and `test_founding_checks_a_fresh_text_model_too_and_with_its_dropout` in `tests/tasks/exact/test_like_pytorch.py`.
 

@@ -1,5 +1,8 @@
 """Exact gradients that are far from PyTorch's in one tensor, in some batches, or only for later weights."""
 
+from contextlib import suppress
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -8,6 +11,7 @@ pytest.importorskip("torch")
 from swarmgrad.errors import Inexact
 from swarmgrad.lab.simulator import simulation
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute.accuracy import AccuracyCheck
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.exact import fused, mode, operators
 from swarmgrad.tasks.pytorch import torch_task
@@ -76,6 +80,26 @@ def test_a_run_stops_with_the_cause_once_its_weights_make_exact_gradients_wrong(
     swarm = WatchedSwarm(1, task="blind:make", options={"arithmetic": "exact", "local_steps": local_steps})
     with pytest.raises(Inexact, match=rf"by step {steps + 2} .*% off.*float64"):
         swarm.advance(steps + 8, swarm.hosts)
+
+
+def test_a_check_that_runs_out_of_memory_is_made_later(task_of, monkeypatch):
+    task, tried = task_of("(model.weight * (1 + 0 * model.weight).sin()).sum()"), []
+    probe, spec = task._gradient_in, SimpleNamespace(arithmetic="exact", local_steps=1, has_rounds=False)
+
+    def cramped(*arguments):
+        if step < 72:
+            raise MemoryError
+        return probe(*arguments)
+
+    monkeypatch.setattr(task, "_gradient_in", cramped)
+    check = AccuracyCheck(SimpleNamespace(task=spec, start=0))
+    with pytest.raises(Inexact, match="% off"):
+        for step in range(65, 129):
+            if check.is_due(due := SimpleNamespace(step=step, batch_seed=bytes(32))):
+                tried.append(step)
+                with suppress(MemoryError):
+                    check.check(due, task.initial(), task)
+    assert tried == [65, 66, 68, 72, 73, 74]
 
 
 def test_one_reversed_tensor_is_named_during_a_run(task_of):

@@ -1,6 +1,6 @@
 """When a peer holds its gradients against PyTorch's own, since weights can become badly conditioned."""
 
-from swarmgrad.errors import Inexact
+from swarmgrad.errors import Inexact, is_machines_fault
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Task, Unfaithful, Vector
@@ -8,6 +8,7 @@ from swarmgrad.tasks.rounds.rounds import seed_of_step
 
 INTERVAL_BATCHES = 64
 COMPARED_BATCHES = 4
+LONGEST_PAUSE = 16
 STRIKES = 3
 """A check that fails is repeated at the next step, since one odd batch must not end a run."""
 
@@ -18,17 +19,27 @@ class AccuracyCheck:
     def __init__(self, run: Run) -> None:
         self._run, self._passed = run, 0
         self._failed: set[int] = set()
+        self._not_before, self._pause = 0, 1
+        """A check that the machine had no memory for is tried again, after ever more steps."""
 
     def _period(self, spec: GradientSpec) -> int:
         return (spec.step - 1 - self._run.start) * self._run.task.local_steps // INTERVAL_BATCHES
 
     def is_due(self, spec: GradientSpec) -> bool:
-        return self._run.task.arithmetic in ("exact", "float64") and self._period(spec) != self._passed
+        compared = self._run.task.arithmetic in ("exact", "float64")
+        return compared and self._period(spec) != self._passed and spec.step >= self._not_before
 
     def check(self, spec: GradientSpec, parameters: Vector, task: Task) -> None:
         # These seeds name the part of a dataset that is at hand.
         seeds = [seed_of_step(spec.batch_seed, number) for number in range(COMPARED_BATCHES)]
-        if not (fault := task.inaccuracy(parameters, seeds)):
+        try:
+            fault = task.inaccuracy(parameters, seeds)
+        except Exception as error:
+            if is_machines_fault(error):
+                self._not_before, self._pause = spec.step + self._pause, min(2 * self._pause, LONGEST_PAUSE)
+            raise
+        self._pause = 1
+        if not fault:
             self._passed, self._failed = self._period(spec), set()
             return
         self._failed.add(spec.step)

@@ -222,6 +222,8 @@ def later_fault(
     except Exception as failure:  # A comparison that cannot be made shows nothing.
         if isinstance(failure, UserError | DiskError) and not isinstance(failure, Inexact):
             raise
+        if is_machines_fault(failure):  # It may be made later.
+            raise
         return None
     wrong = doubtful & (errors > sizes + WOBBLES * wobbles) & (errors > NEGLIGIBLE * first)
     return both.fault(int(wrong.argmax())) if wrong.any() else None
