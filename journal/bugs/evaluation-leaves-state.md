@@ -29,3 +29,15 @@ An independent test of this fix found both.
 **Limits of the fix.** A factory that fails in the second process too, or whose batches are not there as whole files, is still trusted with a warning. One whose second import succeeds must give the same task. A script has no old build to return to, since its folder is replaced. So one whose code or configuration is edited under a running peer ends that peer at a rebuild.
 
 **Tests.** `test_a_rebuild_resets_the_module_of_a_factory_that_was_imported_early` and the next three.
+
+## A trace that the next gradient read and then cleared
+
+**Found by** an independent test of tasks. A LoRA layer merged its adapter into the frozen weight in `eval()`, and took it out in `train()`. By step 4 the founder was convicted.
+
+**Cause.** Each call resets such a weight, while the layer's flag stayed set, so the first gradient after an evaluation took out what was not there. The traces trusted every name that a gradient set again, even if it had read it first.
+
+**Fix.** If a gradient clears a trace other than a layer's mode, it is computed again, and the second counts. And a `train()` that writes to a tensor of the `state_dict` is refused by name, at founding and in a stored run. Repeating alone would train that layer rightly, but the export would hold the merged weight beside its adapter.
+
+**Cost.** One more gradient or round after each evaluation that leaves such a trace.
+
+**Tests.** `test_a_layer_that_merges_its_adapter_for_evaluation_is_refused` and the next in `tests/tasks/test_script_side_effects.py`.

@@ -18,7 +18,7 @@ from swarmgrad.errors import Inexact, UserError
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.base import HELD_OUT, HiddenState, Task, Vector
 from swarmgrad.tasks.custom.outside import Call, on_another_date, watched
-from swarmgrad.tasks.custom.snapshot import changes, snapshot
+from swarmgrad.tasks.custom.snapshot import OUTSIDE, changes, snapshot
 from swarmgrad.tasks.generators import seeded_generators
 from swarmgrad.tasks.sketch import is_wide, sketch
 
@@ -78,6 +78,11 @@ class _Watch:
             raise HiddenState("the task writes to the parameters that it is given: make it work on a copy")
         after = snapshot(self._task, packages, result)
         changed = [name for name in changes(before, after) if name not in self._caches]
+        if written := [name for name in changed if name.endswith(OUTSIDE) and name in before]:
+            raise HiddenState(
+                f"a batch writes to `{written[0].removesuffix(OUTSIDE)}`, which peers cannot share, since "
+                "it is outside the model: make its module a part of the model"
+            )
         if not (changed or call.drawn):
             return result
         first = np.array(result)

@@ -94,6 +94,11 @@ def draw_on(name: str) -> int:
     return int(call.shift)
 
 
+def is_shifted() -> bool:
+    """Whether `draw_on` would ask for another value."""
+    return bool((call := getattr(_thread, "call", None)) and call.shift)
+
+
 def drawn_by(packages: Collection[str]) -> set[str]:
     return {name for package in packages for name in _DRAWN[package]}
 

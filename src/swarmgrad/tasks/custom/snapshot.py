@@ -2,7 +2,7 @@
 
 Two snapshots tell what a call has changed. The walk follows attributes, containers and closures, and the
 globals of the task's own modules. Inside a library's objects it looks only for random generators, since
-they may keep any books of their own.
+they may keep any books of their own. A layer's tensors are included unless a table keeps them.
 """
 
 import itertools
@@ -28,9 +28,12 @@ Snapshot = dict[str, list[object]]
 
 _SCALARS = (int, float, complex, str, bytes, type(None), np.generic)
 _CLOSED = sys.stdlib_module_names | {"swarmgrad"}
-_KEPT_BY_THE_TABLE = {"_parameters", "_buffers", "_flat_weights", "_flat_weight_refs"}
+_TENSORS = {"_parameters", "_buffers", "_flat_weights", "_flat_weight_refs"}
 _FIRST_USE = "._untouched"
 """Where a `TorchTask` notes that it has dropped its first weights."""
+_STATISTICS = {"running_mean", "running_var", "num_batches_tracked"}
+OUTSIDE = " (outside the model)"
+"""Ends the name of a parameter that a `TorchTask` has in no table. It is never a cache."""
 
 
 def snapshot(task: Task, packages: Collection[str], result: object = None) -> Snapshot:
@@ -55,6 +58,7 @@ class _Walk:
         self._seen: dict[int, object] = {}
         self._found: Snapshot = defaultdict(list)
         self._torch: Any = sys.modules.get("torch")
+        self._layers: list[tuple[str, Any]] = []
 
     def add(self, named: Iterable[tuple[str, object]], *, own: bool) -> None:
         self._queue.extend((name, value, own) for name, value in named)
@@ -68,7 +72,37 @@ class _Walk:
             elif id(value) not in self._seen:
                 self._seen[id(value)] = value
                 self._visit(name, value, own)
+        if self._layers:
+            self._add_tensors()
         return self._found
+
+    def _add_tensors(self) -> None:
+        from swarmgrad.tasks.checksums import checksum  # It imports torch.
+
+        tasks = [vars(x) for x in self._seen.values() if issubclass(type(x), Task)]
+        tasks = [task for task in tasks if _FIRST_USE[1:] in task]
+        slots = [slot for task in tasks for slot in task["_slots"].values()]
+        kept = {id(slot.tensor) for slot in slots}
+        places = {(id(layer), key) for slot in slots for layer, key in slot.places.values()}
+        strict = any(task["revised"] for task in tasks)
+        for name, layer in self._layers:
+            # In training mode these are only written.
+            unread = getattr(layer, "track_running_stats", False) and (layer.training or not tasks)
+            for key, x in (*layer._parameters.items(), *layer._buffers.items()):
+                if (
+                    x is None
+                    or id(x) in kept
+                    or (id(layer), key) in places
+                    or (x.requires_grad and not tasks)
+                ):
+                    continue  # A task without a table sets its own weights.
+                hollow = x.is_meta or x.is_quantized or self._torch.nn.parameter.is_lazy(x)
+                values = None if hollow or (unread and key in _STATISTICS) else checksum(x)
+                if strict and key in layer._parameters and not (hollow or x.is_inference()):
+                    # At the first step, a moving average of the weights stands still.
+                    self._found[f"{name}.{key}{OUTSIDE}"].append((values, x._version))
+                else:
+                    self._found[f"{name}.{key}"].append(values)
 
     def _visit(self, name: str, value: Any, own: bool) -> None:
         if isinstance(value, dict | list | tuple | set | deque):
@@ -100,6 +134,7 @@ class _Walk:
         if own or _top(module) not in _CLOSED:
             attributes = _attributes(name, value)
             if layer:
+                self._layers.append((name, value))
                 self.add(((f"{name}.{key}", child) for key, child in value._modules.items()), own=True)  # type: ignore[attr-defined]
                 attributes = (pair for pair in attributes if _is_layers_own(*pair))
             self.add((pair for pair in attributes if not pair[0].endswith(_FIRST_USE)), own=own)
@@ -153,7 +188,7 @@ def _attributes(name: str, value: object) -> Iterator[tuple[str, object]]:
 
 def _is_layers_own(name: str, value: object) -> bool:
     key = name.rpartition(".")[2]
-    return key not in _KEPT_BY_THE_TABLE and key != "_modules" and not (isinstance(value, dict) and not value)
+    return key not in _TENSORS and key != "_modules" and not (isinstance(value, dict) and not value)
 
 
 def _captured(function: FunctionType) -> Iterator[tuple[str, object]]:

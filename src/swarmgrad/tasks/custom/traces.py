@@ -77,17 +77,20 @@ class Traces:
         if not self._left:
             return self._gradient(parameters, seed, *rest)
         before = snapshot(self._task, self._packages)
+        left, self._left = self._left, set()
         try:
-            return self._gradient(parameters, seed, *rest)
+            result = self._gradient(parameters, seed, *rest)
         finally:
             # What a gradient sets by itself, such as a layer's mode, is for the guard to judge.
-            suspects = self._left.difference(changes(before, snapshot(self._task, self._packages)))
-            self._left = set()
+            suspects = left.difference(changes(before, snapshot(self._task, self._packages)))
             if suspects:
                 self._findings.suspects, self._findings.call = suspects, (seed, rest)
                 self._findings.probes = self._probes(parameters, seed)
                 self._findings.spare = self._task
                 raise Disturbed("its state")
+        # It may have read a trace before it set it again. A second gradient meets none.
+        only_modes = all(name.endswith(".training") for name in left)
+        return result if only_modes else self._gradient(parameters, seed, *rest)
 
     def _probes(self, parameters: Vector, seed: bytes) -> dict[bytes, Sketch | None]:
         end, probes = time.monotonic() + PROBE_SECONDS, {seed: probe(self._gradient, parameters, seed)}

@@ -2,7 +2,8 @@
 
 import math
 import warnings
-from collections.abc import Callable, Mapping, Sized
+from collections.abc import Callable, Iterator, Mapping, Sized
+from contextlib import ExitStack, contextmanager, suppress
 from itertools import islice
 from typing import Any, SupportsFloat
 
@@ -42,7 +43,7 @@ from swarmgrad.tasks.pytorch.samplers import (
     sampler_of,
     some_passes,
 )
-from swarmgrad.tasks.pytorch.schedule_readings import watching_schedule
+from swarmgrad.tasks.pytorch.schedule_readings import Settings, watching_schedule, without_state
 from swarmgrad.tasks.pytorch.script_optimizer import describe
 from swarmgrad.tasks.pytorch.script_probes import Probe
 from swarmgrad.tasks.pytorch.script_schedule import check_planned_length, check_recorded_length
@@ -67,8 +68,8 @@ class ScriptTask(TorchTask[nn.Module]):
         *,
         epochs: int = 1,
         schedule_by_epoch: bool | None = None,
-        clip_norm: float = 0,
-        average_decay: float = 0,
+        clip_norm: float | None = 0,
+        average_decay: float | None = 0,
         metrics: Callable[[nn.Module], Mapping[str, SupportsFloat]] = lambda _: {},
     ) -> None:
         """`loss` gets what a loader yields, on the model's device, and returns the mean loss."""
@@ -88,9 +89,15 @@ class ScriptTask(TorchTask[nn.Module]):
         for weight in set(model.parameters()) - stepped:
             weight.requires_grad_(False)
         self._loss, self._loader, self._validation, self._metrics = loss, loader, validation, metrics
-        self._optimizer, self._scheduler = optimizer, scheduler
+        self._optimizer, self._scheduler, self._settings = optimizer, scheduler, Settings(optimizer)
+        self._stepped = frozenset(stepped)
+        if not ((whole := _number("epochs", epochs)).is_integer() and (epochs := int(whole))):
+            raise UserError(f"the script's `epochs` is {whole:g}: give a whole number from 1")
         self._steps, self._period = epochs * len(loader), len(loader) if schedule_by_epoch else 1
-        self._extras = {"clip_norm": clip_norm, "average_decay": average_decay}
+        self._extras = {
+            "clip_norm": 0.0 if clip_norm == math.inf else _number("clip_norm", clip_norm),
+            "average_decay": _number("average_decay", average_decay),
+        }
         self._epochs = epochs
         self._doubtful_scheduler = scheduler if schedule_by_epoch is None else None
         """Its author has not said how often the script's loop steps it."""
@@ -114,6 +121,7 @@ class ScriptTask(TorchTask[nn.Module]):
         doubtful = self._scheduler or self._doubles or parts_with_epochs(self._loader.dataset)
         probe = Probe(self._slots, self._trial_batch) if doubtful else None
         spec = describe(self._model, self._optimizer, self._scheduler, self._steps, self._period, missed)
+        self._settings = Settings(self._optimizer)  # The scheduler has run.
         if self._doubtful_scheduler:
             check_recorded_length(self._doubtful_scheduler, spec)
         if probe:
@@ -182,10 +190,30 @@ class ScriptTask(TorchTask[nn.Module]):
         return fingerprint(values_in(examples)).encode()
 
     def _loss_on_batch(self, model: nn.Module, batch: Batch) -> Tensor:
-        if not (self.revised and self._scheduler):
-            return self._loss(self._examples(batch))
-        with watching_schedule(self._scheduler, self._optimizer, -(-self._steps // self._period)):
-            return self._loss(self._examples(batch))
+        return self._loss(self._examples(batch))
+
+    def _add_passes(self, *arguments: Any) -> None:
+        with ExitStack() as watches:
+            if self.revised:
+                watches.enter_context(without_state(self._optimizer))
+            if self.revised and self._scheduler:
+                steps = -(-self._steps // self._period)
+                watches.enter_context(watching_schedule(self._scheduler, self._optimizer, steps))
+            super()._add_passes(*arguments)
+        self._require_same_settings()
+
+    @contextmanager
+    def model_at(self, parameters: Vector) -> Iterator[nn.Module]:
+        with super().model_at(parameters) as model:
+            yield model
+        self._require_same_settings()
+
+    def _require_same_settings(self) -> None:
+        if self.revised:
+            self._settings.require_unchanged()
+
+    def _would_step(self, tensor: Tensor) -> bool:
+        return tensor in self._stepped
 
     def _examples(self, batch: Batch) -> Any:
         with _disable_current_modes():  # Choosing examples is no arithmetic, and may need `multinomial`.
@@ -237,3 +265,11 @@ class ScriptTask(TorchTask[nn.Module]):
         except Exception as error:
             warnings.warn(f"the script's metrics are left out while they raise {error!r}", stacklevel=1)
             return {}
+
+
+def _number(name: str, value: Any) -> float:
+    """None is zero. NumPy's and torch's numbers could not go in a run file."""
+    with suppress(TypeError, ValueError):
+        if 0 <= (number := 0.0 if value is None else float(value)) < math.inf:
+            return number
+    raise UserError(f"the script's `{name}` is {value!r}: give a number that is not negative")

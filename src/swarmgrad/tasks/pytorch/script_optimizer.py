@@ -2,9 +2,11 @@
 
 import glob
 import math
+import sys
 import warnings
 from collections.abc import Mapping, Sequence
 from statistics import fmean
+from types import SimpleNamespace
 from typing import Any
 
 from torch import Tensor, nn, optim
@@ -19,6 +21,7 @@ MOST_EXTRA_DECAY = 0.02
 """Of a weight, in the whole run, from the steps in which PyTorch would have left it alone."""
 _UNSUPPORTED = "amsgrad", "maximize", "dampening"
 _SHARED = "betas", "eps", "momentum", "nesterov"
+_HELD_ONCE = SimpleNamespace(state={})
 
 
 def describe(
@@ -42,9 +45,9 @@ def describe(
     for group, own in zip(optimizer.param_groups, rates, strict=True):
         peak = max(own)
         shares = _points([rate / (peak or 1) for rate in own])
-        by_decay: dict[float, list[str]] = {group["weight_decay"]: [], 0: []}
+        by_decay: dict[float, list[str]] = {(full := _plain(group["weight_decay"])): [], 0: []}
         for weight in filter(names.__contains__, group["params"]):
-            decay = 0 if (share := missed.get(weight, 0)) == 1 else group["weight_decay"]
+            decay = 0 if (share := missed.get(weight, 0)) == 1 else full
             by_decay[decay].append(names[weight])
             if share * decay * fmean(own) * steps > MOST_EXTRA_DECAY * (1 - group.get("momentum", 0)):
                 raise UserError(
@@ -63,12 +66,17 @@ def describe(
         schedule=first.schedule,
         momentum=momenta[0],
         momentum_schedule=_points(momenta) if len(set(momenta)) > 1 else (),
-        beta2=settings.get("betas", (0, OptimizerSpec().beta2))[1],
-        epsilon=settings.get("eps", 1e-8),
-        nesterov=settings.get("nesterov", False),
+        beta2=_plain(settings.get("betas", (0, OptimizerSpec().beta2))[1]),
+        epsilon=_plain(settings.get("eps", 1e-8)),
+        nesterov=bool(settings.get("nesterov")),
         decay_steps=steps,
         groups=tuple(group for group in groups if group is not first),
     )
+
+
+def _plain(number: Any) -> float:
+    """It may be NumPy's or torch's."""
+    return number if type(number) is int else float(number)
 
 
 def _check(optimizer: optim.Optimizer, scheduler: LRScheduler | None) -> dict[str, Any]:
@@ -82,6 +90,8 @@ def _check(optimizer: optim.Optimizer, scheduler: LRScheduler | None) -> dict[st
         raise UserError("a swarm's schedule is fixed in advance: replace ReduceLROnPlateau")
     if any(optimizer.state.values()):
         raise UserError("a swarm's optimizer starts afresh: do not step the script's, or load its state")
+    if sys.getrefcount(optimizer.state) > sys.getrefcount(_HELD_ONCE.state):  # No watch would see it read.
+        raise UserError("the script keeps `optimizer.state`, which stays empty in a swarm: do without it")
     if optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks:
         raise UserError("a swarm cannot run an optimizer's step hooks: remove them")
     for key in _UNSUPPORTED:

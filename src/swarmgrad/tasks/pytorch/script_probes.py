@@ -62,7 +62,7 @@ class Probe:
         for name, tensor in built.items():
             self._slots[name].put(buffers.get(name, tensor).to(tensor.device, copy=True))
         try:
-            (loss := self._run(seed, 1.0)).backward()  # type: ignore[no-untyped-call]
+            loss = self._run(seed, 1.0, backward=True)
             lengths = [0.0 if weight.grad is None else float(weight.grad.norm()) for weight in weights]
             return torch.tensor(loss.item()), torch.tensor(lengths)
         except Exception:

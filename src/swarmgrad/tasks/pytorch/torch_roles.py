@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, Protocol
 
 import torch
 from torch import Tensor, nn
@@ -19,8 +19,10 @@ NUDGE = 1e-3
 """How far the weights are moved for the trial. At the start, a moving average of them would stand still."""
 SAME_LOSS = 1e-5
 
-RunBatch = Callable[[bytes, float], Tensor]
-"""From a batch's seed and share to its loss."""
+
+class RunBatch(Protocol):
+    def __call__(self, seed: bytes, share: float, *, backward: bool = False) -> Tensor:
+        """A batch's loss. Its backward pass may repeat the forward one, so it needs the same setting."""
 
 
 def find_roles(
@@ -70,7 +72,7 @@ def missed_shares(slots: dict[str, Slot], run: RunBatch) -> dict[Tensor, float]:
         missed: list[set[Tensor]] = []
         for number in range(batches):
             with suppress(Exception):  # Founding explains a task that always fails.
-                run(derive("probe", number), share).backward()  # type: ignore[no-untyped-call]
+                run(derive("probe", number), share, backward=True)
                 missed.append({weight for weight in weights if weight.grad is None})
             for weight in weights:
                 weight.grad = None
@@ -104,7 +106,7 @@ class _Trial:
         roles: dict[str, Role] = {name: "averaged" for name in self._slots if self._is_statistic(name)}
         roles |= {name: "scratch" for name in self._slots if self._is_unread_count(name)}
         known = set(roles)
-        self._run(*TRIAL_BATCHES[0]).backward()  # type: ignore[no-untyped-call]
+        self._run(*TRIAL_BATCHES[0], backward=True)
         writers = dict.fromkeys(self._note_writes(roles), TRIAL_BATCHES[0])
         for batch in TRIAL_BATCHES[1:]:
             with suppress(Exception):  # A bad record is no reason to refuse the model.
@@ -118,6 +120,7 @@ class _Trial:
         self._held_out()
         for name in self._note_writes({}):
             roles.setdefault(name, "scratch")
+        self._run(*TRIAL_BATCHES[0])  # It may undo what the evaluation did.
         return roles
 
     def _note_writes(self, roles: dict[str, Role]) -> list[str]:

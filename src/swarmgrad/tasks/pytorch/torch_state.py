@@ -6,9 +6,9 @@ from dataclasses import dataclass, field
 
 import torch
 from torch import Tensor, nn
-from torch.utils._python_dispatch import _disable_current_modes
 
 from swarmgrad.crypto.hashing import digest
+from swarmgrad.tasks.checksums import checksum, raw_bytes
 
 
 @dataclass
@@ -40,13 +40,8 @@ class Slot:
                 setattr(module, attribute, self.tensor)
 
     def fingerprint(self) -> object:
-        """Changes with the values. Torch's version counter would miss a write through `.data`."""
         tensor = self.current()
-        if not isinstance(tensor, Tensor):
-            return None
-        data = raw_bytes(tensor)
-        whole = len(data) % 4 == 0 and data.storage_offset() % 4 == 0
-        return tensor.shape, int((data.view(torch.int32) if whole else data).sum(dtype=torch.int32))
+        return checksum(tensor) if isinstance(tensor, Tensor) else None
 
 
 def find_slots(model: nn.Module) -> dict[str, Slot]:
@@ -119,16 +114,6 @@ def hidden_matrices(model: nn.Module, slots: dict[str, Slot]) -> set[str]:
         and slot.tensor is not weights[-1]
         and not is_embedding(slot)
     }
-
-
-def raw_bytes(tensor: Tensor) -> Tensor:
-    """The values as a row of bytes, which is a view if the tensor is contiguous."""
-    tensor = tensor.detach()
-    if tensor.layout != torch.strided:
-        tensor = tensor.to_sparse(layout=torch.sparse_coo).coalesce()
-        return torch.cat([raw_bytes(tensor.indices()), raw_bytes(tensor.values())])
-    with _disable_current_modes():  # One may widen a copy.
-        return tensor.contiguous().as_strided([tensor.numel()], [1]).view(torch.uint8)
 
 
 def tensor_digest(tensor: Tensor) -> bytes:

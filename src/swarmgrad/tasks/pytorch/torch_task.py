@@ -18,6 +18,7 @@ from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import Role, TensorSpec
 from swarmgrad.tasks.base import HELD_OUT, HiddenState, Task, Vector
+from swarmgrad.tasks.checksums import raw_bytes
 from swarmgrad.tasks.draws import draw_integers
 from swarmgrad.tasks.exact import ExactMode
 from swarmgrad.tasks.exact.device_test import prove
@@ -44,7 +45,6 @@ from swarmgrad.tasks.pytorch.torch_state import (
     find_slots,
     hidden_matrices,
     kept_in_evaluation,
-    raw_bytes,
     tensor_digest,
 )
 from swarmgrad.tasks.pytorch.torch_totals import backward_into
@@ -103,6 +103,9 @@ class TorchTask(Task, Generic[Model]):
         self._held_out_loss = held_out_loss
         self._model = self._build_on_cpu().to(self.device)
         self._in_evaluation = kept_in_evaluation(self._model)
+        self._has_own_modes = not self._is_built_in and any(
+            type(module).train is not nn.Module.train for module in self._model.modules()
+        )
         self._untouched = True
         self._exact = False
         self._mode: Mode = ExactMode
@@ -357,6 +360,10 @@ class TorchTask(Task, Generic[Model]):
             slot.put(values[name])
         expected = {name: slot.fingerprint() for name, slot in weights.items()} | self._fixed
         versions = {name: slot.tensor._version for name, slot in weights.items()}
+        frozen = {name: slot.tensor for name, slot in self._slots.items() if name not in weights}
+        frozen = {name: tensor for name, tensor in frozen.items() if self._would_step(tensor)}
+        for tensor in frozen.values():
+            tensor.grad = None
         followers = ((old, values[name]) for name, old in self._first_memory.items() if name in values)
         try:
             with (
@@ -374,6 +381,17 @@ class TorchTask(Task, Generic[Model]):
                 slot.put(slot.tensor.new_empty(0))
             if written:
                 raise _unknown_write(written[0], trained=written[0] in weights)
+        switched = [name for name, tensor in frozen.items() if tensor.grad is not None]
+        switched += [name for name, slot in weights.items() if not slot.trainable]
+        if switched and self.revised and not self._is_built_in:
+            raise HiddenState(
+                f"the task changes `requires_grad` of {switched[0]!r}, and a run cannot change what it "
+                "trains: make it trainable throughout, and detach it in the batches that must leave it alone"
+            )
+
+    def _would_step(self, tensor: Tensor) -> bool:
+        """Whether the task's author would expect a gradient of this tensor to move it."""
+        return isinstance(tensor, nn.Parameter)
 
     def _ships(self, name: str) -> bool:
         """Whether the run must carry this fixed tensor, for peers whose `build` gives other bytes."""
@@ -409,8 +427,21 @@ class TorchTask(Task, Generic[Model]):
     def _with_role(self, *roles: Role) -> list[TensorSpec]:
         return [entry for entry in self.table() if entry.role in roles]
 
-    def _training_loss(self, seed: bytes, share: float) -> Tensor | Iterator[Tensor]:
+    def _begin_training(self) -> None:
+        """Each call resets the changing tensors, so `train()` cannot undo in them what `eval()` did."""
+        suspect = self._has_own_modes and not (self._model.training or self.lenient)
+        names = (self._built if self._table else self._slots) if suspect else ()
+        before = {name: self._slots[name].fingerprint() for name in names if self._slots[name].saved}
         self._model.train()
+        for name, values in before.items():
+            if self._slots[name].fingerprint() != values:
+                raise HiddenState(
+                    f"the model's train() writes to {name!r}, and peers evaluate at different steps: "
+                    "let train() and eval() leave it alone, as merge_weights=False does for LoRA"
+                )
+
+    def _training_loss(self, seed: bytes, share: float) -> Tensor | Iterator[Tensor]:
+        self._begin_training()
         for module in self._in_evaluation if self.keeps_modes else ():
             module.training = False
         return self._batch_loss(self._model, Batch(seed, share, self.device))
@@ -419,8 +450,8 @@ class TorchTask(Task, Generic[Model]):
         loss = self._training_loss(seed, share)
         return loss if isinstance(loss, Iterator) else iter([loss])
 
-    def _trial_batch(self, seed: bytes, share: float) -> Tensor:
-        """The last part of the loss. There is no backward pass, but the task may expect a `grad`."""
+    def _trial_batch(self, seed: bytes, share: float, *, backward: bool = False) -> Tensor:
+        """The last part of the loss. The others get no backward pass, but the task may expect a `grad`."""
         with seeded(seed, self.device), autocast_to_float32(), torch.enable_grad():
             loss = self._training_loss(seed, share)
             for part in loss if isinstance(loss, Iterator) else ():
@@ -428,7 +459,10 @@ class TorchTask(Task, Generic[Model]):
                 for slot in self._slots.values():
                     if slot.trainable and slot.tensor.grad is None:
                         slot.tensor.grad = torch.zeros_like(slot.tensor)
-            return last if isinstance(loss, Iterator) else loss
+            loss = last if isinstance(loss, Iterator) else loss
+            if backward:
+                torch.autograd.backward(loss)
+            return loss
 
     def _trial_held_out(self) -> float:
         return self._held_out()["loss"]

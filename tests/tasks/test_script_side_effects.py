@@ -1,0 +1,199 @@
+"""What a batch does beside computing its loss takes effect as in PyTorch, or is refused by name."""
+
+import numpy as np
+import pytest
+from msgspec import json
+from msgspec.structs import replace
+
+from swarmgrad.errors import UserError
+from swarmgrad.tasks.base import HiddenState
+from swarmgrad.tasks.custom.guard import rehearse
+
+torch = pytest.importorskip("torch")
+
+SCRIPT = """
+import copy, numpy, torch
+from torch import nn
+from torch.optim.lr_scheduler import *
+from torch.utils.checkpoint import checkpoint
+from torch.utils.data import DataLoader
+from swarmgrad.tasks import training_script
+from swarmgrad.tasks.script import ScriptTask
+
+class Lora(nn.Linear):
+    merged = False
+    def __init__(self):
+        super().__init__(4, 4)
+        self.requires_grad_(False)
+        self.extra = nn.Parameter(torch.zeros(4, 4))
+    def train(self, mode=True):
+        super().train(mode)
+        if self.merged == mode:
+            self.weight.data += self.extra * (-1 if mode else 1)
+            self.merged = not mode
+    def forward(self, x):
+        return super().forward(x) + (0 if self.merged else x @ self.extra.T)
+
+@training_script
+def main(setup):
+    model, scheduler, extras = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1)), None, {{"epochs": 10}}
+    model.register_buffer("step", torch.zeros(()))
+    {model}
+    optimizer = torch.optim.AdamW(model.parameters(), 0.01)
+    {build}
+
+    def loss(x):
+        out = model[1](model[0](x))
+        if model.training:
+            model.step += 1
+            late = bool(model.step > 100)
+            {batch}
+        return out.square().mean()
+
+    loader = DataLoader(torch.eye(4), 2)
+    return ScriptTask(setup, model, loss, loader, loader, optimizer, scheduler, **extras)
+"""
+SEED = bytes(32)
+
+
+@pytest.fixture
+def spec_of(founder, install):
+    def prepare(batch="pass", build="pass", model="pass"):
+        install("busy.py", SCRIPT.format(batch=batch, build=build, model=model))
+        return replace(founder.prepare("busy:main", arithmetic="exact"), revised=True)
+
+    return prepare
+
+
+@pytest.fixture
+def founded(founder, spec_of):
+    def found(*parts, **named):
+        task = founder.load(spec_of(*parts, **named))
+        rehearse(task, task.initial())
+        return task
+
+    return found
+
+
+def late(task):
+    """The first parameters, with the script's own count at 200."""
+    return np.append(task.initial()[:-1], np.float32(200))
+
+
+THERE_AND_BACK = (
+    "scheduler = LambdaLR(optimizer, lambda k: min(k, 19 - k)); group = optimizer.param_groups[0]"
+)
+TEACHER = "teacher = copy.deepcopy(model[0]).requires_grad_(False)"
+COUNTER = "counter = nn.Module(); counter.register_buffer('calls', torch.zeros(()))"
+
+
+@pytest.mark.parametrize(
+    ("batch", "build", "name"),
+    [
+        ("optimizer.param_groups[0]['lr'] = float(model.step) / 1e4", "pass", "optimizer's `lr`"),
+        ("group['weight_decay'] = 0.5", THERE_AND_BACK, "optimizer's `weight_decay`"),
+        (
+            "out = out * (1 + optimizer.state.get(model[0].bias, {}).get('step', 0))",
+            "pass",
+            "optimizer.state",
+        ),
+        ("out = out * (1 + len(state))", "state = optimizer.state", "optimizer.state"),
+        ("out = out * (1 + optimizer.param_groups[0].get('lr'))", THERE_AND_BACK, "scheduler's lr"),
+        ("out = out * (1 + group['lr'])", THERE_AND_BACK, "scheduler's lr"),
+        ("out.register_hook(lambda grad: grad * (1 + group['lr']))", THERE_AND_BACK, "scheduler's lr"),
+        ("counter.calls += 1", COUNTER, "counter.calls"),
+        ("teacher.weight.lerp_(model[0].weight.detach(), 1e-4)", TEACHER, "teacher.weight"),
+    ],
+)
+def test_a_batch_that_uses_what_peers_do_not_share_is_refused_by_name(founded, batch, build, name):
+    with pytest.raises(UserError, match=name):
+        founded(batch, build)
+
+
+@pytest.mark.parametrize(
+    ("batch", "build", "name"),
+    [
+        ("if late: optimizer.param_groups[0]['lr'] = 1e-3", "pass", "optimizer's `lr`"),
+        ("if late: group['lr'] = 1e-3", THERE_AND_BACK, "optimizer's `lr`"),
+        ("if late: out = out * (1 + len(optimizer.state))", "pass", "optimizer.state"),
+        ("if late: teacher.weight.data.add_(1)", TEACHER, "teacher.weight"),
+        ("if late: teacher.load_state_dict(model[0].state_dict())", TEACHER, "teacher.weight"),
+        ("model[0].requires_grad_(late); out = model(x)", "model[0].requires_grad_(False)", "'0.weight'"),
+        ("if late: model[0].requires_grad_(False)", "pass", "'0.weight'"),
+    ],
+)
+def test_a_batch_that_does_so_only_later_gives_no_gradient(founded, batch, build, name):
+    task = founded(batch, build)
+    with pytest.raises(HiddenState, match=name):
+        task.gradient(late(task), SEED, 1)
+
+
+def test_an_evaluation_may_not_set_the_rate(founded):
+    with pytest.raises(HiddenState, match="optimizer's `lr`"):
+        founded(build="extras['metrics'] = lambda _: optimizer.param_groups[0].update(lr=1e-3) or {}")
+
+
+@pytest.mark.parametrize(
+    ("batch", "build"),
+    [
+        ("optimizer.zero_grad(); print(optimizer, group.get('lr'))", THERE_AND_BACK),
+        ("pass", THERE_AND_BACK + "; extras['metrics'] = lambda _: {'size': len(optimizer.state_dict())}"),
+        ("model[0].requires_grad_(False); model[0](x); model[0].requires_grad_(True)", "pass"),
+        ("teacher(x)", "teacher = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4))"),
+        ("tied(x)", "tied = nn.Linear(4, 4); tied.weight = model[0].weight"),
+        ("counter.calls.fill_(7)", COUNTER),
+    ],
+)
+def test_what_changes_no_gradient_is_accepted(founded, batch, build):
+    gradients = [(task := founded(*x)).gradient(late(task), SEED, 1).copy() for x in ((), (batch, build))]
+    assert (gradients[0] == gradients[1]).all()
+
+
+def test_a_layer_that_merges_its_adapter_for_evaluation_is_refused(founded):
+    with pytest.raises(HiddenState, match=r"train\(\) writes to '0.weight'"):
+        founded(model="model[0] = Lora()")
+
+
+def test_a_trace_that_a_batch_reads_and_then_clears_reaches_no_gradient(founder, spec_of, tmp_path):
+    build = "model.stale = False; extras['metrics'] = lambda _: setattr(model, 'stale', True) or {}"
+    spec = spec_of("out = out * (1 + (late and model.stale)); model.stale = False", build)
+    task = founder.load(replace(spec, tensors=founder.load(spec).table()), files=tmp_path / "files")
+    expected = task.gradient(late(task), SEED, 1).copy()
+    for point in task.initial(), late(task):
+        task.metrics(point)
+        found = task.gradient(point, SEED, 1)
+    assert (found == expected).all()
+
+
+def test_trial_batches_may_recompute_their_dropout(founder, spec_of):
+    model = (
+        "model[0] = nn.Sequential(model[0], nn.Dropout(0.5), nn.LayerNorm(4)); model.spare = nn.Linear(1, 1)"
+    )
+    plain = spec_of(model=model)
+    table = founder.load(plain).table()
+    spec = spec_of("out = model[1](checkpoint(model[0], x, use_reentrant=False))", model=model)
+    assert spec.script_optimizer == plain.script_optimizer and spec.script_optimizer.groups
+    assert founder.load(spec).table() == table
+
+
+@pytest.mark.parametrize(
+    ("given", "plain"),
+    [
+        ("extras.update(clip_norm=None, average_decay=None, epochs=10.0)", "pass"),
+        ("extras.update(clip_norm=numpy.float32(2), epochs=numpy.int64(10))", "extras['clip_norm'] = 2"),
+        (
+            "half = numpy.float64(0.5); "
+            "optimizer.param_groups[0].update(weight_decay=half, eps=half, betas=(half,) * 2)",
+            "optimizer.param_groups[0].update(weight_decay=0.5, eps=0.5, betas=(0.5, 0.5))",
+        ),
+    ],
+)
+def test_numbers_of_other_types_mean_the_same(spec_of, given, plain):
+    one, other = (json.encode(spec_of(build=build).script_optimizer) for build in (given, plain))
+    assert one == other
+
+
+@pytest.mark.parametrize("given", ["epochs=2.5", "epochs=0", "clip_norm='auto'", "average_decay=-1"])
+def test_an_argument_that_is_no_such_number_is_refused_by_name(spec_of, given):
+    with pytest.raises(UserError, match=f"`{given.partition('=')[0]}` is"):
+        spec_of(build=f"extras.update({given})")
