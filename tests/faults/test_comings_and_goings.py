@@ -93,6 +93,24 @@ def test_the_last_voter_waits_for_a_successor_that_is_catching_up(missed):
     assert goes_on(swarm, 120)
 
 
+@pytest.mark.parametrize("reason", ["", "a break"])
+def test_the_last_voter_stays_while_its_successor_fetches_unless_it_takes_a_break(reason):
+    swarm = WatchedSwarm(2, gradient=2, options={"floats": 4096}, scale=100)
+    voter, successor = swarm.hosts
+    swarm.advance(2)
+    swarm.leave([successor], 30)
+    swarm.advance(60, seconds=600)
+    voter.profile.upload_bytes_per_second = 20_000
+    swarm.start(successor)
+    swarm.wait(1)
+    swarm.feed(voter, fx.Leave(reason=reason))
+    swarm.wait(190)
+    assert swarm.step_of(successor) < swarm.step, "it has caught up too soon"
+    assert bool(voter.peer) != bool(reason)
+    if not reason:
+        assert swarm.run_until(lambda: not voter.peer, 900) and goes_on(swarm, 120)
+
+
 def test_leavers_hand_over_beside_silent_and_dead_voters():
     swarm = WatchedSwarm(
         40, hidden=range(9, 40), hostile=range(1, 7), attack="silent", options={"floats": 64}

@@ -255,6 +255,15 @@ def test_silence_soon_costs_a_seat_only_if_the_quorum_is_at_stake(silent, seats,
     assert len(swarm.checker.view.grid.voters) == seats
 
 
+def test_a_voter_that_cannot_know_of_a_death_grants_an_early_interlude_but_no_regrouping(monkeypatch):
+    """Where the hostile withhold their votes, a few who refused would cost its leader the round."""
+    swarm = in_a_long_step(14, monkeypatch, hidden=range(3, 14))
+    relay, hidden = swarm.hosts[0].peer, swarm.hosts[5].peer
+    assert hidden._departures.allows_hurry(hidden.ctx.view, harmless=True)
+    assert not hidden._departures.allows_hurry(hidden.ctx.view)
+    assert not relay._departures.allows_hurry(relay.ctx.view, harmless=True)
+
+
 def test_nobody_relies_on_the_votes_of_members_that_come_and_go(monkeypatch):
     """Of eight spare votes, three are gone with such members and three with others."""
     swarm = in_a_long_step(26, monkeypatch)

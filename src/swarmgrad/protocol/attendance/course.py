@@ -36,7 +36,7 @@ class Attendance:
         alone = ctx.view.grid.voters == {ctx.me} and not ctx.links - ctx.watchers
         unneeded = not order.for_good and (stranger or alone)
         if ctx.life.course is Course.STAYING:
-            self._reason = order.reason
+            self._reason, self.leaver.takes_a_break = order.reason, bool(order.reason)
             ctx.membership.leaving, ctx.membership.for_good = not unneeded, order.for_good
             if order.for_good:
                 self._resignation, self.wait = (

@@ -29,6 +29,8 @@ class Leaver:
         self._bearings, self._ctx, self._departures = bearings, bearings.ctx, bearings.departures
         self._had_a_vote = self._passes_the_run = False
         self._voters, self._voters_since = frozenset[PeerId](), 0
+        self.takes_a_break = False
+        """My owner's limits call for it, so no heir may keep me for long."""
         self.standing_by = False
         """I stay only for heirs that are catching up, and further steps would outrun them."""
 
@@ -44,15 +46,18 @@ class Leaver:
 
     @property
     def extra_seconds(self) -> float:
-        """Those who may take over have been fetching from me since my notice."""
-        asked = self._bearings.server.asked_at > (self._departures.told_at or 0)
-        return LEAVE_SECONDS if self._passes_the_run and asked else 0
+        """For as long as those who may take over fetch from me, and a minute more."""
+        ctx = self._ctx
+        fetching = self._bearings.wanted_at(ctx.links - ctx.watchers) - (self._departures.told_at or 0)
+        if not self._passes_the_run or fetching <= 0:
+            return 0
+        return LEAVE_SECONDS + (0 if self.takes_a_break else fetching)
 
     @property
     def overtime(self) -> float:
         """Beyond my minute. A handover whose blocks are still coming would stop without my vote."""
         moving = self._departures.hurried and self._ctx.now < self._ctx.committed_at + LEAVE_SECONDS / 2
-        return LEAVE_SECONDS if moving else self.extra_seconds
+        return max(LEAVE_SECONDS * moving, self.extra_seconds)
 
     @property
     def _awaits_new_voters(self) -> bool:

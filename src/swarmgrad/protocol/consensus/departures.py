@@ -248,8 +248,9 @@ class Departures:
         gone = len(view.grid.voters & (self._lost() if self.steps_are_quick else self.gone()))
         return gone, len(view.grid.voters) - view.quorum - view.hostile - gone
 
-    def _may_be_prudent(self) -> bool:
+    def _may_be_prudent(self, unknown: int = 0) -> bool:
         view, (gone, left) = self._ctx.view, self._honest_votes()
+        gone, left = gone + unknown, left - unknown
         return gone > 0 and 8 * gone >= left and len(view.grid.voters) >= view.voters_to_begin
 
     def _is_prudent(self, entries: Iterable[Entry], *, begun: bool) -> bool:
@@ -305,7 +306,10 @@ class Departures:
 
         One that is `harmless` takes least, since it undoes no work, and shows me whom the others have lost.
         """
-        if self.at_stake or (harmless and (self.hurried or self._may_be_prudent())):
+        ctx = self._ctx
+        # Its leader may have lost a voter to which I have no link.
+        unknown = bool(ctx.view.hostile and ctx.view.grid.voters - ctx.links - ctx.down - {ctx.me})
+        if self.at_stake or (harmless and (self.hurried or self._may_be_prudent(2 * unknown))):
             return True
         curious = harmless and any(4 * lost > spare for lost, spare in self._losses())
         if not (curious or self._may_be_short_of_votes() or self._honest_votes_run_out(3)):
