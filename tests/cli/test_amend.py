@@ -228,6 +228,22 @@ def test_nobody_trains_on_new_data_without_having_agreed_to_it(collective, lost)
     assert "amend --accept" not in organizer.output
 
 
+def test_a_member_founds_no_successor_on_data_that_it_has_not_accepted(collective):
+    shutil.copy(Path(__file__).parents[2] / "examples" / "records.py", collective.folder)
+    for name in "old.bin", "new.bin":
+        (collective.folder / name).write_bytes(random.Random(name).randbytes(2048 * 64))
+    collective.found(min_peers=4, task={"name": "records:make", "data": ["old.bin"]})
+    peers = *_, c = gather(collective, ("--any-data",), ("--any-data",), ("--archive",))
+    amend(collective, edited(collective, "old.bin", "new.bin"))
+    c.until(lambda: "Taking a break: amendment 1 is in effect" in c.output)
+    for peer in peers:
+        peer.process.kill()
+        peer.wait()
+    (file := collective.folder / "more.toml").write_text('name = "test"\nsteps = 200000')
+    done = collective.command("init", file, "--from", c.home, "--address", collective.address())
+    assert done.returncode == 2 and "amend --accept" in done.stderr and not Home(c.home).run().origin
+
+
 def test_members_lift_the_pause_of_an_organizer_that_has_gone(collective):
     collective.found(min_peers=4)
     organizer, *members = gather(collective, *(("--address", collective.address()) for _ in range(3)))

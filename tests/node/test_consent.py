@@ -95,3 +95,13 @@ def test_data_that_a_member_had_under_the_last_release_needs_no_new_word(tmp_pat
 def test_a_watcher_is_not_asked_for_data_on_which_it_never_trains():
     assert reason_to_ask(Settings(), new_data=True)
     assert not reason_to_ask(Settings(watching=True), new_data=True)
+
+
+def test_a_refusal_outlasts_a_stay_in_a_successor(tmp_path):
+    swarm, home = WatchedSwarm(4), Home(tmp_path)
+    swarm.propose(Change(steps=500), at=10)
+    amend._answer(home, swarm.checker.view, SimpleNamespace(resume=False, accept=False, refuse=True))
+    swarm.advance(12)
+    for view in WatchedSwarm(3, seed=1).checker.view, swarm.checker.view:
+        Counsel(home, Settings(), view.state.membership.members[1].key).news(view)
+    assert "you have refused it" in reason_to_sit_out(home, Settings(), b"", swarm.checker.view)

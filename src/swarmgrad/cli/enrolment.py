@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from swarmgrad.cli.preview import costs
 from swarmgrad.errors import UserError
-from swarmgrad.node.amending.answers import mark_joined, read_answers
-from swarmgrad.node.amending.consent import unaccepted
+from swarmgrad.node.amending.answers import mark_joined
+from swarmgrad.node.amending.consent import as_accepted
 from swarmgrad.node.bookmark import Bookmark
 from swarmgrad.node.breaks import parse_hours
 from swarmgrad.node.home import Home
@@ -207,19 +207,11 @@ def ask_to_follow(changes: list[str]) -> None:
         raise UserError("this peer stays in its run, and nothing was changed")
 
 
-def _as_accepted(home: Home, settings: Settings, view: View) -> Run:
-    """The run before the first amendment that lacks the owner's consent."""
-    if home.identity().key == view.run.inviter:
-        return view.run
-    answers = read_answers(home, view.domain.run_id)
-    return next(run for run in view.run.versions if not unaccepted(settings, answers, run))
-
-
 def _follow(home: Home, data: bytes, run: Run, settings: Settings, arguments: Namespace) -> None:
     if needs_migration(predecessor(home, run)):
         follow_migration(home, data, ask_to_follow, arguments.at_step)
     else:
-        accepted, trusted = partial(_as_accepted, home, settings), arguments.trust_founder
+        accepted, trusted = partial(as_accepted, home, settings), arguments.trust_founder
         follow(home, data, ask_to_follow, settings, arguments.at_step, accepted, trusted=trusted)
 
 

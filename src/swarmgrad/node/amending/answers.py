@@ -29,20 +29,30 @@ class Answers(Struct, frozen=True):
     """The block that began a pause which should end."""
     joined_after: int | None = None
     """The run had this one's data when the owner joined it. None until the peer has seen itself admitted."""
+    others: tuple["Answers", ...] = ()
+    """For the folder's other runs, to which an undo can lead."""
+
+
+def _stored(home: Home) -> list[Answers]:
+    answers = msgspec.json.decode((home.path / ANSWERS).read_bytes(), type=Answers)
+    return [msgspec.structs.replace(answers, others=()), *answers.others]
 
 
 def read_answers(home: Home, run_id: bytes) -> Answers:
     """A damaged or lost file only has the owner asked again."""
     try:
-        answers = msgspec.json.decode((home.path / ANSWERS).read_bytes(), type=Answers)
+        stored, new = _stored(home), True
     except (OSError, msgspec.DecodeError) as error:
-        new = isinstance(error, FileNotFoundError) and not (home.path / JOINED).exists()
-        return Answers(run_id.hex(), joined_after=None if new else 0)
-    return answers if answers.run_id == run_id.hex() else Answers(run_id.hex())
+        stored, new = [], isinstance(error, FileNotFoundError)
+    blank = Answers(run_id.hex(), joined_after=None if new and not (home.path / JOINED).exists() else 0)
+    return next((answers for answers in stored if answers.run_id == run_id.hex()), blank)
 
 
 def save_answers(home: Home, answers: Answers) -> None:
-    write_durably(home.path / ANSWERS, msgspec.json.encode(answers))
+    others: tuple[Answers, ...] = ()
+    with suppress(OSError, msgspec.DecodeError):
+        others = tuple(each for each in _stored(home) if each.run_id != answers.run_id)
+    write_durably(home.path / ANSWERS, msgspec.json.encode(msgspec.structs.replace(answers, others=others)))
     if answers.joined_after is not None:
         mark_joined(home)
 

@@ -64,6 +64,14 @@ def unaccepted(settings: Settings, answers: Answers, run: Run) -> dict[int, str]
     return {number: reason for number, reason in found.items() if reason}
 
 
+def as_accepted(home: Home, settings: Settings, view: View) -> Run:
+    """The run before the first amendment that lacks the owner's consent."""
+    if home.identity().key == view.run.inviter:
+        return view.run
+    answers = read_answers(home, view.domain.run_id)
+    return next(run for run in view.run.versions if not unaccepted(settings, answers, run))
+
+
 def reason_to_sit_out(home: Home, settings: Settings, key: bytes, view: View) -> str:
     """There is one while an amendment is in effect that needs the owner's consent, and lacks it."""
     if view.state.amendments.editions and key != view.run.inviter:
