@@ -15,8 +15,7 @@ from swarmgrad.node.succession import continuation
 def found_successor(collective, cli):
     """The missed aggregates are more than a voter may fetch in one step."""
     task = {"name": "synthetic", "floats": 2_000_000}
-    # Steps go on while the organizer leaves, and a checkpoint among them would let it prune.
-    collective.found(task=task, min_peers=4, absence_blocks=10_000, checkpoint_steps=1024)
+    collective.found(task=task, min_peers=4, absence_blocks=10_000)
     organizer = collective.join("organizer")
     organizer.until(lambda: organizer.events("started"))
     lines = zip("abc", collective.invite(3), strict=True)

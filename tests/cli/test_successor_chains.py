@@ -22,10 +22,11 @@ from swarmgrad.node.inspect.holdings import repair
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.setup.invitations import Invite
 from swarmgrad.node.storage.store import Store
-from swarmgrad.node.succession import continuation, swap
+from swarmgrad.node.succession import continuation, last_steps, room, swap
 from swarmgrad.node.succession.continuation import follow
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import roll
+from swarmgrad.protocol.types.blocks import decode_block, decode_commit
 from swarmgrad.protocol.types.run import decode_run
 from swarmgrad.protocol.types.signing import Domain
 
@@ -428,3 +429,29 @@ def test_the_cap_on_invitations_counts_those_of_earlier_runs(pair):
         follow(pair.member, replace(capped, origin=replace(capped.origin, admitted=0)).encode(), print)
     pair.successor(pair.organizer, text="steps = 40\n[rules]\nmax_invitations = 2")
     assert "which leaves 1 " in pair.cli("invite", "--home", pair.organizer.path, "--count", 2, fails=True)
+
+
+def served(home, run):
+    """The steps of the earlier run that the founder's peer can give to a member who is behind."""
+    steps = last_steps.LastSteps(home, run)
+    held = [height for height in range(1, 100) if steps.serve(last_steps.block_name(height, 1))]
+    blocks = (decode_commit(bytes(steps.serve(last_steps.block_name(each)).data)).block for each in held)
+    return [decode_block(block).step for block in blocks]
+
+
+def test_a_full_founder_prunes_only_what_the_successor_needs_of_the_room(collective, cli, monkeypatch):
+    pair = started(collective, cli, checkpoint_steps=4)
+    with closing(Store(pair.organizer.path, readonly=True)) as store:
+        limit = store.size() - sum(size for _, size in store.packs("aggregate")[:2])
+    monkeypatch.setattr(room, "history_needed", lambda *_: 0)
+    pair.organizer.save_settings(replace(pair.organizer.settings(), archive=False, disk_bytes=limit))
+    (file := pair.folder / "more.toml").write_text('name = "test"\nsteps = 30\n')
+    cli("init", file, "--from", pair.organizer.path)
+    steps = served(pair.organizer, pair.organizer.run())
+    assert 1 not in steps and steps[-8:] == list(range(5, 13))
+
+
+def test_a_founder_serves_the_last_steps_across_a_successor_that_took_none(pair):
+    for _ in range(2):
+        run = decode_run(pair.successor(pair.organizer))
+        assert served(pair.organizer, run) == list(range(1, 13))

@@ -59,7 +59,10 @@ class LastSteps:
 
     @cached_property
     def _store(self) -> Store | None:
-        folder = holder(self._home, self._run.origin.run_id) if self._run.origin else None
+        """Of the run that took the last step. Successors that took none may have come between."""
+        lineage = self._run.origin.lineage if self._run.origin else {}
+        level = [run_id for run_id, step in lineage.items() if step == self._run.start]
+        folder = next(filter(None, (holder(self._home, run_id) for run_id in reversed(level))), None)
         return Store(folder.path, readonly=True) if folder else None
 
     def serve(self, name: bytes) -> Blob | None:

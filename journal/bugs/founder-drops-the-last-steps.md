@@ -1,0 +1,13 @@
+# A successor's founder could not prove its model to a member who was a few steps behind
+
+**Found by** an independent test of the operator's tools, on real peers. A test of ours had met it before, and we had wrongly moved that test's checkpoints out of the way. Its second reader refused that change, and it is undone.
+
+**How it showed.** The successor needed the vote of a member that had crashed four steps before the end. `join` refused it, since nobody had proved the model. That happened if the founder's folder was full, or if it had run `init --from` twice.
+
+**Cause.** A full folder was pruned to its last checkpoint, however little room was needed. And a founder served only the run just before its own, which had no step.
+
+**Fix.** It makes room only for the successor's first step, oldest history first, and the peer prunes the rest after that step. It serves the run that took the last step.
+
+**Cost.** None seen.
+
+**Tests.** `test_a_full_founder_prunes_only_what_the_successor_needs_of_the_room` and the next, in tests/cli/test_successor_chains.py.
