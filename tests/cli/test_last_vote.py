@@ -11,11 +11,13 @@ from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute.history import WAL_RECORD
+from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader, stored_view
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession.continuation import follow
 from swarmgrad.node.succession.last_vote import check_last_vote
+from swarmgrad.node.succession.swap import swap
 from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.types.blocks import Phase, decode_commit, encode
@@ -147,6 +149,27 @@ def test_a_vote_for_the_block_that_takes_a_seat_counts_as_that_block(handed_over
         store.put(WAL_RECORD, encode(WalRecord(before.height, 0, 0, 0, lock=lock, blocks=(commit.block,))))
     with pytest.raises(UserError, match="peer 0 may have trained on"):
         check_last_vote(last, before, run, None)
+
+
+def test_a_founder_whose_successor_could_train_without_it_is_asked_before_an_undo(handed_over, cli, tmp_path):
+    collective, _ = handed_over
+    home = Home(shutil.copytree(collective.folder / "organizer", tmp_path / "organizer"))
+    init = "init", collective.folder / "run.toml", "--from", home.path, "--address", collective.address()
+    cli(*init)
+    cli(*(undo := ("init", "--undo", "--home", home.path)))
+    cli(*init)
+    # The others have come back, and the successor has seated them.
+    run = replace(home.run(), origin=replace(home.run().origin, absent=()))
+    cli(*undo)
+    swap(home, run.encode(), ())
+    with closing(EventLog(home.events_file)) as log:
+        log.write("started", {})
+    assert f"--at-step {run.start}" in cli(*undo, fails=True) and home.run() == run
+    second = replace(run, nonce=b"second", origin=replace(run.origin, absent=(1, 2, 3)))
+    with pytest.raises(UserError, match="may have trained in this peer's successor"):
+        follow(home, second.encode(), print)
+    cli(*undo, "--at-step", run.start)
+    assert not home.run().origin
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing proves the founder's height")

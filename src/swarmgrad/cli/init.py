@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from swarmgrad.arguments import between
 from swarmgrad.cli.options import DEFAULT_HOME, add_addresses, add_home, home_at
 from swarmgrad.errors import UserError
+from swarmgrad.node.amending.consent import as_accepted
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.net import addresses
@@ -58,7 +59,7 @@ def configure(parser: ArgumentParser) -> None:
     )  # fmt: skip
     parser.add_argument(
         "--at-step", type=between(0, 1 << 40), metavar="K",
-        help="with --from: go on after step K, if later steps are lost or the loss has blown up",
+        help="with --from or --undo: go on after step K, if later steps are lost or the loss has blown up",
     )  # fmt: skip
     parser.add_argument(
         "--undo", action="store_true", help="go back to the earlier run, if its successor has taken no step"
@@ -70,7 +71,7 @@ def run(arguments: Namespace) -> None:
     if arguments.example:
         return _write_example(arguments.file)
     if arguments.undo:
-        return _undo(arguments.home or home_at(DEFAULT_HOME))
+        return _undo(arguments.home or home_at(DEFAULT_HOME), arguments.at_step)
     if arguments.without and not arguments.earlier:
         raise UserError("--without names members of an earlier run: add --from")
     if arguments.at_step is not None and not arguments.earlier:
@@ -103,22 +104,28 @@ def _continue(old: Home, home: Home, settings: Settings, arguments: Namespace) -
         copy_peer(old, home)
     taken = taken if arguments.at_step is None else arguments.at_step
     charter_after = cache(partial(_charter, arguments.file.absolute(), home, settings, view.run))
-    charter_after(taken)  # A mistake in the file shows before the model is loaded.
+    task = charter_after(taken).task  # A mistake in the file shows before the model is loaded.
+    accepted = as_accepted(old, settings, view)
+    if task.has_data_of(view.run.task) and not task.has_data_of(accepted.task):
+        raise UserError(
+            "the successor would keep an amendment's data, which you have not accepted: "
+            "name other data under [task], or agree to it with `swarmgrad amend --accept`"
+        )
     with stages() as tell:
         founded = found_successor(
             old, home, charter_after, settings, arguments.without, arguments.at_step, tell
         )
     say("Compared with the earlier run:")
     everybody = len(founded.founders)
-    changes = *changed_settings(view.run, founded), *changed_roll(founded, everybody, everybody)
+    changes = *changed_settings(accepted, founded), *changed_roll(founded, everybody, everybody)
     for change in (*changes, *dropped_amendment(view, founded.start)):
         say(f"  {change}")
     return founded, charter_after(founded.start)
 
 
-def _undo(home: Home) -> None:
+def _undo(home: Home, at_step: int | None) -> None:
     home.run()  # It refuses a folder without a run.
-    undo(home)
+    undo(home, at_step)
     say(f"{home.path} is back in run {home.run_blob().digest.hex()[:12]}. Catch up with `swarmgrad join`.")
     if older := undo_target(home):
         say(f"That run has no step here either. If the members are in {older.hex()[:12]}, --undo once more.")

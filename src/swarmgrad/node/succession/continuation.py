@@ -3,6 +3,7 @@
 import dataclasses
 from collections.abc import Callable, Collection
 from contextlib import closing, suppress
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -26,10 +27,10 @@ from swarmgrad.node.succession.changes import (
     dropped_amendment,
     starting_point,
 )
-from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, predecessor
+from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, held_ancestors, predecessor
 from swarmgrad.node.succession.endorsement import is_endorsed, roll_has_expired
 from swarmgrad.node.succession.last_steps import catch_up
-from swarmgrad.node.succession.last_vote import check_last_vote
+from swarmgrad.node.succession.last_vote import check_given_up, check_last_vote, first_view
 from swarmgrad.node.succession.outset import rules_to_go_on, view_after, with_shipped_tensors
 from swarmgrad.node.succession.passes import inherit_register, passes_of
 from swarmgrad.node.succession.room import make_room
@@ -280,6 +281,9 @@ def follow(
                 "more members train in it, or if you trust its founder with it, add --trust-founder"
             )
     check_last_vote(old, view, run, at_step, home.identity().key)
+    for folder in takewhile(lambda each: each != old, (home, *held_ancestors(home))):
+        if folder.run().start == run.start:
+            check_given_up(home, folder, first_view(run), at_step)
     told = [starting_point(run, checked=proved), *changed_settings(accepted(view), run)]
     told += changed_roll(run, len(state.membership.members), len(state.membership.banned))
     told += changed_records(view.run, run, state)

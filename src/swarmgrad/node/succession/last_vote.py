@@ -13,7 +13,9 @@ from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.history import WAL_RECORD
+from swarmgrad.node.events import recent_events
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.rules import ledger
@@ -36,7 +38,7 @@ def _last_vote(home: Home, view: View) -> tuple[bool, View | None]:
     return voted, None
 
 
-def _first_view(successor: Run) -> View:
+def first_view(successor: Run) -> View:
     return ledger.genesis(successor, digest(successor.encode()), Verifier())
 
 
@@ -52,19 +54,49 @@ def _is_news_to_the_founder(view: View, successor: Run) -> bool:
     return origin.height is not msgspec.UNSET and view.state.height > origin.height
 
 
-def _outvoted_heirs(view: View, successor: Run, behind: Collection[PeerId]) -> set[PeerId]:
-    """Voters of the earlier run, if a quorum of them can be missing from one in the successor.
+def _outvoted_heirs(view: View, rival: View, behind: Collection[PeerId], *, unseen: bool) -> set[PeerId]:
+    """Voters of one run, if a quorum of them can be missing from a quorum of the `rival` run.
 
-    Those to whom it gives no seat count only if its founder has not seen them go.
+    Those who have no seat in the rival count only if it left them out `unseen`, and not as gone.
     """
-    if len(heirs := set(view.grid.voters).difference(behind)) < view.quorum:
-        return set()
-    first = _first_view(successor)
-    unseated = heirs.difference(first.grid.voters)
-    if not _is_news_to_the_founder(view, successor):
+    heirs = set(view.grid.voters).difference(behind)
+    unseated = heirs.difference(rival.grid.voters)
+    if not unseen:
         heirs, unseated = heirs - unseated, set()
-    spare = len(first.grid.voters) - first.quorum
+    spare = len(rival.grid.voters) - rival.quorum
     return heirs if view.quorum <= min(len(heirs), len(unseated) + spare) else set()
+
+
+def _advice(step: int) -> str:
+    return f"If nobody is ahead, add --at-step {step}"
+
+
+def check_given_up(home: Home, folder: Home, rival: View, at_step: int | None) -> None:
+    """That a successor without a step in `folder` has none elsewhere, before the `rival` replaces it."""
+    with closing(Reader(folder, home.shards)) as reader:
+        view, key = reader.despite_damage(reader.view), home.identity().key
+    if at_step == (step := view.run.start):
+        return
+    if folder == home and key == view.run.inviter and not (view.state.height or _has_started(home)):
+        return  # Nobody else can have fetched its run file.
+    me = {PeerId(peer) for peer, member in enumerate(view.state.membership.members) if member.key == key}
+    voted_for_next_step, handed_over = _last_vote(folder, view)
+    others = set(view.grid.voters) - me if voted_for_next_step else set()
+    for last in filter(None, (view, handed_over)):
+        others |= _outvoted_heirs(last, rival, me, unseen=True)
+    if others:
+        raise UserError(
+            f"{name_peers(sorted(others))} may have trained in this peer's successor since it stopped: "
+            f"compare `swarmgrad status`. {_advice(step)}"
+        )
+
+
+def _has_started(home: Home) -> bool:
+    """In the folder's present run, as far as its log can tell."""
+    turns = [
+        event for event in recent_events(home.events_file) if event.get("event") in ("started", "continued")
+    ]
+    return not turns or turns[-1]["event"] == "started" or bool(turns[-1].get("undone"))
 
 
 def check_last_vote(home: Home, view: View, successor: Run, at_step: int | None, key: bytes = b"") -> None:
@@ -78,17 +110,14 @@ def check_last_vote(home: Home, view: View, successor: Run, at_step: int | None,
         return
     keys = key or home.identity().key, successor.inviter
     behind = {PeerId(peer) for peer, member in enumerate(successor.founders) if member.key in keys}
-    advice = (
-        "compare `swarmgrad status`, and let a member who is ahead found the successor. "
-        f"If nobody is, add --at-step {step}"
-    )
+    advice = f"compare `swarmgrad status`, and let a member who is ahead found the successor. {_advice(step)}"
+    first = first_view(successor)
     voted_for_next_step, handed_over = _last_vote(home, view)
     for last in filter(None, (view, handed_over)):
-        if heirs := sorted(_outvoted_heirs(last, successor, behind)):
+        unseen = _is_news_to_the_founder(last, successor)
+        if heirs := sorted(_outvoted_heirs(last, first, behind, unseen=unseen)):
             raise UserError(f"{name_peers(heirs)} may have trained on since this peer stopped: {advice}")
-    if voted_for_next_step and (
-        others := sorted(_dispensable(_first_view(successor)) - behind - view.state.membership.away)
-    ):
+    if voted_for_next_step and (others := sorted(_dispensable(first) - behind - view.state.membership.away)):
         raise UserError(
             f"this peer stopped after it had voted for step {step + 1}, so {name_peers(others)} may have "
             f"saved that step: {advice}"

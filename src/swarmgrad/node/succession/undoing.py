@@ -1,18 +1,25 @@
 """Going back from a successor that has taken no step, since only the earlier run has any later steps."""
 
+from contextlib import closing
+
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.succession.checks import check_untrained, held_ancestors
+from swarmgrad.node.succession.last_vote import check_given_up
 from swarmgrad.node.succession.swap import exclusive, install, is_undoing
 from swarmgrad.protocol.types.run import FORMAT, format_of
 
 
-def undo(home: Home) -> None:
-    """The successor is kept under `earlier/`, with this peer's votes."""
+def undo(home: Home, at_step: int | None = None) -> None:
+    """The successor is kept under `earlier/`, with this peer's votes. `at_step` gives up its steps."""
     resumed = is_undoing(home)
     with exclusive(home):
         if not resumed:
-            install(home, _way_back(home))
+            with closing(Reader(old := _way_back(home), home.shards)) as reader:
+                view = reader.despite_damage(reader.view)
+            check_given_up(home, home, view, at_step)
+            install(home, old)
 
 
 def undo_target(home: Home) -> bytes | None:
