@@ -10,6 +10,7 @@ from contextlib import closing
 import pytest
 
 from swarmgrad.node.compute.history import WAL_RECORD
+from swarmgrad.node.events import EventLog, parse_events
 from swarmgrad.node.storage.records import RECENT
 from swarmgrad.node.storage.store import DATABASE, Store
 
@@ -49,6 +50,17 @@ def test_what_a_killed_peer_left_in_the_log_is_synced_before_it_is_believed(cras
     with closing(Store(crashed)) as store:
         assert store.get(WAL_RECORD) == b"a vote"
         assert {(crashed / f"{DATABASE}-wal").stat().st_ino, crashed.stat().st_ino} <= set(synced)
+
+
+@pytest.mark.parametrize("name", ["started", "repaired", "pruned"])
+def test_a_line_that_excuses_missing_steps_outlasts_a_power_cut(tmp_path, monkeypatch, name):
+    path, synced = tmp_path / "events.jsonl", {}
+    monkeypatch.setattr(os, "fsync", lambda file: synced.update({os.fstat(file).st_ino: path.read_bytes()}))
+    with closing(EventLog(path)) as log:
+        log.write(name, {"height": 0})
+        log.write("applied", {"step": 60})
+    assert [event["event"] for event in parse_events(synced.get(path.stat().st_ino, b""))] == [name]
+    assert tmp_path.stat().st_ino in synced
 
 
 @pytest.mark.parametrize("clean_stop", [True, False])

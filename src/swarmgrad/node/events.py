@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from swarmgrad.node.sectors import open_despite_errors, read_despite_errors
+from swarmgrad.node.storage.files import sync_directory
 
 ROTATE_BYTES, VOLUNTEERS_BYTES = 64 << 20, 2 << 20
 SUMMARY_BYTES = 256 << 10
@@ -20,6 +21,8 @@ _HOLDINGS = re.compile(
     rb'(?:(?:"pid":\d+,)?"(?:step|height)":(\d{1,18}))?',
     re.MULTILINE,
 )
+_SYNCED = "started", "repaired", "pruned"
+"""They tell which steps a folder need not hold, so without them `verify` would fault a sound one."""
 Event = dict[str, Any]
 
 
@@ -173,6 +176,8 @@ class EventLog:
             line = b"\n" * self._torn + msgspec.json.encode(event) + b"\n"
             self._torn = os.write(self._file, line) < len(line)
             self._size += len(line)
+            if name in _SYNCED:
+                sync_directory(self._path.parent, [self._path])
             if self._size > self._most:
                 with suppress(OSError):
                     summarize(self._path, read_despite_errors(older(self._path)))
