@@ -1,5 +1,6 @@
 """What proves a successor to a member who is behind, when contacts lie or its roll is old."""
 
+import os
 import re
 import time
 
@@ -8,12 +9,15 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
+from swarmgrad.node.bookmark import Bookmark
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import stored_view
+from swarmgrad.node.marks import INNER
 from swarmgrad.node.settings import Contact
 from swarmgrad.node.setup.invitations import read_invite
 from swarmgrad.node.succession import caller, last_steps
 from swarmgrad.node.succession.continuation import follow
+from swarmgrad.node.succession.endorsement import roll_has_expired
 from swarmgrad.protocol.types.blocks import decode_commit, encode
 from swarmgrad.protocol.types.messages import Base, Commits, Give, WantBase, WantCommits, decode_message
 from swarmgrad.protocol.types.run import decode_run
@@ -89,3 +93,18 @@ def test_a_founder_cannot_pass_off_trust_in_its_model_as_giving_up_one_step(behi
         follow(home, forged.encode(), print, settings)
     with pytest.raises(UserError, match="nobody has proved"):
         follow(home, forged.encode(), print, replace(settings, contacts=()), at_step=step)
+
+
+@pytest.mark.parametrize("days", [29, 31])
+def test_a_successor_without_a_step_does_not_change_the_age_of_a_roll(collective, cli, days):
+    collective.found(min_peers=1)
+    assert collective.join("organizer", "--steps", 5).wait() == 0
+    home, now = Home(collective.folder / "organizer"), time.time()
+    run_id = home.run_blob().digest
+    (home.path / "bookmark").unlink(missing_ok=True)  # As a successor's replaces it.
+    for path, age in (home.run_file, 90), (home.path / INNER, days):
+        os.utime(path, (now, now - age * 86_400))
+    for words in (collective.folder / "run.toml", "--from"), ("--undo", "--home"):
+        cli("init", *words, home.path)
+        assert roll_has_expired(home, run_id) == (days == 31)
+    assert Bookmark(home, run_id).latest(0).made_at == pytest.approx(now - 90 * 86_400, abs=1)

@@ -4,9 +4,7 @@ from argparse import ArgumentParser, Namespace
 
 from swarmgrad.cli.options import add_folder
 from swarmgrad.node.home import Home
-from swarmgrad.node.marks import Marks
-from swarmgrad.node.succession.checks import held_ancestors
-from swarmgrad.node.succession.swap import exclusive
+from swarmgrad.node.succession.swap import exclusive, retire
 from swarmgrad.terminal import say
 
 
@@ -17,6 +15,5 @@ def configure(parser: ArgumentParser) -> None:
 def run(arguments: Namespace) -> None:
     (home := Home(arguments.home)).run_blob()
     with exclusive(home):
-        for held in home, *held_ancestors(home):
-            Marks(home, held.run_blob().digest).retire(held.path)
+        retire(home)
     say("Retired. This folder no longer goes on without other voters or --moved, so you can copy it now.")

@@ -18,6 +18,7 @@ from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.succession.caller import PATIENCE_SECONDS, Caller
 from swarmgrad.node.succession.last_steps import largest_blob
+from swarmgrad.node.succession.swap import earlier
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import trust
 from swarmgrad.protocol.rules.state.roll import DAY_SECONDS
@@ -32,8 +33,9 @@ TRIES = 10
 
 def roll_has_expired(home: Home, run_id: bytes) -> bool:
     """Its members may have left and sold their keys. The successor's line says nothing of that."""
-    informed_at = Bookmark(home, run_id).made_at or Marks(home, run_id).voted_at
-    return time.time() - max(informed_at, home.run_file.stat().st_mtime) > trust.TRUST_DAYS * DAY_SECONDS
+    held = home if home.run_blob().digest == run_id else earlier(home, run_id)
+    informed_at = Bookmark(home, run_id).made_at or Marks(home, run_id).voted_in(held.path)
+    return time.time() - max(informed_at, held.run_file.stat().st_mtime) > trust.TRUST_DAYS * DAY_SECONDS
 
 
 def is_endorsed(identity: Identity, settings: Settings, own: View, successor: Run, run_id: bytes) -> bool:

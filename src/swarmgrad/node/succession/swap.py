@@ -9,12 +9,14 @@ import secrets
 import shutil
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
+from math import inf
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.events import EventLog, recent_events
 from swarmgrad.node.home import Home
 from swarmgrad.node.key_repair import mend_key
+from swarmgrad.node.marks import Marks
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import register
 from swarmgrad.node.setup.capacity import with_disk_limit
@@ -33,6 +35,17 @@ DRAFT, CLEARED = ".drafting", "cleared"
 def earlier(home: Home, run_id: bytes) -> Home:
     """Where a folder keeps a run that it has held."""
     return Home(home.path / EARLIER / run_id.hex()[:12])
+
+
+def held_runs(home: Home) -> list[Home]:
+    """All under `earlier/`: the ancestors of the folder's run, and the successors that it has given up."""
+    return [Home(path.parent) for path in sorted(home.path.glob(f"{EARLIER}/*/{home.run_file.name}"))]
+
+
+def retire(home: Home) -> None:
+    """Its key goes on in another folder, so no ledger in this one may vouch for itself."""
+    for held in home, *held_runs(home):
+        Marks(home, held.run_blob().digest).retire(held.path)
 
 
 @contextmanager
@@ -116,6 +129,15 @@ def _carry_withdrawals(home: Home, source: Home) -> None:
                 inherit_register(home, held, held.run())
 
 
+def _keep_run_file(home: Home, old: Home) -> None:
+    """With its date or its invitation's, by which a roll's age is told if there is no later news."""
+    invited_at = home.settings_file.exists() and home.settings().invited_at
+    date = min(home.run_file.stat().st_mtime, invited_at or inf)
+    old.save_run(bytes(home.run_blob().data))
+    os.utime(old.run_file, (date, date))
+    sync_directory(old.path, [old.run_file])
+
+
 def _move_store(source: Home, target: Home) -> None:
     patterns = f"{DATABASE}*", source.packs.name, register.FILE
     for path in [path for pattern in patterns for path in source.path.glob(pattern)]:
@@ -151,7 +173,7 @@ def _finish(home: Home) -> None:
         if not (ready.path / CLEARED).exists():
             old = earlier(home, home.run_blob().digest)
             old.path.mkdir(parents=True, exist_ok=True)
-            old.save_run(bytes(home.run_blob().data))
+            _keep_run_file(home, old)
             sync_directory(home.path, [old.path.parent])
             _move_store(home, old)
             write_durably(ready.path / CLEARED, b"")
