@@ -130,6 +130,23 @@ def test_a_successor_exports_the_steps_that_it_takes_again_and_keeps_those_given
     assert all((folder / f"given-up-{old[:12]}" / report.name).exists() for report in reports)
 
 
+@pytest.mark.parametrize("again", [False, True], ids=["back in the run", "in a second successor"])
+def test_exports_go_on_after_a_successor_that_was_undone(collective, cli, tmp_path, again):
+    collective.found(steps=30)
+    options = "--export-every", 10, (folder := tmp_path / "models")
+    assert collective.join("organizer", *options, "--steps", 15).wait() == 0
+    home = Home(tmp_path / "organizer")
+    old = home.run_blob().digest.hex()
+    cli("init", tmp_path / "run.toml", "--from", home.path)
+    Exporter(home, 10, folder, [], str(tmp_path), print)._save()  # As a missed export does.
+    cli("init", "--undo", "--home", home.path)
+    if again:
+        cli("init", tmp_path / "run.toml", "--from", home.path)
+    peer, new = collective.join("organizer", *options), home.run_blob().digest.hex()
+    assert peer.wait() == 0, peer.output
+    assert runs_in(folder) == {10: old, 20: new, 30: new}
+
+
 def test_an_interrupted_first_export_is_made_up_and_runs_no_module_of_the_working_folder(
     collective, tmp_path
 ):

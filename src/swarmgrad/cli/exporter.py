@@ -15,12 +15,13 @@ import msgspec
 import psutil
 
 from swarmgrad.cli.export import facts_of
-from swarmgrad.errors import UserError, describe
+from swarmgrad.errors import Invalid, UserError, describe
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.storage.files import write_durably
 from swarmgrad.node.succession.checks import lineage_of
+from swarmgrad.node.succession.swap import held_runs
 
 RECORD = ".swarmgrad-exports.json"
 NICENESS = 10
@@ -50,6 +51,18 @@ def command_words(command: str | None) -> list[str]:
     if words and not shutil.which(words[0]):
         raise UserError(f"--then names the program {words[0]}, which is missing or not executable")
     return words if not words or any("{}" in word for word in words) else [*words, "{}"]
+
+
+def _shared_steps(home: Home) -> dict[bytes, int]:
+    """The last step that the folder's run has in common with each ancestor, and each successor given up."""
+    lineage = lineage_of(home)
+    own, shared = lineage | {home.run_blob().digest: sys.maxsize}, {}
+    for held in held_runs(home):
+        with suppress(Invalid, OSError, UserError):  # Its run file may be damaged.
+            if common := [min(step, own[name]) for name, step in lineage_of(held).items() if name in own]:
+                shared[held.run_blob().digest] = max(common)
+    shared.pop(home.run_blob().digest, None)
+    return shared | lineage
 
 
 class Exporter:
@@ -84,13 +97,13 @@ class Exporter:
             raise UserError(f"{record} is damaged: delete it") from None
 
     def _take_over(self) -> None:
-        """The folder may have served this run or an ancestor, whose given-up steps then move aside."""
+        """The folder may have served this run or a relative, whose given-up steps then move aside."""
         progress, run_id = self._progress, self._home.run_blob().digest.hex()
         exports = self._exports()
         models = (path for path in exports if path.suffixes == [".safetensors"])
         files = sorted(models, key=exports.__getitem__)
         earlier = progress.run or (facts_of(files[-1]).get("run") if files else None)
-        kept = {name.hex(): step for name, step in lineage_of(self._home).items()}
+        kept = {name.hex(): step for name, step in _shared_steps(self._home).items()}
         reached = max(last_logged_step(self._home), self._home.run().start)
         if earlier not in (run_id, *kept) and (earlier or (progress.exported or 0) > reached):
             raise UserError(f"{self._folder} has the exports of another run: choose another folder")
