@@ -70,6 +70,18 @@ def test_an_export_beside_a_peer_that_prunes_is_of_its_latest_step(trained, cli,
     assert "Wrote step 40" in cli("export", trained, trained.parent / "m")
 
 
+def test_a_restored_backup_replaces_a_later_export_only_if_its_step_is_named(collective, cli, tmp_path):
+    collective.found(steps=20)
+    peer = collective.join("organizer", "--steps", 10)
+    assert peer.wait() == 0
+    backup, step = shutil.copytree(peer.home, tmp_path / "backup"), peer.step
+    assert collective.join("organizer").wait() == 0
+    cli("export", peer.home, target := tmp_path / "m.safetensors")
+    good = target.read_bytes()
+    assert "holds step 20" in cli("export", backup, target, fails=True) and target.read_bytes() == good
+    assert f"Wrote step {step}" in cli("export", backup, target, "--step", step)
+
+
 def test_a_folder_that_has_lost_steps_replaces_no_later_export(trained, cli, tmp_path):
     cli("export", trained, target := tmp_path / "m.safetensors")
     good = target.read_bytes()

@@ -106,17 +106,19 @@ def _latest(reader: Reader, task: Task | None, target: Path) -> tuple[bytes, Mod
 
 
 def _check_not_worse(target: Path, reader: Reader, step: int, saved_step: int) -> None:
-    """A folder that has lost steps must not pass off an untrained model, or replace a later export."""
+    """A folder that is behind must not pass off an untrained model, or replace a later export."""
     advice = "let the peer catch up, or export from another member's folder"
     if step == 0 < saved_step:
         raise UserError(
             f"{reader.home.path} holds none of the run's {saved_step} steps in its ledger and packs: {advice}"
         )
-    if (step < saved_step or step == reader.run.start) and target.is_file():
+    if target.is_file():
         facts = facts_of(target)
         held = facts.get("step", "")
         if facts.get("run") == reader.run_id.hex() and held.isdecimal() and int(held) > step:
-            raise UserError(f"{target} holds step {held}, and this peer only step {step}: {advice}")
+            raise UserError(
+                f"{target} holds step {held}, and this peer only step {step}: choose another name, {advice}"
+            )
 
 
 def facts_of(export: Path) -> dict[str, str]:
