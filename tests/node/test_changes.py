@@ -23,6 +23,9 @@ def test_the_data_is_called_new_only_if_what_is_trained_on_differs():
     assert told((one, dataset), (one, dataset)) == []
     assert told((one, None), (other, None)) == ["the data is new"]
     assert told((one, dataset), (one, replace(dataset, batches=11))) == ["the data is new"]
+    smaller = told((one, dataset), (one, replace(dataset, batch_bytes=2)))
+    assert smaller == ["the data is new", "a batch's size in bytes: 10 becomes 2"]
+    assert told((one, dataset), (one, replace(dataset, parts=5)))[1:] == ["a batch's parts: 1 becomes 5"]
     (line,) = told((one, dataset), (other, dataset))
     assert line.startswith("the batches are the same")
 

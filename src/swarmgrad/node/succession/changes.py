@@ -20,7 +20,7 @@ from swarmgrad.protocol.rules.state.state import State, Suspension
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import credit
 from swarmgrad.protocol.types.amendments import Motion
-from swarmgrad.protocol.types.run import Calibration, Run, TaskSpec, name_peers
+from swarmgrad.protocol.types.run import Calibration, Dataset, Run, TaskSpec, name_peers
 
 _LOOSENESS = {
     "radius_floor": "the least clipping radius",
@@ -121,6 +121,13 @@ def _changed_measures(old: Calibration, new: Calibration) -> Iterator[str]:
         yield f"the first loss, by which a divergence is told, grows from {was:.3g} to {becomes:.3g}"
 
 
+def _changed_batches(old: Dataset | None, new: Dataset | None) -> Iterator[str]:
+    """The data fixes their size, whatever the task's options say."""
+    for name, words in ("batch_bytes", "a batch's size in bytes"), ("parts", "a batch's parts"):
+        if old and new and getattr(old, name) != getattr(new, name):
+            yield _difference(words, getattr(old, name), getattr(new, name))
+
+
 def changed_settings(old: Run, new: Run) -> Iterator[str]:
     before, after = settings_of(old), settings_of(new)
     for key in {**before, **after}:
@@ -132,6 +139,7 @@ def changed_settings(old: Run, new: Run) -> Iterator[str]:
         yield "files that may hold the model are new"
     if not new.task.has_batches_of(old.task):
         yield "the data is new"
+        yield from _changed_batches(old.task.dataset, new.task.dataset)
     elif old.task.data_shards != new.task.data_shards:
         yield "the batches are the same, but another file is new, such as the held-out text"
     if old.task.code_digest != new.task.code_digest:
