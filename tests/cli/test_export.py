@@ -47,7 +47,7 @@ def test_an_export_says_when_its_step_is_not_the_runs_last(trained, cli, tmp_pat
         store.truncate(36)
     assert "has reached step 40" in cli("export", trained, tmp_path / "older")
     (trained / "events.jsonl").unlink()
-    assert "not the run's last step, 40" in cli("export", trained, tmp_path / "m")
+    assert "not the run's last step, 40" in cli("export", trained, tmp_path / "earlier")
 
 
 @pytest.mark.parametrize("moment", ["task_at", "latest_model"])
