@@ -11,7 +11,6 @@ from typing import Any
 import msgspec
 
 from swarmgrad.node.sectors import open_despite_errors, read_despite_errors
-from swarmgrad.node.storage.files import sync_directory
 
 ROTATE_BYTES, VOLUNTEERS_BYTES = 64 << 20, 2 << 20
 SUMMARY_BYTES = 256 << 10
@@ -177,7 +176,7 @@ class EventLog:
             self._torn = os.write(self._file, line) < len(line)
             self._size += len(line)
             if name in _SYNCED:
-                sync_directory(self._path.parent, [self._path])
+                self._sync()
             if self._size > self._most:
                 with suppress(OSError):
                     summarize(self._path, read_despite_errors(older(self._path)))
@@ -185,6 +184,14 @@ class EventLog:
                 old, self._file, self._size = self._file, self._open(), 0
                 os.close(old)
         return event
+
+    def _sync(self) -> None:
+        os.fsync(self._file)
+        folder = os.open(self._path.parent, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)
 
     def close(self) -> None:
         os.close(self._file)
