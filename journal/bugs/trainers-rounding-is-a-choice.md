@@ -22,6 +22,17 @@ Simulated `home-attacked` made 20.5 and 18.0 batches a second with the first rul
 
 **Leaders could spend theirs on one honest member** (Z22): eight omissions cut its turns to a third. From revision 2 the ledger keeps who has left each trainer out, and does not count the f leaders who did so most often. A trainer has two misses to spare in place of three, since without that the test's trainer left out 17 gradients, against a limit of 16.
 
+**That let a trainer withhold without end** under the same f leaders, who were charged for it. If each hostile trainer picked other leaders, the leaders' allowance rose too. The ledger cannot tell this from f leaders who pick on one trainer. So it now keeps such a pair apart: a leader that has twice left out one of a step's trainers does not lead its first rounds, as long as 3f others can.
+Three of 20 simulated peers withheld each gradient under three leaders each, with one seed:
+
+| Rules | Gradients in each quarter of 1,000 steps | Steps that they led first |
+|---|---|---|
+| Before | 31, 28, 21, 21 | 159 |
+| The pair is kept apart | 14, 4, 0, 0 | 151 |
+
+The cost is that hostile trainers can keep honest leaders from some steps, which can raise the hostile share of those turns up to a third. Where fewer than 3f others could lead, nobody is kept apart.
+An earlier trial had the trainer step aside instead. It worked as well, but gave leaders a say in who trains, and so in the lines. To charge the trainer after a step's worth under one leader was weighed and dropped: in this attack the counts halve about as soon.
+
 **More bits** (Z10). Where few train in single steps, inputs now default to 8 bits in every task, at nearly twice the bytes for the larger built-in ones. These are the errors that 3 of 20 peers left out, in deviations of one batch, from one run each:
 
 | After steps | 200 | 400 | 600 | Gradients left out |
@@ -30,17 +41,7 @@ Simulated `home-attacked` made 20.5 and 18.0 batches a second with the first rul
 | Revision 2, 8 bits | 0.11 | 0.14 | 0.14 | 85 |
 
 **Open.** Attackers may still fail twice as often as honest members do. Each also has three gradients and a step's worth to spare, which in a swarm of 1,000 lasts its leaders some 3,000 steps. By our sum those gain 0.004 meanwhile at 4 bits. Built-in local rounds still have 2 or 4.
-A trainer that withholds only under the same f leaders is now never charged, and they are. If each hostile trainer picks other leaders, the leaders' allowance rises too, and the choices never end. Three of 20 simulated peers left out so many gradients in each quarter of 1,000 steps, with one seed:
-
-| Rules | They withhold under | Gradients |
-|---|---|---|
-| Revision 1 | three leaders each | 16, 5, 1, 2 |
-| Revision 2 | any leader | 36, 6, 2, 2 |
-| Revision 2 | three leaders each | 11, 14, 15, 12 |
-| A trial: nobody trains under a first leader that has left it out twice | three leaders each | 10, 5, 2, 1 |
-
-The trial's rule is not adopted. It gives leaders a say in who trains, which nobody has attacked yet, and it leaves 2f² free choices, which closes nothing in a large swarm.
-`test_a_trainer_that_withholds_only_under_the_same_leader_runs_out_of_turns` passes with it, and is a strict expected failure.
+Each trainer can also withhold twice under each of f leaders before it is charged, anew whenever the counts halve. In a large swarm those 2f² choices do not run out, so they are the 15% of its turns that such leaders lead.
 `test_a_gradient_that_is_left_out_comes_back_with_its_rounding_error` is a strict expected failure.
 
-**Test.** `test_whoever_leaves_out_gradients_by_choice_runs_out_of_turns` in `tests/faults/test_few_train.py`. In 500 steps a leader left out 58 gradients before and 6 now, and a trainer with a shrunk batch 160 and 13. `test_what_hostile_leaders_alone_leave_out_costs_its_trainer_no_turn` follows it.
+**Test.** `test_whoever_leaves_out_gradients_by_choice_runs_out_of_turns` in `tests/faults/test_few_train.py`. In 500 steps a leader left out 58 gradients before and 6 now, and a trainer with a shrunk batch 160 and 13. `test_what_hostile_leaders_alone_leave_out_costs_its_trainer_no_turn` and `test_a_trainer_that_withholds_only_under_the_same_leader_runs_out_of_turns` follow it.

@@ -1,7 +1,10 @@
 """Single steps in which one member of each line trains, on the batches of all of it."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.lab.attacks import BUILT_IN, colluders
 from swarmgrad.lab.attacks.choosy import choosing
@@ -11,6 +14,7 @@ from swarmgrad.lab.schedules import FewSchedule
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.jobs import Queue
 from swarmgrad.protocol.rules.parts.lines import SPARE_MISSES
+from swarmgrad.protocol.rules.state import leaders
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import confirmations, gradients
 from swarmgrad.protocol.step.contributor import Contributor
@@ -118,16 +122,29 @@ def test_what_hostile_leaders_alone_leave_out_costs_its_trainer_no_turn(monkeypa
     assert sum(victim in view.authors and not work.share_of(victim) for view, work in works) > SPARE_MISSES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="what f leaders lack is never charged")
 def test_a_trainer_that_withholds_only_under_the_same_leader_runs_out_of_turns(monkeypatch):
-    """That leader keeps its turns, as it does where several such trainers raise the leaders' allowance."""
-    monkeypatch.setattr(View, "leader", lambda view, round: (view.height + round) % 2)
+    """Peers 0 and 1 rank first, and keep their turns, as where several such trainers raise the allowance."""
+    monkeypatch.setattr(leaders, "digest", lambda seeded: seeded[-1] ^ seeded[0] % 2)
+    monkeypatch.setattr(leaders, "forfeits", SimpleNamespace(excess=lambda *_: {}))
     swarm = swarm_of(7, options={"floats": 64})
     monkeypatch.setattr(Contributor, "_fit_round", lambda own: own._ctx.me == 6 and own._announce(4))
     with choosing({6}, lambda stage, _: -(stage.view.leader(0) == 0)):
         swarm.advance(100, seconds=600)
-    works = simulated_records(swarm).works()
-    assert sum(6 in view.authors and not work.share_of(6) for view, work in works) <= 16
+    works = list(simulated_records(swarm).works())
+    assert 0 < sum(6 in view.authors and not work.share_of(6) for view, work in works) <= 16
+    assert any(view.leader(0) == 0 for view, _ in works[-20:])
+
+
+def test_trainers_cannot_leave_the_hostile_over_a_third_of_the_first_turns():
+    view, hostile = swarm_of(14).checker.view, {12, 13}
+    for barred, expected in (range(8), range(8, 14)), (range(9), range(14)):
+        firsts = set()
+        for beacon in range(200):
+            state = replace(view.state, beacon=bytes([beacon]), height=0)
+            state.membership.seen = [1] * 14
+            order = leaders.leader_order(state, view.grid.voters, barred, owners_are_scarce=False)
+            firsts.add(order.leader(0))
+        assert firsts == set(expected) and len(firsts) >= 3 * len(hostile)
 
 
 @pytest.mark.parametrize("attack", ATTACKS)

@@ -1,5 +1,6 @@
 """Which voter leads each round of one height."""
 
+from collections.abc import Collection
 from typing import NamedTuple
 
 from swarmgrad.crypto.hashing import derive, digest
@@ -29,7 +30,10 @@ class LeaderOrder(NamedTuple):
         return order[round % len(order)]
 
 
-def leader_order(state: State, voters: frozenset[PeerId], *, owners_are_scarce: bool) -> LeaderOrder:
+def leader_order(
+    state: State, voters: frozenset[PeerId], at_odds: Collection[PeerId], *, owners_are_scarce: bool
+) -> LeaderOrder:
+    """Those `at_odds` have twice left out one of this step's trainers."""
     # The last leader knew the beacon as it chose its block. So each peer has a rank of its own, which
     # no change to the list can move, and being left out of a few certificates costs it no turn.
     seed = derive("leaders", state.beacon)
@@ -50,4 +54,7 @@ def leader_order(state: State, voters: frozenset[PeerId], *, owners_are_scarce: 
     # The hostile need never be slow, and must not be left with over a third of the turns.
     if state.follows(2) and len(quick) < 3 * state.membership.layout.hostile:
         quick = alive
+    # Nobody can tell which of such a pair has chosen so. Kept apart, neither has the choice again.
+    if len(neutral := [peer for peer in quick if peer not in at_odds]) >= 3 * state.membership.layout.hostile:
+        quick = neutral
     return LeaderOrder((quick or able)[:FAVOURED_ROUNDS], everybody)

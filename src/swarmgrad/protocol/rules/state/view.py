@@ -44,6 +44,7 @@ from swarmgrad.protocol.rules.state import batches, clock, roll
 from swarmgrad.protocol.rules.state.batches import Picks
 from swarmgrad.protocol.rules.state.leaders import LIVELY_BLOCKS, LeaderOrder, leader_order
 from swarmgrad.protocol.rules.state.state import LedgerEvent, State
+from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.amendments import amended
 from swarmgrad.protocol.types.blocks import Certificate, Phase, Signed, require
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId, Run
@@ -532,7 +533,13 @@ class View:
 
     @cached_property
     def _leaders(self) -> LeaderOrder:
-        return leader_order(self.state, self.grid.voters, owners_are_scarce=self.owners_are_scarce)
+        at_odds = {
+            leader
+            for trainer, words in (self.state.training.left_out_by or {}).items()
+            if len(words) > 1 and self.hostile and trainer in self.authors
+            for leader in bitmap.unpack(words[1])
+        }
+        return leader_order(self.state, self.grid.voters, at_odds, owners_are_scarce=self.owners_are_scarce)
 
     def leader(self, round: int) -> PeerId:
         return self._leaders.leader(round)
