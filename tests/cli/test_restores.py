@@ -6,6 +6,7 @@ import pytest
 
 from swarmgrad.node.home import Home
 from swarmgrad.node.marks import Marks
+from swarmgrad.node.succession.swap import swap
 
 
 def kill(*peers):
@@ -81,6 +82,28 @@ def test_a_retired_folder_of_the_only_voter_does_not_go_on(collective):
         organizer = collective.join("organizer")
         assert waits(organizer)
         kill(organizer)
+
+
+def test_a_successor_that_was_undone_is_retired_with_its_folder(collective, cli):
+    collective.found(min_peers=1)
+    assert collective.join("organizer", "--steps", 5).wait() == 0
+    home = Home(collective.folder / "organizer")
+    cli("init", collective.folder / "run.toml", "--from", home.path)
+    successor = home.run_file.read_bytes()
+    cli("init", "--undo", "--home", home.path)
+    cli("retire", home.path)
+    swap(home, successor, ())  # As when it follows its copy there.
+    assert waits(collective.join("organizer"))
+
+
+def test_a_folder_does_not_go_on_alone_beside_its_successor_in_another(collective, cli):
+    collective.found(min_peers=1)
+    old = collective.join("organizer", "--steps", 5)
+    assert old.wait() == 0
+    new = "--home", collective.folder / "heir", "--address", collective.address()
+    cli("init", collective.folder / "run.toml", "--from", old.home, *new)
+    collective.join("heir").advances()
+    assert waits(collective.join("organizer"))
 
 
 def test_a_folder_is_retired_from_another_account_or_container_too(collective, cli, monkeypatch, tmp_path):

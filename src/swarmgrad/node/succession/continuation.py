@@ -34,7 +34,7 @@ from swarmgrad.node.succession.last_vote import check_given_up, check_last_vote,
 from swarmgrad.node.succession.outset import rules_to_go_on, view_after, with_shipped_tensors
 from swarmgrad.node.succession.passes import inherit_register, passes_of
 from swarmgrad.node.succession.room import make_room
-from swarmgrad.node.succession.swap import earlier, share_shards, swap
+from swarmgrad.node.succession.swap import earlier, retire, share_shards, swap
 from swarmgrad.protocol.rules.membership.inheritance import bequest
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import State
@@ -134,6 +134,7 @@ def found_successor(
         make_room(home, successor, settings)
     else:
         inherit_register(old, home, successor)
+        retire(old)
     (swap if home == old else settle)(home, successor.encode(), first_checkpoint, fresh=True)
     for line in given_up(model.step, saved_step):
         say(f"The successor starts before the last step: {line}.")
