@@ -9,7 +9,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
 - [A successor stopped counting the invited, and a migration still does at first](successor-uncounts-the-invited.md)
 - [With spare invitations, an upgrade or a successor seats members who have gone](upgrade-seats-the-departed.md)
-- [An upgrade can miss expired invitations that still admit](upgrade-misses-expired-lines.md)
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
 - [At revision 1, an amendment from a pause can pause the run again](amendment-outlasts-a-lifted-pause.md)
 - [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)

@@ -6,10 +6,10 @@
 
 **Cause.** Revision 1 forgets an expiry once more invitations are issued. So the upgrade counts all that were issued and not spent, and it took each sign-up for a spent one.
 
-**Fix.** It leaves out this run's sign-ups, and the revoked keys that admitted them.
+**First fix.** It left out this run's sign-ups, and the revoked keys that admitted them. But invitations that were spent before a `--withdraw-unused` were still subtracted twice, with the same result.
 
-**Cost.** Revision 1 numbers planned peers as invitations. Where sign-ups took their places and they expired, they can count again until they expire again or are withdrawn.
+**Fix.** The state has only the keys of spent invitations, and not their numbers. So it subtracts only the fewest that can have been spent. A run that is too young for any to have expired keeps its count.
 
-**Open.** Invitations that were spent before a `--withdraw-unused` are still subtracted twice, with the same result. By reading, an earlier run's invitations and other revoked keys lower the count too. The state has only their keys, and counting them all as unused would hold back votes in runs where nothing has expired. `invite --withdraw-unused` ends the expired ones.
+**Cost.** In an older run, withdrawn and used invitations can count again, until they expire or `invite --withdraw-unused` ends them. So can planned peers whose places sign-ups took. Newcomers may wait for votes meanwhile.
 
-**Test.** `test_an_upgrade_takes_no_sign_up_for_a_used_invitation` in tests/protocol/test_invited.py, and the next, which is expected to fail.
+**Tests.** `test_an_upgrade_takes_no_sign_up_for_a_used_invitation` in tests/protocol/test_invited.py, and the next.

@@ -147,7 +147,6 @@ def test_an_upgrade_takes_no_sign_up_for_a_used_invitation(then):
     assert admits_only_the_counted_after_an_upgrade(people)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/upgrade-misses-expired-lines.md")
 def test_an_upgrade_counts_the_invitations_that_have_expired_since_all_were_withdrawn():
     people = Society(1, 1)
     for ticket in people.invite(3):

@@ -27,8 +27,9 @@ def begin(run: Run, state: State) -> None:
         membership.issued_invitations = 0
         membership.unused_invitations = sum(min(old.unused, run.invitations) for old in run.passes[:1])
         return roll.take_census(state, size)
-    if not membership.expired_invitations:  # Any that expired before the last were issued still admit.
-        unspent = membership.issued_invitations - _most_spent(run, state)
+    if roll.may_have_expired(run.rules, state) and not membership.expired_invitations:
+        # Any that expired before the last were issued still admit.
+        unspent = membership.issued_invitations - _fewest_spent(run, state)
         membership.unused_invitations = max(membership.unused_invitations, unspent)
     counted, membership.counted_invitations = size + membership.counted_invitations, 0
     gone, planned = _gone(state), roll.planned_size(state)
@@ -37,13 +38,13 @@ def begin(run: Run, state: State) -> None:
     return roll.take_census(state, next(bearable, min(counted, planned)), gone)
 
 
-def _most_spent(run: Run, state: State) -> int:
-    """Of the organizer's numbered invitations. Sign-up keys and their members take no number."""
+def _fewest_spent(run: Run, state: State) -> int:
+    """Of the organizer's numbered invitations. The state has only keys, of which many took no such number."""
     membership = state.membership
     signed_up = sum(allowance.used for allowance in membership.delegates.values())
     signed_up -= sum(used for passes in run.passes[:1] for used in dict(passes.signed_up).values())
-    withdrawn = membership.withdrawn - membership.delegates.keys()
-    return membership.void_below + len(membership.invitations) - signed_up + len(withdrawn)
+    used = len(membership.invitations) - signed_up - sum(membership.inherited_invitations.values())
+    return max(membership.void_below, used)
 
 
 def _gone(state: State) -> set[PeerId]:

@@ -232,6 +232,10 @@ def _oldest(rules: Rules, state: State) -> float:
     return state.clock - (rules.expiry_days or inf) * DAY_SECONDS
 
 
+def may_have_expired(rules: Rules, state: State) -> bool:
+    return _oldest(rules, state) > 0
+
+
 def _last_numbers(run: Run, state: State) -> tuple[int, ...]:
     """Of the invitations that the ledger has counted: its own, and those of each earlier run."""
     counted = state.membership.inherited_invitations
@@ -273,7 +277,7 @@ def expire(run: Run, state: State) -> list[LedgerEvent]:
             membership.expired_invitations = tuple(map(max, numbers))
         stop_expecting(state)
         end_days(state, ())
-    if membership.awaited and oldest > 0:
+    if membership.awaited and may_have_expired(rules, state):
         membership.awaited = set()
     expired = [peer for peer, since in state.membership.away_since.items() if since < oldest]
     for peer in expired:
