@@ -222,7 +222,8 @@ def test_a_member_that_has_lost_its_disk_comes_back_with_an_invitation_to_an_ear
 
 def test_a_newcomer_that_never_had_a_seat_gets_none_from_a_successor(collective, cli):
     collective.found()
-    assert (organizer := collective.join("organizer", "--steps", 2)).wait() == 0
+    organizer = collective.join("organizer", "--steps", 2)
+    assert organizer.wait() == 0
     latest = Reader.latest
 
     def with_a_newcomer(reader):
