@@ -11,9 +11,11 @@ A first fix did so only if they filled all remaining steps. An independent test 
 
 **Cost.** Those batches are not fetched ahead, and their order is known early.
 
-**Open.** The first step after an outage that has emptied the hands still takes the next epoch's batches, so as many of the last epoch's are never used. Each further failed step can cost more.
-Only that step tells an outage from batches that always fail. To undo the earlier fix would bring back a stop for good, which is worse.
-No rule for the draw can close this. If the remaining batches always fail, it must at some try draw others. An outage that ends just before that try gives the same ledger, and so the same step. A run with a few steps to spare loses nothing.
-A second reader accepts this for the draw, but not as proof that no fix is possible: it assumes that a try which succeeds becomes a step. That try could be discarded and the postponed batches tried once more, which only a second outage would defeat. Or the run could grow by a step, which changes what its organizer asked for. Neither was tried.
+**The first step after the outage** still took the next epoch's batches, so as many of the last epoch's were never used. Only such a try tells an outage from batches that always fail, so no rule for the draw alone can close this. A second reader saw that the try need not become a step.
+Where the swarm allows for no liar and a step on other batches would leave too few steps for the postponed ones, every other draw now tries those again. A leader whose try on other batches succeeds gives it up, once in a step, and the redraw brings the postponed ones. If they fail even then, the next such try counts.
+A real lone peer that lacked memory for 20 s near its end computed 29 of its 30 batches before, and all of them now. In return, batches that always fail cost such a step four redraws in place of one, and more with more leaders.
 
-**Tests.** `test_an_outage_costs_no_batch_if_the_run_is_longer_than_its_epoch`, `test_an_outage_near_the_end_costs_only_one_steps_batches`, and the expected failure `test_an_outage_near_the_end_costs_no_batch`.
+**Open.** A swarm that allows for a liar can still lose one step's batches. It takes three redraws there to postpone a step's worth. Each further draw would be a further chance for a liar, and voters refuse to renew the draw of a long step that has its gradients, so to give up a try could stop the run. We did not build that.
+A second outage in the run's last steps can cost batches in any swarm. A run with a few steps to spare loses nothing to one outage. To let the run grow by a step was not tried, since a script's schedule may end with its last.
+
+**Tests.** `test_an_outage_near_the_end_costs_no_batch`, `test_a_run_ends_although_its_last_batches_always_fail` and `test_an_outage_costs_no_batch_if_the_run_is_longer_than_its_epoch` in `tests/faults/test_failing_batches.py`, and the expected failure `test_an_outage_near_the_end_costs_no_batch_in_a_swarm_that_allows_for_a_liar`.

@@ -107,11 +107,11 @@ def test_redraws_waive_no_sound_batch(streaming, steps, redraws):
 def one_epoch(streaming, monkeypatch):
     """Forty steps, of which the 28th fails more often than there are steps left."""
 
-    def train(peers, bad=(), steps=40):
+    def train(peers, bad=(), steps=40, at=28, tries=20):
         monkeypatch.setattr(watched, "ENDLESS", steps)
         swarm = streaming(peers, 40 * peers, few_train=False)
         ctx = swarm.hosts[0].peer.ctx
-        fail(swarm, lambda spec: spec.step == 28 and ctx.view.state.membership.redraws < 20)
+        fail(swarm, lambda spec: spec.step == at and ctx.view.state.membership.redraws < tries)
         fail(swarm, lambda spec: set(bad).intersection(numbers_of(swarm, spec)))
         swarm.advance(steps, swarm.hosts, seconds=100_000)
         return uses(swarm)
@@ -138,6 +138,27 @@ def test_bad_batches_that_are_drawn_first_after_an_outage_do_not_stop_the_run(on
     assert one_epoch(1, bad=range(0, 40, 3)).total() == 40
 
 
+@pytest.mark.parametrize("peers", [1, 4])
+@pytest.mark.parametrize(("at", "tries"), [(28, 20), (28, 21), (39, 5), (40, 1), (40, 2)])
+def test_an_outage_near_the_end_costs_no_batch(one_epoch, peers, at, tries):
+    assert len(one_epoch(peers, at=at, tries=tries)) == 40 * peers
+
+
+@pytest.mark.parametrize("peers", [1, 3, 6])
+def test_a_run_ends_although_its_last_batches_always_fail(streaming, monkeypatch, peers):
+    monkeypatch.setattr(watched, "ENDLESS", 10)
+    swarm, bad = streaming(peers, 10 * peers, few_train=False), set()
+
+    def fails(spec):
+        if spec.step == 10 and not swarm.hosts[0].peer.ctx.view.state.membership.redraws:
+            bad.update(numbers_of(swarm, spec))
+        return bad.intersection(numbers_of(swarm, spec))
+
+    fail(swarm, fails)
+    swarm.advance(10, swarm.hosts, seconds=100_000)
+    assert bad and sum(block.redraw for block in swarm.checker.blocks) <= 8
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/outage-costs-the-last-batches.md")
-def test_an_outage_near_the_end_costs_no_batch(one_epoch):
-    assert len(one_epoch(1)) == 40
+def test_an_outage_near_the_end_costs_no_batch_in_a_swarm_that_allows_for_a_liar(one_epoch):
+    assert len(one_epoch(7, at=40, tries=3)) == 40 * 7

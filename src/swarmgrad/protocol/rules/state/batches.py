@@ -187,11 +187,42 @@ def take_back_leftovers(state: State) -> None:
     training.lanes = tuple(replace(lane, left=()) for lane in training.lanes)
 
 
-def take_back_drawn(run: Run, state: State, picks: Picks) -> None:
+def _take_back_drawn(run: Run, state: State, picks: Picks) -> None:
     """As a draw is given up. If they stayed in the hands, at last only those that fail would be left."""
     if run.task.dataset and state.follows(2):
         strike_off(run, state, picks)
         _deal_again(state, (p.number for _, each in sorted(picks.items()) for p in each if not p.misses))
+
+
+def displaces(run: Run, state: State, picks: Picks) -> bool:
+    """Whether a step with these picks would leave too few steps for the batches that wait for it.
+
+    Only in a swarm too small for a liar, since what follows from it costs further draws.
+    """
+    training, dataset = state.training, run.task.dataset
+    if not (dataset and training.postponed) or training.dealt < dataset.shards:
+        return False
+    waiting = len(training.postponed.get(training.step + 1, b"")) // _NUMBER.itemsize
+    room = (run.steps - training.step - 1) * sum(map(len, picks.values()))
+    return 0 <= room < waiting and not (state.membership.layout.hostile or _left_over(picks))
+
+
+def take_back_for_a_new_draw(run: Run, state: State, picks: Picks) -> None:
+    """Near the run's end, every other draw tries the first postponed batches again."""
+    training, due = state.training, state.training.step + 1
+    lane, setbacks = training.lanes[0], training.setbacks or {}
+    again = [old for old in lane.left if setbacks.get(old[0][-_NUMBER.itemsize :], (0, 0))[1] == due]
+    if again and training.postponed is not UNSET:
+        first = b"".join(end[-_NUMBER.itemsize :] for end, _ in again)
+        training.postponed[due] = first + training.postponed.get(due, b"")
+        others = tuple(old for old in lane.left if old not in again)
+        training.lanes = replace(lane, left=others), *training.lanes[1:]
+    _take_back_drawn(run, state, picks)
+    take_back_leftovers(state)
+    if training.postponed and (each := sum(map(len, picks.values()))) and displaces(run, state, picks):
+        waiting, size = training.postponed[due], each * _NUMBER.itemsize
+        training.postponed[due] = waiting[size:]
+        _put_first(state, waiting[:size], each)
 
 
 def _deal_again(state: State, ends: Iterable[bytes]) -> None:
