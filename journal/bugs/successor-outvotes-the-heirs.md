@@ -13,6 +13,10 @@ That missed an heir that was away or had no vote in the founder's last block. A 
 So a successor now names its founder's height, and a member with a later block counts all of its voters. A member that stopped after its vote for a change of the voters counts those of that block too.
 Take the latest block that any member of the successor's first quorum has. A quorum of its voters precommitted whatever followed, so either one of them is in that first quorum, or the member who has the block is asked.
 
+An independent test of that fix still gave a step a second hash. All four members got SIGTERM at once. The last voter, already away in everybody's last block, took one more step, and a member that lacked it founded a successor in which it was the only voter. No block was later than the founder's, so nobody was asked.
+A block as late as the founder's now counts too, so the founder is asked itself. A voter that is away also counts among those who may have saved a step.
+A successor that needed the heir asked nobody, and a second one, founded from it, could then do without the heir. So the check goes back through all runs that took no step.
+
 **Cost.** It is asked even if those heirs took no step.
 
 **Open.** Nothing proves the height. A founder who names too late a one, or runs 0.3.0, gets only the first check. The heir keeps its steps, and refuses to follow. To close that, each follower would have to fetch the blocks up to that height, or always be asked.

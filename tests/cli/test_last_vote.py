@@ -20,6 +20,7 @@ from swarmgrad.node.succession.last_vote import check_last_vote
 from swarmgrad.node.succession.swap import swap
 from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Phase, decode_commit, encode
 from swarmgrad.protocol.types.statements import Certified
 from tests.cli.conftest import Collective
@@ -127,9 +128,36 @@ def test_it_is_also_asked_if_the_founder_last_saw_the_heir_away(handed_over, cli
 
 def test_nobody_is_asked_about_voters_whom_the_founder_saw_go(handed_over, cli, tmp_path):
     run, last = successor_of_the_first_leaver(handed_over[0], cli, tmp_path)
-    origin = replace(run.origin, absent=(0,), height=stored_view(last).state.height)
+    origin = replace(run.origin, absent=(0,), height=stored_view(last).state.height + 1)
     follow(last, replace(run, origin=origin).encode(), print)
     assert last.run().start == handed_over[1]
+
+
+def test_a_member_with_the_founders_last_block_is_asked_about_its_voters(handed_over, cli, tmp_path):
+    run, last = successor_of_the_first_leaver(handed_over[0], cli, tmp_path)
+    origin = replace(run.origin, absent=(0,), height=stored_view(last).state.height)
+    with pytest.raises(UserError, match="peer 0 may have trained on"):
+        follow(last, replace(run, origin=origin).encode(), print)
+
+
+@pytest.mark.parametrize("has_missed_it", [False, True])
+def test_a_successor_without_a_step_settles_nothing(handed_over, cli, tmp_path, has_missed_it):
+    run, last = successor_of_the_first_leaver(handed_over[0], cli, tmp_path)
+    if not has_missed_it:
+        swap(last, run.encode(), ())
+    ancestors = tuple(run.origin.lineage.items())
+    origin = replace(run.origin, run_id=digest(run.encode()), ancestors=ancestors, absent=(0,), height=0)
+    with pytest.raises(UserError, match="peer 0 may have trained on"):
+        check_last_vote(last, stored_view(last), replace(run, origin=origin), None)
+
+
+def test_a_voter_that_was_about_to_leave_may_have_saved_the_step(stopped, cli):
+    founder, follower, init = stopped
+    cli(*init, "--at-step", 5)
+    view = stored_view(follower)
+    (state := view.state.draft()).membership.away.update(view.grid.voters)
+    with pytest.raises(UserError, match="voted for step 6"):
+        check_last_vote(follower, View(view.run, view.domain, view.verifier, state), founder.run(), None)
 
 
 def test_a_vote_for_the_block_that_takes_a_seat_counts_as_that_block(handed_over, cli, tmp_path):

@@ -14,6 +14,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import has_given_up, last_logged_step
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.salvage import model_to_found_on, step_to_keep
+from swarmgrad.node.sectors import read_despite_errors
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.founding import Charter, Inheritance, found, settle
 from swarmgrad.node.storage.files import write_durably
@@ -107,7 +108,7 @@ def found_successor(
     for name in charter.task.shard_names:
         if not (path := home.shards / name.hex()).exists():
             raise UserError(f"{old.path} holds only part of the data: name all of it under [task]")
-        if not is_right(name, path.read_bytes()):
+        if not is_right(name, read_despite_errors(path)):
             raise UserError(f"{path} is damaged: replace it, or name the data's files under [task]")
 
     origin = _origin(reader, state, model.step, charter, me, without)
@@ -281,7 +282,7 @@ def follow(
                 f"nobody has proved that run's model of step {run.start:,} to this peer: try again once "
                 "more members train in it, or if you trust its founder with it, add --trust-founder"
             )
-    check_last_vote(old, view, run, at_step, home.identity().key)
+    check_last_vote(home, view, run, at_step, old)
     for folder in takewhile(lambda each: each != old, (home, *held_ancestors(home))):
         if folder.run().start == run.start:
             check_given_up(home, folder, first_view(run), at_step)

@@ -4,7 +4,7 @@ A quorum cast that vote for any committed step. So one of them is asked before a
 Nor can a peer that has handed its seat over tell what its heirs have done since.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from contextlib import closing, suppress
 
 import msgspec
@@ -15,8 +15,9 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.node.events import recent_events
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.offline import Reader, stored_view
 from swarmgrad.node.storage.store import Store
+from swarmgrad.node.succession.checks import held_ancestors
 from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import roll
@@ -48,10 +49,13 @@ def _dispensable(first: View) -> set[PeerId]:
     return roll.members(first.state).difference(needed)
 
 
-def _is_news_to_the_founder(view: View, successor: Run) -> bool:
-    if not (origin := successor.origin) or origin.run_id != view.domain.run_id:
-        return False
-    return origin.height is not msgspec.UNSET and view.state.height > origin.height
+def _founder_may_know_no_more(view: View, line: Sequence[Run]) -> bool:
+    """Only a later block can have shown it that voters of this one have gone. `line` is newest first."""
+    origins = [run.origin for run in line if run.origin]
+    origin = next((each for each in origins if each.run_id == view.domain.run_id), None)
+    if origin is None:
+        return line[0].start == view.state.training.step and origins[0].height is not msgspec.UNSET
+    return origin.height is not msgspec.UNSET and view.state.height >= origin.height
 
 
 def _outvoted_heirs(view: View, rival: View, behind: Collection[PeerId], *, unseen: bool) -> set[PeerId]:
@@ -99,25 +103,41 @@ def _has_started(home: Home) -> bool:
     return not turns or turns[-1]["event"] == "started" or bool(turns[-1].get("undone"))
 
 
-def check_last_vote(home: Home, view: View, successor: Run, at_step: int | None, key: bytes = b"") -> None:
-    """`view` is the last of `home`, and `at_step` the owner's word that later steps may be given up.
+def check_last_vote(
+    home: Home, view: View, successor: Run, at_step: int | None, old: Home | None = None
+) -> None:
+    """`view` is the last of `old`, which is `home` or an earlier run in it.
 
-    An earlier run's folder holds no key, so it needs its owner's `key`.
+    `at_step` is the owner's word that later steps may be given up. A run that took no step has not settled
+    that for the one before it, since it may have needed the very members who are ahead.
     """
-    step = view.state.training.step
+    key, folders, line = home.identity().key, [home, *held_ancestors(home)], [successor]
+    for folder in folders[folders.index(old or home) :]:
+        if not (last := view if len(line) == 1 else stored_view(folder)):
+            return
+        _check_run(folder, last, line, at_step, key)
+        if last.run.start < last.state.training.step:
+            return
+        line.append(last.run)
+
+
+def _check_run(folder: Home, view: View, line: Sequence[Run], at_step: int | None, key: bytes) -> None:
+    """`line` is the successor, and then the runs without a step between it and this one."""
+    successor, step = line[0], view.state.training.step
     left_at = successor.origin.lineage.get(view.domain.run_id) if successor.origin else None
     if left_at != step or at_step == step or step >= view.run.steps:
         return
-    keys = key or home.identity().key, successor.inviter
+    keys = {key, *(run.inviter for run in line)}
     behind = {PeerId(peer) for peer, member in enumerate(successor.founders) if member.key in keys}
     advice = f"compare `swarmgrad status`, and let a member who is ahead found the successor. {_advice(step)}"
     first = first_view(successor)
-    voted_for_next_step, handed_over = _last_vote(home, view)
+    voted_for_next_step, handed_over = _last_vote(folder, view)
     for last in filter(None, (view, handed_over)):
-        unseen = _is_news_to_the_founder(last, successor)
+        unseen = _founder_may_know_no_more(last, line)
         if heirs := sorted(_outvoted_heirs(last, first, behind, unseen=unseen)):
             raise UserError(f"{name_peers(heirs)} may have trained on since this peer stopped: {advice}")
-    if voted_for_next_step and (others := sorted(_dispensable(first) - behind - view.state.membership.away)):
+    gone = view.state.membership.away.difference(view.grid.voters)
+    if voted_for_next_step and (others := sorted(_dispensable(first) - behind - gone)):
         raise UserError(
             f"this peer stopped after it had voted for step {step + 1}, so {name_peers(others)} may have "
             f"saved that step: {advice}"
