@@ -13,6 +13,8 @@
 **Fix.** `node/sectors` either names the file, or reads a bad sector as zeros where a checksum or a parser will notice. A database with a lasting read error is rescued like any damaged one. The inner mark has a hash of the true key, so one wrong digit is put right.
 Readers check the run's id as a start does. The lone peer names the step that it lacks. A peer that stops folds SQLite's log into the database.
 
+An independent test then met a bad sector in a data shard. `init --from` did not name it, and failed in the same way when it was given the data again. It now names the shard, and replaces it.
+
 **Cost.** Two syncs at a stop. A mark that cannot be read makes the disk count as lost, even if the error would have passed.
 
 **Limits of the fix.** After a kill, damage to SQLite's log still costs this folder the blocks behind it. The mark shows that, so the peer fetches them again and does not vote twice. Only the owner can replace the settings, the run file, or a key with worse damage. The sweep has no data shards and no earlier runs, which have tests of their own.

@@ -13,6 +13,8 @@
 **Two kinds of damage still waited for a start (Z41).** A run of blocks that fills several messages never reached a sound block that could confirm it. The peer now asks the same neighbour for the next page, and writes nothing until that confirmation.
 And no row can be written to a damaged page of SQLite's. The store then copies its sound rows and its votes, and SQLite's backup call puts the copy in place in one transaction. Restarting the peer instead would have cost it its votes.
 
+**That copy could halt a run,** as an independent test of the fix showed on real peers. The backup call reads each page that it replaces. A sector that cannot be read so became a disk error, which is retried for ever, and the peer stopped voting at its next checkpoint. A copy that fails now counts as the damage that called for it, and the peer goes on without the block.
+
 **Limits of the fix.** If the page holds the votes or the last block, the peer stops, and its next start rescues the database. That start also cures a sector that cannot be read at all. A liar that begins a copy and falls silent delays the mending by 30 s each time that it is drawn.
 
-**Test.** `test_a_running_relay_mends_the_blocks_that_a_newcomer_asks_for` and `test_a_block_with_a_false_certificate_mends_nothing` in tests/faults/test_damaged_ledgers.py, `test_a_run_of_damaged_blocks_that_fills_several_messages_is_mended` there, tests/node/test_damaged_pages.py, and the last test of tests/cli/test_mending.py.
+**Test.** `test_a_running_relay_mends_the_blocks_that_a_newcomer_asks_for` and `test_a_block_with_a_false_certificate_mends_nothing` in tests/faults/test_damaged_ledgers.py, `test_a_run_of_damaged_blocks_that_fills_several_messages_is_mended` there, tests/node/test_damaged_pages.py, `test_a_block_on_a_bad_sector_is_damage_and_no_write_to_try_for_ever`, and the last test of tests/cli/test_mending.py.

@@ -282,3 +282,42 @@ def test_a_member_whose_swarm_is_up_mends_itself(place, seed):
                 damage(path, how, draw)
                 gathering(faults, path, how, check_mending, place, home, path)
     assert not faults, "\n".join(faults)
+
+
+MENDING = """
+import sys
+from pathlib import Path
+from swarmgrad.errors import Invalid
+from swarmgrad.node.storage.store import Store
+
+try:
+    Store(Path(sys.argv[1])).append_many(20, [b"a sound copy"])
+except Invalid:
+    print("damage")
+"""
+
+
+def test_a_block_on_a_bad_sector_is_damage_and_no_write_to_try_for_ever(tmp_path, shim):
+    rows = [random.Random(height).randbytes(900) for height in range(1200)]
+    with closing(Store(tmp_path)) as store:
+        store.append_many(1, rows)
+    data = (path := tmp_path / "ledger.sqlite").read_bytes()
+    path.write_bytes(DAMAGES["unreadable"](data, data.index(rows[19]) // 4096 * 4096))
+    environment = os.environ | {"LD_PRELOAD": str(shim)}
+    done = subprocess.run([sys.executable, "-c", MENDING, tmp_path], env=environment, capture_output=True)
+    assert done.stdout == b"damage\n", done.stderr
+
+
+@pytest.mark.real
+def test_a_shard_on_a_bad_sector_is_named_and_the_advice_replaces_it(collective, shim):
+    shutil.copy(HERE.parents[1] / "examples" / "records.py", collective.folder)
+    (collective.folder / "data").write_bytes(random.Random(0).randbytes(2048 * 64))
+    collective.found(steps=3, task={"name": "records:make", "data": ["data"]})
+    home, file = collective.folder / "organizer", collective.folder / "more.toml"
+    collective.succeed("join", "--home", home)
+    damage(shard := min((home / "shards").iterdir()), "unreadable", random.Random(0))
+    collective.environment["LD_PRELOAD"] = str(shim)
+    file.write_text('name = "test"\nsteps = 6\n')
+    assert shard.name in collective.command("init", file, "--from", home).stderr
+    file.write_text(file.read_text() + '[task]\nname = "records:make"\ndata = ["data"]\n')
+    assert not collective.command("init", file, "--from", home).returncode

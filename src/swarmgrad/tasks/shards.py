@@ -6,6 +6,7 @@ which the ledger deals and peers stream, and are named as parts of one Merkle tr
 
 import shutil
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -79,10 +80,11 @@ def write_shards(contents: Iterable[bytes], folder: Path) -> tuple[bytes, ...]:
 
 def _put(draft: Path, shard: Path) -> None:
     """A draft is not synced yet, so it must not replace a sound shard that an earlier run may need."""
-    if shard.exists() and shard.read_bytes() == draft.read_bytes():
-        draft.unlink()
-    else:
-        draft.replace(shard)
+    with suppress(OSError):
+        if shard.read_bytes() == draft.read_bytes():
+            return draft.unlink()
+    draft.replace(shard)
+    return None
 
 
 def write_data(

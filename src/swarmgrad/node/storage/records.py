@@ -103,8 +103,12 @@ class Records:
 
         try:
             append()
-        except Invalid:
-            self._rebuild()
+        except Invalid as damage:
+            try:
+                self._rebuild()
+            except OSError:
+                # No retry gets past a sector that cannot be read, and all later writes would wait for it.
+                raise damage from None
             append()
 
     def _rebuild(self) -> None:
