@@ -99,7 +99,7 @@ CASES = {
     "a suspended owner": ({0: [[*life(0, STEPS), SUSPENDED_OWNER]]}, {"no-suspension"}),
     "a suspended owner that had lost its disk": (
         {0: [[*life(0, STEPS), SUSPENDED_OWNER]], 2: [life(0, 3), life(6, STEPS, height=0)]},
-        set(),
+        {"no-suspension"},
     ),
     "a suspended accuser that had lost its disk": (
         {

@@ -16,7 +16,7 @@ def configure(parser: ArgumentParser) -> None:
         "invite",
         nargs="*",
         metavar="INVITE",
-        help="needed only the first time; - reads it from standard input",
+        help="needed the first time, and if join asks for a new one; - reads it from standard input",
     )
     add_home(parser)
     add_addresses(parser)

@@ -173,15 +173,11 @@ def no_honest_ban(history: History) -> Verdict:
 
 
 def no_honest_suspension(history: History) -> Verdict:
-    """The threat model excuses only an owner that has lost its disk. The end of a probation is no penalty."""
+    """A lost disk excuses none. The end of a probation is no penalty."""
     verdict = Verdict("no-suspension")
     suspensions = {(event["peer"], event["reason"]) for _, event in history.of("suspended")}
-    for peer, lives in history.lives.items():
-        lost = peer in history.damaged or any(
-            b.start["height"] == 0 and a.of("committed") for a, b in pairwise(lives)
-        )
-        reasons = {reason for suspended, reason in suspensions if suspended == peer}
-        unfair = {r for r in reasons - {"probationer"} if not (lost and r.startswith("owner"))}
+    for peer in history.lives:
+        unfair = {reason for suspended, reason in suspensions if suspended == peer} - {"probationer"}
         verdict.expect(not unfair, f"honest peer {peer} was suspended as {sorted(unfair)}")
     return verdict
 
