@@ -26,36 +26,42 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Choices among true values still drag the model a little](steering-by-choice.md)
 - [Members without a vote can be most of a step, and all hostile](voteless-are-most-of-a-step.md)
 - [A few leaders or owners can make an honest member look slow](few-words-make-a-member-slow.md)
+- [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
+- [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
+- [When a run diverges, some peers never stop and never learn why](diverged-peers-wait.md)
+- [Whoever follows a migration must trust the steps that it never saw](followers-trust-a-migration.md)
+- [Hostile relays cost honest owners their tiles](hostile-relays-rest-owners.md)
+- [Some scripts failed at `init` with a misleading message](misleading-script-errors.md)
+- [A newcomer may never catch up](newcomer-never-catches-up.md)
+- [A rare batch can stop a peer](rare-batch-stops-a-peer.md)
+- [One reboot during a handover stopped a run whose voters were all up](reboot-during-a-handover.md)
+- [A redraw forgave every debt](redraw-forgives-debts.md)
+- [With very few dialable members, each is linked to everybody](relays-link-to-everybody.md)
+- [Rot in a task's files can reach a signed gradient](rot-reaches-a-gradient.md)
+- [BLS signing is not strictly constant in time](signing-time-varies.md)
+- [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)
+- [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
 
 ## Limits of the design
 
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
 - [Careful liars in a large model in float64 are not banned, and could veto steps without end](acquitted-liars-veto-steps.md)
-- [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
-- [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
 - [A flaky machine signed wrong results, and one whose fault repeats still does](flaky-machine-signs.md)
 - [The only voter can vouch for an old disk of its own, and train a second ledger](folder-vouches-for-itself.md)
-- [Whoever follows a migration must trust the steps that it never saw](followers-trust-a-migration.md)
 - [A run whose founders leave before its first step cannot begin](founders-leave-before-the-start.md)
-- [Hostile relays cost honest owners their tiles](hostile-relays-rest-owners.md)
 - [A lone relay whose disk was full stopped peers that cannot punch](full-relay-stops-the-swarm.md)
 - [The last voter leaves without waiting for its successor](last-voter-leaves-its-successor.md)
 - [Leavers in a large swarm miss silent voters, and cannot hand over](leavers-miscount-the-silent.md)
 - [A member can make its neighbours dial a third party](members-aim-dials.md)
-- [A newcomer may never catch up](newcomer-never-catches-up.md)
 - [An old disk that was restored at a reboot still counts as a witness for others (K2, a limit of the design)](old-disks-as-witnesses.md)
 - [A peer notices the end of a long outage late](outage-noticed-late.md)
 - [Past voters can sign a second ledger for an empty disk (a limit of the design)](past-voters-sign-another-ledger.md)
 - [The swarm pauses for good after many lost disks and one silent voter](pause-after-many-lost-disks.md)
-- [A rare batch can stop a peer](rare-batch-stops-a-peer.md)
-- [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
 - [An honest peer was banned when both of its passes erred alike](both-passes-err-alike.md)
 - [Rare hidden state in a task escapes founding](rare-hidden-state.md)
 - [One reboot during a handover stopped a run whose voters were all up](reboot-during-a-handover.md)
-- [Rot in a task's files can reach a signed gradient](rot-reaches-a-gradient.md)
-- [BLS signing is not strictly constant in time](signing-time-varies.md)
 - [A slow majority sets the pace](slow-majority-sets-the-pace.md)
 - [Spare invitations keep newcomers idle](spare-invitations-idle-newcomers.md)
 - [A true accusation can expire, and its accuser pays](true-accusation-expires.md)

@@ -63,3 +63,5 @@ No relay's quota was reached where one was dialable. But late honest owners lose
 **What it costs on home links.** `wide_area.py run home-attacked --steps 13 --seed 41` was run in turns on an idle machine. Commit 5bb052e took 141 to 189 s, for a goodput of 7.3 to 8.3. Commit e2bf717 was stopped unfinished at 220 s all three times.
 In one more run its first four steps took 31, 21, 23 and 63 s, against a median of about 9. Six simulated steps put the loss in 44d9136, which brought these lines: goodput fell from 6.83 to 1.65, and a peer's upload rose from 31 to 96 MB a step. It is 1.74 at e2bf717.
 The lines stay, since a wrong tile that one ally attests [plants a trigger](../backdoor-cures.md#the-attack).
+
+**Since then,** `test_every_liar_that_hides_its_inputs_is_suspended_and_never_hides_a_counted_tile_again`, `test_owners_whose_uplinks_are_always_full_answer_their_challenges` and `test_attacks_on_audits.py` have gone with 66484c69, "Count no gradient until its line has confirmed it, and delete sampled audits".

@@ -14,3 +14,5 @@
 A newcomer's three audits may be its allies'. That gains nothing, since an attacker can pass any audits by being honest for three steps, and is audited like anybody afterwards.
 
 **Test.** `test_a_column_without_an_abstention_may_still_have_an_auditor` in `tests/protocol/test_audit_policy.py`.
+
+**Since then,** `test_a_column_without_an_abstention_may_still_have_an_auditor` and `test_audit_policy.py` have gone with 66484c69, "Count no gradient until its line has confirmed it, and delete sampled audits".

@@ -13,3 +13,5 @@ Such a crash also [got the owner suspended](crashed-owner-suspended.md).
 **Cost.** One synced write for each tile, which the step waits for, and about 3 bytes of disk for each float, which the least disk now counts.
 
 **Test.** `test_the_inputs_of_every_tile_are_on_its_owners_disk_before_it_counts_and_do_not_pile_up` in `tests/faults/test_fair_trials.py`.
+
+**Since then,** `test_the_inputs_of_every_tile_are_on_its_owners_disk_before_it_counts_and_do_not_pile_up` has gone with 66484c69, "Count no gradient until its line has confirmed it, and delete sampled audits".

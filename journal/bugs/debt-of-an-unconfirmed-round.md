@@ -13,3 +13,5 @@ We did not have owners refuse such debts, since honest members would then owe fo
 A trainer that withholds a slice and its own report can keep its repeat unconfirmed. Among eight simulated peers it then got a new value of that slice every 4 steps, where it had one every 20. All are true, and from the same batch and rounding noise at later parameters. It sends nothing else in those steps. We did not measure how far it can steer by that.
 
 **Test.** `test_a_debt_of_an_unconfirmed_round_forces_no_redraw_for_free` in `tests/protocol/test_debts.py`.
+
+**Since then,** `test_a_debt_of_an_unconfirmed_round_forces_no_redraw_for_free` has gone with 66484c69, "Count no gradient until its line has confirmed it, and delete sampled audits".

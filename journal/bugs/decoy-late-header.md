@@ -11,3 +11,5 @@
 **Cost.** In a task that is not exact, an auditor keeps its values for those columns until the audit is dropped. It still misses the tile if both members are hostile.
 
 **Test.** `tests/protocol/test_late_headers.py`.
+
+**Since then,** `test_late_headers.py` has gone with 66484c69, "Count no gradient until its line has confirmed it, and delete sampled audits".

@@ -12,6 +12,9 @@ A common step at which to stop was the first idea. But peers measure at differen
 
 **The first fix stopped healthy runs,** as an independent test of models found. It asked only that no good loss had been seen in 16 steps, which holds after any restart or gap between measurements. Peers that came up one by one during a short spike each declared the run diverged.
 
-**Cost.** A peer that is cut off for 20 s after more than 16 steps of a spike stops. Started again, it goes on. A peer still only waits if it does not evaluate, or if the parameters are finite and it has measured too little of the blow-up, as after a restart.
+**Cost.** A peer that is cut off for 20 s after more than 16 steps of a spike stops. Started again, it goes on.
+
+**Open.** A peer still only waits if it does not evaluate, or if the parameters are finite and it has measured too little of the blow-up, as after a restart (Z41). It could measure an earlier step from its folder, which was not tried.
+`test_a_peer_that_restarts_in_a_long_divergence_gives_up_like_one_that_saw_it_all` in `tests/node/test_giving_up.py` is a strict expected failure.
 
 **Test.** `tests/node/test_giving_up.py`.

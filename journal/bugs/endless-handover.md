@@ -13,3 +13,5 @@ liars over them. So a member is *fickle* for 16 steps after it has come back, or
 
 **Test.** `test_liars_notices_alone_justify_no_handover`, `test_a_handover_under_way_is_not_renewed`, `test_members_that_come_and_go_justify_no_handover_beside_one_true_leaver` and
 `test_a_member_cannot_prolong_a_handover_by_coming_back_twice` in `tests/faults/test_comings_and_goings.py`.
+
+**Since then,** `test_a_handover_under_way_is_not_renewed` and `test_a_member_cannot_prolong_a_handover_by_coming_back_twice` have gone with 6750e8c0, "Change seats by beats while a step is computed, and delete handovers".

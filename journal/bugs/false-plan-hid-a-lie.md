@@ -13,3 +13,5 @@
 **Limits of the fix.** It misses the tile if both asked members are hostile. One that audits only its own columns asks for nothing, so a leader and an owner can blind it if they guess that it audits and keep it out of the committee's majority. We did not try that.
 
 **Test.** `test_a_leader_cannot_hide_a_lie_from_its_auditors_by_showing_them_another_plan` in `tests/protocol/test_late_headers.py`.
+
+**Since then,** `test_a_leader_cannot_hide_a_lie_from_its_auditors_by_showing_them_another_plan` and `test_late_headers.py` have gone with 66484c69, "Count no gradient until its line has confirmed it, and delete sampled audits".

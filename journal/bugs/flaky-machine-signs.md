@@ -34,6 +34,10 @@ An accuser or a juror checked a tile twice, but compared only its two findings, 
 
 That doubles the clipping and the packing, and adds a pass of hashing over their inputs and the parameters.
 
+## Since then
+
+[All work is computed once](../computing-once.md) again, since others repeat it before it counts. Only a marked peer computes twice.
+
 ## What remains
 
 **Limit.** A fault that repeats exactly cannot be told from a lie. Others see only the signed bytes, and a liar can sign the very same ones, so any rule that spares this machine spares that liar.
@@ -41,4 +45,4 @@ The machine itself has nothing to compare with but its own results and the refer
 
 ## Tests
 
-`test_a_machine_signs_no_gradient_that_it_cannot_repeat` and `test_machines_that_spoil_a_few_of_their_computations_are_not_banned` in `tests/faults/test_flaky.py`, and `tests/faults/test_flipped_bits.py`.
+`test_machines_that_spoil_a_few_of_their_computations_are_not_banned` in `tests/faults/test_flaky.py`, and `tests/faults/test_flipped_bits.py`.

@@ -13,3 +13,5 @@ We did not bring back challenges of an owner whose attester has served the input
 **Cost.** An owner that has been suspended sends each bundle to several attesters for the rest of the run.
 
 **Test.** `test_every_liar_that_hides_its_inputs_is_suspended_and_never_hides_a_counted_tile_again` in `tests/lab/test_attacks.py`.
+
+**Since then,** `test_every_liar_that_hides_its_inputs_is_suspended_and_never_hides_a_counted_tile_again` has gone with 66484c69, "Count no gradient until its line has confirmed it, and delete sampled audits".

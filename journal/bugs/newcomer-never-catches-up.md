@@ -20,6 +20,7 @@ A first version had no limit in seconds. Wiped peers were then sent old aggregat
 **A lone voter (Z36).** On real peers, one that took 14 steps a second on a capped uplink still outran 6 of 13 newcomers until it was paused. It now rests 0.5 s after each block while an admitted guest, or a member without a place, has been fetching from it for over 10 s. Watchers do not count.
 All of them share an allowance of about two minutes, which comes back at a tenth of the time, so one that only pretends takes a tenth of the pace. A newcomer that gets a vote in this way then slows the run as any slow voter does.
 
-**Limit.** Two or more voters do not slow down for a newcomer whose link cannot carry their aggregates, since it could not use a seat among them.
+**Open.** Two or more voters do not slow down for a newcomer whose link cannot carry their aggregates, since it could not use a seat among them at their pace. They could rest as a lone one does, which was not tried.
+`test_a_few_voters_slow_down_for_a_newcomer_that_they_outrun` in `tests/faults/test_narrow_links.py` is a strict expected failure with two.
 
 **Test.** `test_a_distant_newcomer_gets_the_model_of_a_quick_swarm` in `tests/faults/test_delays.py`. The bounds, and `test_a_lone_voter_slows_down_for_a_newcomer_that_it_outruns`, are in `tests/faults/test_narrow_links.py`.

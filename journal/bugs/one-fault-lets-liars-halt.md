@@ -19,3 +19,5 @@ A peer says why steps have stopped, and names the unfit, the accused and the mis
 **Cost.** While that many stand convicted, a further liar is banned at its third offence and not its first. With the fewest seats, attackers at the full 15% and two bad machines can still pause a small run, as they could if those machines were off.
 
 **Tests.** `tests/faults/test_halts.py`, and `test_once_more_are_convicted_than_can_be_hostile_the_rest_only_stop_computing` in `tests/faults/test_flaky.py`.
+
+**Since then,** `test_once_more_are_convicted_than_can_be_hostile_the_rest_only_stop_computing` has gone with b6e6df90, "Compute all work once, mark a member before banning it, and fit rounds into one turn".

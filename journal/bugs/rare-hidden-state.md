@@ -20,7 +20,7 @@
 
 **Limit.** No test can show that a program never depends on something. These pass: what a library or native code reads for the task, a condition that the other answers happen not to meet, and a kept value or known variable that far under one batch in ten uses. They break the documented rule for tasks, and the threat model lists them. A peer that differs is suspended. From revision 2 it [cannot be banned for that](both-passes-err-alike.md).
 
-**Routers of experts.** `has_kinks` no longer exists. Every task that is not exact gets [the allowance for wobble](../claims.md), with nothing to declare. `test_a_custom_router_whose_ties_machines_break_differently_need_declare_nothing` in `tests/tasks/test_wobble.py` shows it.
+**Routers of experts.** `has_kinks` no longer exists, and a task has nothing to declare. One that cannot be exact is [checked by its roots in float64](../one-check.md).
 
 **Tests.** `tests/tasks/test_surroundings.py`, `test_what_only_a_few_batches_draw_on_is_refused` in `tests/tasks/test_hidden_state.py`, and `test_a_task_that_reads_the_local_date_is_refused` in `tests/tasks/exact/test_founding.py`.
 

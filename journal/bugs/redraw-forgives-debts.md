@@ -8,6 +8,9 @@
 
 **Fix.** From revision 2, debts, unused batches and their confirmed gradients stay until a redraw renews the draw. That is the third in a row, or the sixth with pledges.
 
-**Cost.** If most members have lost what they owe to one column, the step needs up to three redraws, where one did. The test's eight peers took two. A second redraw in a row has fewer committees, and where that gives another number of columns, only whole batches stay due. To force that takes six hostile leaders in a row.
+**Cost.** If most members have lost what they owe to one column, the step needs up to three redraws, where one did. The test's eight peers took two.
+
+**Open.** A second redraw in a row has fewer committees, and where that gives another number of columns, only whole batches stay due. To force that takes six hostile leaders in a row. Having their members compute those batches again was not tried.
+`test_withheld_slices_stay_due_until_a_redraw_renews_the_draw` in `tests/protocol/test_debts.py` is a strict expected failure with two redraws.
 
 **Tests.** The three with `redraw` in their names that follow `deep_in_debt` in `tests/protocol/test_debts.py` fail without the fix. The next one shows the cost.

@@ -9,3 +9,5 @@
 **Fix.** A refutation marks the open case if there is one.
 
 **Test.** `test_a_case_that_becomes_a_refutation_keeps_its_jury` in `tests/protocol/test_stalled_trials.py`.
+
+**Since then,** `test_a_case_that_becomes_a_refutation_keeps_its_jury` has gone with 66484c69, "Count no gradient until its line has confirmed it, and delete sampled audits".

@@ -11,3 +11,5 @@ Found by an independent test of the fixes for [fitted models](fitted-models-susp
 **Cost.** In a model that knows its data by heart, a lie that is no larger than rounding passes.
 
 **Tests.** The last two in `tests/tasks/test_noise.py`.
+
+**Since then,** `test_noise.py` has gone with 130248cb, "Check every task by its roots, and delete the tolerance".

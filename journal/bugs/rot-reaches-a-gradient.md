@@ -17,6 +17,7 @@ It was real: a page that left the cache and was read back spoilt between two loo
 The kernel's count of a thread's reads from the disk does show such a page, as a trial confirmed, and the peer could hash all cached pieces whenever that count exceeds the pages that arrived.
 But libraries, small files and metadata count too, so a corpus larger than the memory could be hashed at every step. Reads by a task's other threads would not count at all.
 
-**Limit.** That watcher and its tests [are gone](../computing-once.md#the-watchers). Rot that a quick look misses now gives a gradient that others refute, which marks its peer. The peer then hashes all of its files, and mends them.
+**Open.** That watcher and its tests [are gone](../computing-once.md#the-watchers). Rot that a quick look misses now gives a gradient that others refute, which marks its peer. The peer then hashes all of its files, and mends them.
+The watcher showed that a cure exists. The wrong gradient does not count, but its peer sits out a notice.
 
-**Tests.** `test_rot_is_found_in_a_page_that_leaves_the_cache_and_returns_within_one_call` in `tests/tasks/test_disk_rot.py`, and the three after it.
+**Tests.** `test_a_file_that_rots_again_and_again_bans_nobody` in `tests/faults/test_flaky.py`. `test_a_quick_check_finds_rot_in_what_a_task_has_just_read` in `tests/tasks/test_files.py` is a strict expected failure.

@@ -19,3 +19,5 @@ If one honest gradient in 10,000 is near and attackers find every one, a peer me
 **Cost.** A liar has three convicted near misses in 256 steps for free, and those that no auditor sees twice. By our sum that is up to a quarter of its steps in a large swarm, if it lies in short bursts. We did not run that attack. `whisper` with 95% of the wider room in every step, among seven peers, was suspended at step 13 and banned at step 74. Each such trial costs a juror 38 gradients, and waits in the queue of unsupported cases.
 
 **Test.** `tests/faults/test_near_misses.py` tips kinks on purpose, so it does not depend on a run's course. Without the fix its honest peers are suspended. `tests/protocol/test_cases.py` has the ledger's rules. In `tests/tasks/test_wobble.py`, seed 0 passes as it was written. Seeds 1 and 2 still meet their misses, as `NEAR`, and none of seeds 0 to 7 has a suspect.
+
+**Since then,** `test_near_misses.py` and `test_wobble.py` have gone with 130248cb, "Check every task by its roots, and delete the tolerance".

@@ -6,7 +6,7 @@
 
 **Cause.** It lies in the library.
 
-**Limit.** We timed the multiplication 6,000 times for each of seven scalars, in shuffled order on a busy machine. It took 116 µs.
+**Open.** We timed the multiplication 6,000 times for each of seven scalars, in shuffled order on a busy machine. It took 116 µs.
 
 | Scalar | Median difference from a random key |
 |---|---|
@@ -25,4 +25,4 @@ and it does not cover a program on the same machine that watches the caches. [Th
 
 A binding that takes the key as bytes would remove the reduction. It would give the same signatures, so no rule of the ledger would change. That has not been tried.
 
-**Test.** None, since a difference of under 0.4% in time cannot be asserted reliably on a busy machine.
+**Test.** `test_signing_gives_the_secret_to_no_arithmetic_that_varies_in_time` in `tests/crypto/test_keys.py` is a strict expected failure. It shows that the key reaches that reduction, since a difference of under 0.4% in time cannot be asserted on a busy machine.

@@ -69,3 +69,5 @@ So waivers do level off, although we had suspected them. Rounding does not: a ca
 **What must remain.** A member knows its value before anybody else, and a step must go on without a member that has crashed. So an attacker can always choose between a step with its value and one without. Counting the value later restores the sum but not the path, since the steps in between used other parameters. Only waiting for every member would remove that choice, and then one silent member would stop the run. This argues that some shift remains, and not that today's is the least.
 
 **Tests.** `test_by_default_a_rounding_error_that_attackers_can_choose_and_drop_is_small` fails without the second fix. `test_an_owner_gains_little_from_what_the_rounding_of_its_carry_loses` in `tests/lab/test_steering.py` failed on three columns, where an owner gained 20 times as much as on six. `test_a_link_has_room_for_the_fullest_tile_and_its_carry` is in `tests/protocol/test_carries.py`.
+
+**Since then,** `test_every_owner_that_serves_no_inputs_loses_its_tile_if_no_attester_serves_them` has gone with 66484c69, "Count no gradient until its line has confirmed it, and delete sampled audits".

@@ -22,3 +22,5 @@ A leaver's model lags most just then, since the others' steps no longer wait for
 **Fix.** Every stopping peer that has a model waits for as long as aggregates keep coming, up to a minute. The fixed 10 s were also too few for a large aggregate on a slow link.
 
 **Test.** `test_a_leaver_whose_model_lags_holds_every_step_of_its_ledger` in `tests/cli/test_leaving.py`.
+
+**Since then,** `test_a_peer_that_winds_down_takes_no_more_blocks_and_gets_their_aggregates` has gone with 816c42d4, "Run one lifecycle in join, local and the simulator".

@@ -17,7 +17,10 @@ Max pooling, dropout, a router, attention and an LSTM showed none. `init` compar
 **Fix.** A judge measures that (`tasks/shaking.py`). It computes the batch twice more, with the terms of each sum changed by up to 2^-43, and allows 16 times the largest change. All three counts are then 0. `init` makes a task plain if three batches in a row change too much.
 One shake was not enough, since it leaves a single tie as it is half of the time. A factor of 4 was too tight: a true zero stays one for any terms, so shaking only draws its rounding error anew.
 
-**Limit.** Only PyTorch's operators are shaken. A `Task` that declares `in_float64` itself must not decide ties by rounding errors, or an unlike machine is suspended. From revision 2 it [cannot be banned for that](both-passes-err-alike.md). A judge now computes three gradients for one.
+**Open.** Only PyTorch's operators are shaken. A `Task` that declares `in_float64` itself must not decide ties by rounding errors, or an unlike machine is suspended. From revision 2 it [cannot be banned for that](both-passes-err-alike.md).
+Shaking its parameters instead was not tried. `test_no_judge_is_sure_of_a_tie_in_a_numpy_task` in `tests/tasks/test_float64.py` is a strict expected failure.
+
+**Cost.** A judge now computes three gradients for one.
 
 **Test.** `test_no_judge_is_sure_of_a_batch_that_blows_rounding_errors_up`.
 

@@ -11,3 +11,5 @@
 **Cost.** Each attacker can have one step redone by spending its clean record. From 200 voters on that takes 1% of them at once, so there are about 15 such vetoes in a whole run.
 
 **Test.** `test_a_veto_that_comes_to_nothing_ends_alerts_for_a_while_but_not_vetoes` and `test_a_peer_on_trial_is_no_ground_for_a_second_veto` in `tests/protocol/test_cases.py`.
+
+**Since then,** `test_a_veto_that_comes_to_nothing_ends_alerts_for_a_while_but_not_vetoes` and `test_a_peer_on_trial_is_no_ground_for_a_second_veto` have gone with 66484c69, "Count no gradient until its line has confirmed it, and delete sampled audits".

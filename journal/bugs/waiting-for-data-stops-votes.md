@@ -18,6 +18,7 @@ The call's job goes on only once the passing job has ended. A gradient of a step
 
 **Cost.** One copy and one checksum of the parameters for each late file. A peer that maps its model has no spare, so its copy takes new room. An evaluation that steps have passed cannot become the run's best step, and evaluations that pile up are made once.
 
-**Limit.** A peer that must load a checkpoint, at a start or far behind, still waits for the call, since a load may need the task. A task that blocks on anything but the swarm's files is not passed.
+**Open.** A peer that must load a checkpoint, at a start or far behind, still waits for the call, since a load may need the task. A task that blocks on anything but the swarm's files is not passed.
+A task in a process of its own was not tried. `test_a_peer_can_follow_the_run_while_its_task_waits_for_a_file` in `tests/node/test_workers.py` is a strict expected failure for a load.
 
 **Tests.** `test_a_peer_whose_task_waits_for_a_file_goes_on_voting` in `tests/cli/test_missing_file.py`, on real processes, and `test_steps_leave_alone_what_a_waiting_task_reads` in `tests/node/test_versions.py`.

@@ -1,4 +1,5 @@
 import random
+from types import SimpleNamespace
 
 import blspy
 import pytest
@@ -6,6 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from swarmgrad.crypto import keys
 from swarmgrad.crypto.keys import Identity, Verifier
 
 PEERS = [Identity(number.to_bytes(32)) for number in range(120)]
@@ -101,3 +103,18 @@ def test_garbage_is_false_and_never_raises(key, signature):
     assert not Verifier().verify_possession(ALICE.key, key, signature)
     assert not Verifier().bls_verify([key], b"m", signature)
     assert Verifier().bls_combine([signature]) in (None, signature)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the library reduces any whole number that it is given"
+)
+def test_signing_gives_the_secret_to_no_arithmetic_that_varies_in_time(monkeypatch):
+    scalars = []
+
+    def hash_to_group(*message, real=keys.BlstP1Element.hash_to_group):
+        point = real(*message)
+        return SimpleNamespace(scalar_mul=lambda scalar: scalars.append(scalar) or point.scalar_mul(scalar))
+
+    monkeypatch.setattr(keys, "BlstP1Element", SimpleNamespace(hash_to_group=hash_to_group))
+    ALICE.bls_sign(b"a vote")
+    assert ALICE.bls_secret not in scalars

@@ -293,3 +293,10 @@ def test_what_a_liars_batch_has_changed_reaches_no_other(monkeypatch, inventions
     swarm.advance(10, swarm.hosts[:7])
     assert swarm.checker.view.state.membership.banned == {7} and not swarm.noted("unfit")
     assert {note["peer"] for note in swarm.noted("suspended")} <= {7}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is unfit until it restarts")
+def test_a_peer_whose_batch_is_refused_trains_on_its_other_batches():
+    swarm, _ = one_refuses()
+    swarm.advance(8, swarm.hosts)
+    assert swarm.run_until(lambda: swarm.contributed(swarm.hosts[3]), 10)

@@ -113,3 +113,13 @@ def test_steps_soon_go_on_after_a_change_of_shift_that_leaves_a_bare_quorum(hidd
             swarm.at(delay, partial(swarm.start, hosts[number]))
         swarm.leave([hosts[number] for number in (10, 7, 3, 2, 5)], 60)
         assert swarm.advance(1) < 12
+
+
+@known("each step waits for their checks, and then for their stand-ins'")
+def test_attackers_that_never_check_lengthen_steps_by_little_more_than_their_share():
+    def seconds(**attack):
+        swarm = WatchedSwarm(14, gradient=1, delay=0.02, **attack)
+        swarm.advance(4)
+        return swarm.advance(6)
+
+    assert seconds(hostile=[12, 13], attack="shirk") < 1.25 * seconds()

@@ -112,3 +112,16 @@ def test_owners_that_send_no_tile_lose_theirs_although_steps_go_on(monkeypatch):
     monkeypatch.setattr(TileOwner, "_send", lambda owner, *a: a[0].signer in silent or send(owner, *a))
     swarm.advance(4)
     assert lapsed(swarm) == silent
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like owners that drop inputs")
+def test_owners_keep_their_tiles_while_relays_lose_too_much_of_a_column_for_a_step(monkeypatch):
+    on_input, swarm = TileOwner.on_input, WatchedSwarm(24)
+
+    def lossy(owner, signed, *rest):
+        if owner._column or signed.signer == min(owner._senders):
+            on_input(owner, signed, *rest)
+
+    swarm.advance(2)
+    monkeypatch.setattr(TileOwner, "on_input", lossy)
+    assert not swarm.run_until(lambda: lapsed(swarm), 20)

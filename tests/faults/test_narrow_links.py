@@ -77,3 +77,15 @@ def test_pruned_history_stays_in_memory_only_on_request_and_within_bounds(monkey
     kept.published(6 + steps, b"later")
     kept.expire()
     assert not any(kept.asked_for(blob.digest, seconds) for blob in blobs)
+
+
+HURRY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a lone voter slows down")
+
+
+@pytest.mark.parametrize("voters", [1, pytest.param(2, marks=HURRY)])
+def test_a_few_voters_slow_down_for_a_newcomer_that_they_outrun(voters):
+    swarm = WatchedSwarm(voters, gradient=0.02)
+    usual = swarm.advance(30)
+    narrow(swarm, newcomer := swarm.join(Profile()), [0.3])
+    swarm.wait(15)
+    assert swarm.contributed(newcomer) or swarm.advance(30) > 2 * usual

@@ -483,3 +483,20 @@ def test_a_member_without_a_seat_takes_no_slow_step_for_a_pause():
     swarm.start(sleeper)
     assert swarm.run_until(lambda: sleeper.peer.recovery.done, 200)
     assert not swarm.noted("paused", sleeper)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a fresh line does not stand for the owner's word"
+)
+def test_one_of_two_voters_gets_over_a_lost_disk_with_a_line_that_names_the_last_block():
+    swarm = WatchedSwarm(2)
+    other, lost = swarm.hosts
+    swarm.advance(3, swarm.hosts)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 5
+    swarm.advance(2, swarm.hosts)
+    swarm.wait(1)  # No vote for the next block is under way.
+    swarm.restart([lost], wipe=True)
+    state = other.peer.ctx.view.state
+    lost.peer.ctx.options = replace(lost.peer.ctx.options, anchor=(state.height, state.tip))
+    assert not waits_for_its_owner(swarm, lost)

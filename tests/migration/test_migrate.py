@@ -8,7 +8,7 @@ import shutil
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 
 import numpy as np
 import pytest
@@ -437,3 +437,15 @@ def test_a_blown_up_run_of_format_3_goes_back_if_its_owner_chooses(released, hig
     migrate(home, at_step=18)
     migrate(member, home.run_file.read_bytes(), (told := []).extend, 18)
     assert member.run().start == 18 and "it starts from step 18" in told
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it fetches no old blocks")
+def test_a_follower_that_is_behind_takes_no_false_model(released):
+    late, level, early = peer(released, 0), peer(released, 1), peer(released, 3)
+    migrate(late)
+    false = replace(late.run(), checkpoint=derive("another model")).encode()
+    with suppress(UserError):
+        migrate(level, false)
+    assert needs_migration(level)
+    with pytest.raises(UserError):
+        migrate(early, false)

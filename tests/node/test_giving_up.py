@@ -8,8 +8,10 @@ import numpy as np
 import pytest
 
 from swarmgrad.errors import Diverged
+from swarmgrad.lab.simulator import simulation
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import evaluation
+from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.effects import Milestone
 
 
@@ -69,3 +71,27 @@ def test_a_member_that_only_checks_measures_the_loss_too():
     for step in 1, 2, 3:
         evaluator.consider(SimpleNamespace(milestone=Milestone.APPLIED, step=step))
     assert len(jobs) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts only the steps that it has measured")
+def test_a_peer_that_restarts_in_a_long_divergence_gives_up_like_one_that_saw_it_all(monkeypatch):
+    ruinous = OptimizerSpec("sgd", learning_rate=100)
+    monkeypatch.setattr(simulation, "default_optimizer", lambda *_: ruinous)
+    swarm = WatchedSwarm(1, archive=True)
+    engine, workers = swarm.hosts[0].engine, SimpleNamespace(submit=id)
+    witness, restarted = (evaluation.Evaluator(engine, workers, print) for _ in range(2))
+    for _ in range(24):
+        swarm.advance(1, swarm.hosts)
+        witness.measure()
+
+    def stops_in_a_pause(evaluator):
+        evaluator._measure_last()
+        try:
+            evaluator.measure()
+        except Diverged:
+            return True
+        return False
+
+    if not stops_in_a_pause(witness):
+        pytest.fail("the run has not diverged")
+    assert stops_in_a_pause(restarted)

@@ -299,3 +299,16 @@ def test_in_a_tiny_swarm_a_member_that_has_lost_its_debts_computes_them_again(mo
 
 def test_a_schedule_in_which_one_of_two_peers_runs_into_debt():
     Schedule(503).run()
+
+
+RECUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a debt fits only its own columns")
+
+
+@pytest.mark.parametrize("redraws", [1, pytest.param(2, marks=RECUT)])
+def test_withheld_slices_stay_due_until_a_redraw_renews_the_draw(monkeypatch, redraws):
+    """The second leaves these eight one column of two."""
+    swarm = WatchedSwarm(8)
+    indebted(swarm)
+    force_redraws(monkeypatch, swarm, redraws)
+    dues = swarm.checker.view.dues
+    assert any(dues.debt(MEMBER, column) for column in range(swarm.checker.view.grid.columns))

@@ -102,3 +102,9 @@ def test_steps_commit_through_pooled_gateways_of_which_half_are_hostile(attack, 
     swarm = WatchedSwarm(107, hidden=range(14, 91), hostile=range(91, 107), attack=attack)
     assert (found := routes_of(swarm.checker.view)).pooled and not found.star
     swarm.advance(5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a band's gateways serve too many rows")
+def test_no_relay_among_ten_thousand_needs_over_a_thousand_links():
+    found, _ = routes(10_000, 2_000, 100)
+    assert max(len(found.links(peer)) for peer in range(0, 2_000, 37)) <= 1_000

@@ -101,3 +101,11 @@ def test_a_thorough_check_finds_rot_in_a_shard_that_a_task_keeps_mapped(tmp_path
     assert shelf.loans_were_sound(thorough=True)
     mapped[7][-1] ^= 1
     assert not shelf.loans_were_sound(thorough=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it hashes only one piece")
+def test_a_quick_check_finds_rot_in_what_a_task_has_just_read(root, disk):
+    watch = Files(root)
+    disk.rotten.add((root / "large", 3))
+    (root / "large").read_bytes()
+    assert watch.harmed() == root / "large"

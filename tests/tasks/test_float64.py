@@ -1,10 +1,12 @@
 """A task that cannot be exact computes in float64, where honest machines agree and no bias counts."""
 
+import math
 import os
 import pickle
 import subprocess
 import sys
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -17,6 +19,7 @@ from torch.utils.checkpoint import checkpoint  # noqa: E402
 from swarmgrad.crypto.keys import Identity  # noqa: E402
 from swarmgrad.errors import UserError  # noqa: E402
 from swarmgrad.lab.attacks.skirmish import Skirmish  # noqa: E402
+from swarmgrad.node.compute.calculator import Calculator  # noqa: E402
 from swarmgrad.node.setup.founding import Charter, found  # noqa: E402
 from swarmgrad.numeric.specs import OptimizerSpec  # noqa: E402
 from swarmgrad.protocol.types.signing import member_of  # noqa: E402
@@ -211,3 +214,23 @@ def test_a_numpy_task_may_promise_float64_and_each_machine_is_held_to_that(found
         self_test(peer, peer.initial(), run.calibration, run.seed)
     with pytest.raises(UserError, match="rounds a part of it differently"):
         found_run(narrow=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only PyTorch's operators are shaken")
+def test_no_judge_is_sure_of_a_tie_in_a_numpy_task(founder, install):
+    install("wide_line.py", LINE)
+    charter = Charter("test", 1, 10, founder.prepare("wide_line:make", narrow=False), OptimizerSpec())
+    run = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
+
+    def answer(total):
+        """A ReLU behind a norm, on a feature that is the same in all rows. Machines add in other orders."""
+
+        def gradient(parameters, _):
+            rows = np.full(10, 0.1)
+            return parameters * np.float32(1 + (rows[0] > total(rows) / 10))
+
+        spec = SimpleNamespace(name=b"", rounding_key=b"")
+        return Calculator(run, None, gradient).expect(np.ones(2000, np.float32), spec)
+
+    judge, author = answer(math.fsum), answer(lambda rows: rows.cumsum()[-1])
+    assert judge.unsure_root or judge.root == author.root

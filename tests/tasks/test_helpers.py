@@ -310,3 +310,17 @@ def test_a_helper_is_not_taken_for_a_file_of_its_name_that_ran_only_at_founding(
     as_in_a_new_process()
     (tmp_path / "site/first").unlink()
     assert founder.load(spec).initial().all()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Python does not see that read")
+def test_a_volunteer_with_other_settings_that_native_code_reads_is_refused(founder, install, found_with):
+    install("limit.txt", "3")
+    spec = found_with(
+        "import ctypes; libc, limit = ctypes.CDLL(None), ctypes.c_char(); scale = lambda: 1\n"
+        "libc.read(file := libc.open((HERE + 'limit.txt').encode(), 0), ctypes.byref(limit), 1)\n"
+        "libc.close(file); assert limit.value.isdigit()"
+    )
+    as_in_a_new_process()
+    install("limit.txt", "5")
+    with pytest.raises(UserError, match=r"limit\.txt"):
+        founder.load(spec, files=founder.folder / "a peer's")

@@ -176,3 +176,9 @@ def test_a_database_that_writes_when_it_is_read_is_refused_with_advice_that_work
     with pytest.raises(UserError, match=r"\?immutable=1"):
         founded(founder, spec_of(line.replace("OPTION", ""), path))
     assert founded(founder, spec_of(line.replace("OPTION", "?immutable=1"), path))
+
+
+@pytest.mark.xfail(strict=True, raises=UserError, reason="a slow peer needs smaller batches")
+def test_a_script_may_count_on_its_batch_size(founder, spec_of):
+    line = "loader = DataLoader(torch.ones(32, 4), 16); loss = lambda x: model(x).view(16).sum()"
+    assert founded(founder, spec_of(line)).task.arithmetic == "exact"
