@@ -64,7 +64,7 @@ Those figures had a fault in them: a lone member's input was doubled twice, so i
 A change in the number of columns also gave every slice the farthest input that any column had told of, so one captured column could take all radii to their cap. They now inherit only what most have told.
 The refusal at `init` is gone, and is in dda24482.
 
-**The spikes (Z14).** `init` now refuses a new run with running statistics and under 8 bits (`test_init_refuses_fewer_bits_for_running_statistics`). A successor and `local` may still have them.
+**The spikes (Z14).** `init` now refuses a new run with running statistics and under 8 bits (`test_init_refuses_fewer_bits_for_running_statistics`). At first a successor and `local` could still have them, and now they are refused too (`tests/tasks/test_few_bits.py`). A stored run keeps the bits that its organizer chose, since they are part of its id.
 
 **Limit.** The radius is fixed before a step's batches are drawn, so the first outsized gradient of a kind is cut under any rule that keeps promise 3. In a swarm whose committees could be captured, so is one that lies in a few slices only and is longer than all the step's other inputs together.
 

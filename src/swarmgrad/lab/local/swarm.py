@@ -28,7 +28,7 @@ from swarmgrad.node.migration.procedure import migrate_together
 from swarmgrad.node.settings import Contact, Pass, Settings
 from swarmgrad.node.setup.choice import with_best_rounds
 from swarmgrad.node.setup.forecast import Forecast
-from swarmgrad.node.setup.founding import Charter, found, settle
+from swarmgrad.node.setup.founding import Charter, check_statistics, found, settle
 from swarmgrad.node.setup.overrides import overridden
 from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
 from swarmgrad.node.storage.store import Store
@@ -231,6 +231,7 @@ def _found(folder: Path, plan: Plan, given: argparse.Namespace, site: Site) -> R
     members = [member_of(Identity(seed), _address(plan, site, number)) for number, seed in enumerate(seeds)]
     stopwatch = Stopwatch() if plan.scenario.expect and site.holds_all else None
     run, initial = found(charter, shards, members, stopwatch=stopwatch)
+    check_statistics(run)
     encoded = run.encode()
 
     def make(number: int) -> None:

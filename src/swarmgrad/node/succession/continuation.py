@@ -16,7 +16,7 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.salvage import model_to_found_on, step_to_keep
 from swarmgrad.node.sectors import read_despite_errors
 from swarmgrad.node.settings import Settings
-from swarmgrad.node.setup.founding import Charter, Inheritance, found, settle
+from swarmgrad.node.setup.founding import Charter, Inheritance, check_statistics, found, settle
 from swarmgrad.node.storage.files import write_durably
 from swarmgrad.node.storage.rescue import rescue_if_damaged
 from swarmgrad.node.storage.shelf import Shelf, is_right
@@ -126,6 +126,7 @@ def found_successor(
     parameters, *moments = model.arrays
     inheritance = Inheritance(origin, parameters, moments, key, run.task.tensors)
     successor, first_checkpoint = found(charter, home.shards, members, inheritance, tell)
+    check_statistics(successor)
     _check_same_model(reader, successor, home, parameters)
     check_last_vote(old, view, successor, at_step)
     tell("saving the first state")
