@@ -14,7 +14,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)
 - [A widened batch may compare data in the wrong type after a cast by `dtype`](single-times-lose-their-digits.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
-- [Leavers that are killed while a handover waits can take the quorum](killed-leavers-take-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
 - [Training resumes slowly after faults](slow-resumption.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)

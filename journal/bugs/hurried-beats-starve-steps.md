@@ -11,7 +11,7 @@ There is no wait once two thirds of the spare votes are silent, a committee has 
 
 The case on real peers then had 18 steps in the time of 28 calm ones, in place of 3, with a longest gap of 23 s. That is one run, and 1,800 peers were not tried again. [Quicker turnover](turnover-slows-steps.md) still costs steps.
 
-**Cost.** Those who leave together can stay 30 s longer, and those who wake get their votes that much later. Leavers that are killed meanwhile [can take the quorum](killed-leavers-take-the-quorum.md). A hostile leader can still end the exchange during a handover, since voters who refused might not know of the deaths that it does.
+**Cost.** Those who leave together can stay 30 s longer, and those who wake get their votes that much later. Leavers that are killed meanwhile [could take the quorum](killed-leavers-take-the-quorum.md). A hostile leader can still end the exchange during a handover, since voters who refused might not know of the deaths that it does.
 
 **Failed attempts.** To count the 30 s from the start of the hurry gave no wait once handovers followed each other. To wait for any step that was due kept leavers for 21 s when steps had just become slow.
 

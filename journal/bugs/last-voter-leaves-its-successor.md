@@ -14,8 +14,10 @@ so it begins no height while it waits for a peer that is catching up.
 Once simulated peers exited as real ones do, the test turned out to pass by luck. With a few more steps to fetch, 45 s were too short. And a successor that was ready lost its roll call, since the leaver made twelve blocks before its slow disk had saved them.
 The leaver now waits a minute more if somebody has fetched from it, and makes no block while a successor that it has waited for owes its answer.
 
-**Cost.** Such a leave takes up to 105 s longer.
+That was still too short for a large model (Z35). So the minute now counts from the last fetch, and the leaver stays for as long as its successor is fetching.
 
-**Limit.** The leave still ends after two minutes, since a volunteer must be able to stop, so a successor that needs longer finds the run paused.
+**Cost.** Such a leave lasts as long as the download, unless a second signal ends it.
 
-**Test.** `test_the_last_voter_waits_for_a_successor_that_is_catching_up` and `test_the_last_voter_waits_for_a_newcomer_that_is_not_ready` in `tests/faults/test_comings_and_goings.py`.
+**Limit.** A break that the owner's limits call for still ends after two minutes, and so does the wait for a successor that has stopped fetching. A volunteer must be able to stop, and the run cannot pass to a peer that lacks the model. That successor finds the run paused.
+
+**Test.** `test_the_last_voter_waits_for_a_successor_that_is_catching_up`, `test_the_last_voter_stays_while_its_successor_fetches_unless_it_takes_a_break` and `test_the_last_voter_waits_for_a_newcomer_that_is_not_ready` in `tests/faults/test_comings_and_goings.py`.

@@ -8,8 +8,18 @@
 
 **Fix.** Beats also hurry for the silent, for a committee that has lost half, and to seat those who have woken. Six hurried beats after a tick free a silent seat.
 
-**Open.** A dead link shows only after 10 s, and members without one learn of a death from the ledger, after up to a minute. Each dead or stalling leader adds 4 s to a beat, and a voter that has just started sits out its first rounds.
-So the run still pauses if its spare votes go within about a minute and a half. Attackers who keep their seats but withhold their votes use up some of those, unseen.
+That was not enough. The table shows where the quorum was still lost, and `benchmarks/turnover.py` then showed four more causes. There 15 of 100 members keep their seats and never vote, and a third of the others sleep.
+
+1. The hurry began when half of the spare votes were known to be gone. Of 21 spare votes 15 were hostile, so the quorum went first, 100 to 130 s into the day, in two runs of two.
+2. An eviction waited for a tick, which came with the next block, up to 40 s after the last. And if that block held a vote of the dead in its parent's certificate, it took another tick.
+3. A layout that was ready, but had the dead in it, held up both the evictions and the next layout.
+4. Voters without a link to the dead refused the early beats. With the hostile silent, a few refusals cost the round.
+
+**Second fix.** Beats hurry once a quarter of the *honest* spare votes are gone, or fewer if members wait for seats. Attackers can bring that about, so this hurry undoes no work: it makes interludes until a layout is ready, and the step's block seats that.
+It ends an exchange only once most of the honest spare votes are gone, counting only hostile votes that no recent certificate holds, and within the budget of three handovers and a respite. Leavers stay up to 30 s for it. A tick that an eviction needs comes at once, after one block that takes the old votes.
+Evictions go on beside a ready layout, and a voter grants an early interlude if it cannot know of every death. All this is policy: it changes only when valid blocks are proposed and accepted.
+
+**Cost.** More blocks, and more layouts. While members come and go, a step of 20 s among 100 takes 23 to 30 s, and longer if it is regrouped. Attackers can cause the interludes in every step, and a few regroupings by falling silent.
 
 | Swarm | Lost the quorum when |
 |---|---|
@@ -19,12 +29,18 @@ So the run still pauses if its spare votes go within about a minute and a half. 
 | 14 real, two of which stall | five died in 80 s, in one try of two |
 | 17 real, 12 of them awake | one froze as another woke, five times at 7 s apart |
 
-The hurry begins only when half of the spare votes are known to be lost. In the last row that was at 17 s, and the quorum went at 21 s. The hurry can also end while the dead hold seats, and an eviction first waits for a tick.
-Hurrying at a quarter saved none of three such runs. Hurrying for each member that wakes saved one, and would let a liar cause hurries.
+**Failed attempts.** To hurry at a quarter of all spare votes saved none of three runs of the last row. To hurry for each member that wakes saved one, and would let a liar cause hurries.
+To discount voters that show themselves only by entries (fd27792e) changed nothing among the 300. Most likely a late sign of life still reaches the same height's block.
+To poll all voters as soon as one is found dead saved seven of eight simulated runs at 7 s, against six, and none at 5 s.
+To count leavers against the honest spare votes where steps take only a few round trips made steps of 4 s take 16. To let every hurried beat wait for such steps kept leavers longer and ended more exchanges.
+To end exchanges for hostile votes that were still coming [starved the steps](hurried-beats-starve-steps.md) again: that case on real peers had 5 steps and a gap of 103 s. It now has 13 and 24 s, against 11 and 21 s before the second fix, in one run each.
+`test_a_few_deaths_end_no_exchange_while_the_hostile_share_still_votes` in `tests/faults/test_starved_steps.py` shows it.
 
-To hurry at a quarter of the spare votes would help, but the hostile alone hold that many. It might be free just after a step, while gradients are computed. That was not tried.
-To discount voters that show themselves only by entries (fd27792e) changed nothing among the 300, and was dropped. Most likely a late sign of life still reaches the same height's block.
-To poll all voters as soon as one is found dead saved seven of eight simulated runs at 7 s, against six, and none at 5 s. It was dropped too.
+**Open.** The window is shorter, but it cannot be closed. Once a third of the seated are silent, the others cannot tell sleep from a partition, so to replace them could fork the run.
+A dead link shows after 10 s, an eviction needs a tick and six blocks, and each dead leader adds 4 s. So the run still pauses if its spare votes go within about half a minute, less those of attackers who withhold theirs.
+The table's last row, simulated with six seeds and two lengths of step, now holds in 11 of 12 runs at 10 s, 9 at 7 s and 7 at 5 s. A draft without the earlier tick held in 8, 7 and 1. Those figures are from before the last small changes.
+On real peers and busy cores that row (U2) still lost the quorum in two runs of two. In the one whose log was read, those who had woken were entered only at 19 s, and the quorum went at 21.
 `init` counts how many are awake, but not how quickly they change.
 
-**Test.** `test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute` in `tests/faults/test_nights.py` passes with one death in 15 s, and is expected to fail with one in 10 s.
+**Tests.** In `tests/faults/test_nights.py`: `test_steps_go_on_while_members_go_beside_attackers_who_withhold_their_votes`, `test_a_voter_that_cannot_know_of_a_death_grants_an_early_interlude_but_no_regrouping`,
+and `test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute`, which failed with one death in 10 s and is expected to fail with one in 3 s.

@@ -10,6 +10,10 @@ With a change every 15 s, steps go on. Since [handovers wait for a near step](hu
 A handover cannot wait for a long step. Where few of 20 train, with steps of 145 s and a leaver every 40 s, one or two steps come in the time of six, as before. Words and checks name their exchange, so those of members who have gone are lost with it.
 A whole cure needs an exchange that outlasts a change of voters.
 
+`benchmarks/turnover.py` simulates 100 members with a day of ten minutes, 15 of whom never vote. Since [seats change sooner](quick-turnover-loses-the-quorum.md), one run kept its quorum all day, but had 11 steps in the time of 31. Its last gap was of 8.2 calm steps, and had not ended.
+The honest then had two or three votes to spare, so each few deaths ended the exchange. A draft that allowed one such regrouping in a step lost the quorum instead, though it also lacked the earlier ticks. Larger swarms were not run.
+We did not separate the voters from the grid: recovery, seals and snapshots all rely on knowing the next block's voters, so a mistake there could fork a run.
+
 Where members are awake for a sixth of the day, `init` allows few hostile, so committees have four to six members. Steps of 9 s then had gaps of up to 9 steps, which ended with a redraw.
 Most likely a committee had lost its majority, which members without links to it learn only by timeouts. A test of that alone gives 2.4 to 3.2 steps, so the rest is not explained.
 With eight seeds that test now gives 1.8 to 4.6 steps. If every member were told of the dead as their links close, its three seeds would give 1.8. But only relays have all those links, and their word would let a liar force redraws.

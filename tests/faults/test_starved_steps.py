@@ -215,3 +215,15 @@ def outlasts_a_shutdown(peers, leavers, deaths=0):
             swarm.crash(host)
     goal = swarm.step + 2
     return swarm.run_until(lambda: swarm.step >= goal, 200)
+
+
+def test_a_few_deaths_end_no_exchange_while_the_hostile_share_still_votes():
+    """Four of nine spare votes go, which would leave one if four attackers withheld theirs."""
+    swarm = WatchedSwarm(28, delay=0.04, gradient=4, rules={"few_train": False}, options={"floats": 64})
+    swarm.advance(3, seconds=300)
+    swarm.wait(7)
+    blocks = len(swarm.checker.blocks)
+    for host in swarm.hosts[-4:]:
+        swarm.crash(host)
+    swarm.advance(1)
+    assert all(block.work or block.interlude for block in swarm.checker.blocks[blocks:])

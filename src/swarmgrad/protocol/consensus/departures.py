@@ -8,6 +8,7 @@ The hostile may keep their seats and withhold their votes, so the honest have fe
 Once those run low, beats are hurried only as far as undoes no work, and the step's block seats the layout.
 """
 
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Set
 from functools import partial
 from math import inf
@@ -19,8 +20,10 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.parts.grid import quorum
 from swarmgrad.protocol.rules.state import clock, roll
+from swarmgrad.protocol.rules.state.leaders import LIVELY_BLOCKS
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Entry, Signed
 from swarmgrad.protocol.types.messages import Submit
 from swarmgrad.protocol.types.run import PeerId
@@ -59,6 +62,8 @@ class Departures:
         self._due_height = 0
         self.at_stake = False
         """The quorum is, so the hurry may end an exchange."""
+        self._signers: deque[Iterable[PeerId]] = deque(maxlen=LIVELY_BLOCKS)
+        """Of the last certificates. The ledger's record would also count mere signs of life."""
         self._later_seats_gain = False
         """A layout that was dealt now would have more votes to spare, and the coming one holds that up."""
         self._seated_at = -inf
@@ -106,7 +111,7 @@ class Departures:
         seats = set(coming.seats) if coming else voters - lost
         spare, silent = len(voters) - view.quorum, len(voters & lost)
         gains = len(seats - lost) - quorum(len(seats)) > spare - silent or self._later_seats_gain
-        reliable = spare if self._has_respite or self.steps_are_quick else max(1, spare - view.hostile)
+        reliable = spare if self._has_respite or self.steps_are_quick else max(1, spare - self._withheld)
         if (gains and 3 * silent >= 2 * reliable) or view.grid.lacks_a_committee(lost):
             return -inf
         staying = sorted(map(self._heard_at.__getitem__, self.gone() & voters & self._heard_at.keys() - lost))
@@ -138,6 +143,8 @@ class Departures:
     def learn(self, block: Block) -> None:
         self._after_hurried_beat = not block.state_hash and (self.hurried or not block.seconds)
         state = self._ctx.view.state
+        if block.parent_certificate:
+            self._signers.append(bitmap.unpack(block.parent_certificate.signers))
         self._tick_is_late = not block.seconds and self._ctx.stopwatch.tick(self._ctx.now) > 0
         if state.membership.layout_since == state.height:
             self._seated_at = self._ctx.now
@@ -182,6 +189,12 @@ class Departures:
     def _lost(self) -> set[PeerId]:
         """Those who are silent, with notice or without."""
         return self._ctx.down.union(self._ctx.view.unseen, self._unanswered)
+
+    @property
+    def _withheld(self) -> int:
+        """The hostile votes that may be missing already. No work is undone for those that still come."""
+        view = self._ctx.view
+        return min(view.hostile, len(view.grid.voters.difference(self.gone(), *self._signers)))
 
     @property
     def _has_respite(self) -> bool:
@@ -265,7 +278,7 @@ class Departures:
         """The hostile can feign this, so a step has its respite, and notices count only for one handover."""
         gone, left = self._honest_votes()
         counted = len(self._lost() & self._ctx.view.grid.voters) if self._handovers else gone
-        left += gone - counted
+        left += gone - counted + self._ctx.view.hostile - self._withheld
         return counted > 0 and not self._has_respite and (left <= 0 or left + 1 < weight * counted)
 
     def _review_hurry(self) -> None:
