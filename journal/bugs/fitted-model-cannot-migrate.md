@@ -6,6 +6,6 @@
 
 **Fix.** If a trained model fails those checks, and its gradients are under a thousandth of the untrained model's radius, the checks and the radius are those of the untrained model. An exact task is spared only for gradients of zero, since it must repeat everywhere.
 
-**Limits of the fix.** An inexact model whose long gradients have come to hang on rounding is still refused.
+**Since then,** a plain task need repeat only on its own kind of processor. So by our reading, a model whose long gradients have come to hang on rounding is no longer refused. That was not run.
 
 **Test.** `test_a_model_that_has_fitted_its_data_is_measured_where_it_began` in tests/tasks/test_calibrate.py.
