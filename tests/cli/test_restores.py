@@ -72,6 +72,33 @@ def test_after_a_reboot_the_only_voter_needs_its_owners_word_once(collective):
     organizer.advances()
 
 
+DIES_AS_IT_RESUMES = """
+import os, sys
+if "--moved" in sys.orig_argv:
+    from swarmgrad.node.events import EventLog
+
+    def write(log, event, *fields, sound=EventLog.write):
+        sound(log, event, *fields)
+        if event == "resumed":
+            os._exit(9)
+
+    EventLog.write = write
+"""
+
+
+def test_its_owners_word_is_kept_before_the_log_says_that_it_has_resumed(collective):
+    (collective.folder / "sitecustomize.py").write_text(DIES_AS_IT_RESUMES)
+    collective.found(min_peers=1)
+    (organizer := collective.join("organizer")).advances()
+    kill(organizer)
+    reboot(organizer.home)
+    organizer = collective.join("organizer")
+    assert waits(organizer)
+    organizer.leave()
+    assert collective.join("organizer", "--moved").wait() == 9
+    assert not waits(collective.join("organizer"))
+
+
 def test_a_retired_folder_of_the_only_voter_does_not_go_on(collective):
     collective.found(min_peers=1)
     (organizer := collective.join("organizer")).advances()
