@@ -8,4 +8,7 @@
 
 **Fix.** Every stream is read. Joined files in Arrow's file format are refused by name, as is one without its footer. So are joined Parquet files, where the last footer could be applied to the first file's rows. That search reads only what lies behind the last row group.
 
-**Test.** `test_tables_that_were_joined_into_one_file_lose_no_rows` in `tests/tasks/test_data.py`.
+**That fix crashed on sound Parquet files**, as an independent test of it found with files from pandas, Polars and DuckDB. It decoded the statistics of every column, which fails for a time in nanoseconds or beyond the year 9999. Only the offsets are read now.
+The same test showed that Polars' Arrow files had always been refused as unreadable, since they hold no valid stream. Such a file is now read from its footer.
+
+**Tests.** `test_a_parquet_column_that_python_cannot_hold_is_left_alone`, `test_an_arrow_file_whose_schema_is_only_in_its_footer_is_read` and `test_tables_that_were_joined_into_one_file_lose_no_rows` in `tests/tasks/test_data.py`.

@@ -61,6 +61,28 @@ def test_parquet_gives_the_same_shards(founder, shards_of, tmp_path):
         shards_of("b.parquet", path.read_bytes()[:-20])
 
 
+@pytest.mark.parametrize(("time", "unit"), [(1_700_000_000_123_456_789, "ns"), (2**63 - 1, "us")])
+def test_a_parquet_column_that_python_cannot_hold_is_left_alone(shards_of, time, unit):
+    arrow, parquet = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
+    times = arrow.array([time] * len(DOCUMENTS), arrow.timestamp(unit))
+    parquet.write_table(arrow.table({"text": DOCUMENTS, "at": times}), sink := arrow.BufferOutputStream())
+    assert shards_of("a.parquet", sink.getvalue().to_pybytes()) == shards_of("a.jsonl", CLEAN["a.jsonl"])
+
+
+def test_an_arrow_file_whose_schema_is_only_in_its_footer_is_read(shards_of):
+    """Polars writes the first copy without the mark and the length that a stream needs."""
+    arrow = pytest.importorskip("pyarrow")
+    table, sink = arrow.table({"text": DOCUMENTS}), arrow.BufferOutputStream()
+    with arrow.ipc.new_file(sink, table.schema) as out:
+        out.write_table(table, max_chunksize=999)
+    whole = sink.getvalue().to_pybytes()
+    end = 16 + int.from_bytes(whole[12:16], "little")
+    bare = whole[:8] + whole[16:end] + bytes(8) + whole[end:]
+    assert shards_of("a.arrow", bare) == shards_of("a.jsonl", CLEAN["a.jsonl"])
+    with pytest.raises(UserError, match="several files in one"):
+        shards_of("a.arrow", bare * 2)
+
+
 def test_tables_that_were_joined_into_one_file_lose_no_rows(shards_of):
     arrow, parquet = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
 

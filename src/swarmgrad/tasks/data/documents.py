@@ -287,26 +287,35 @@ def _parquet_batches(file: IO[bytes], path: Path, field: str) -> Iterator[Any]:
 
     table = ParquetFile(file, buffer_size=1 << 20, pre_buffer=False)
     wanted, groups = _columns(table.schema_arrow, field, path), table.num_row_groups
-    last = table.metadata.row_group(groups - 1).to_dict()["columns"] if groups else []
-    ends = ((x["dictionary_page_offset"] or x["data_page_offset"]) + x["total_compressed_size"] for x in last)
-    file.seek(max(ends, default=0))
-    seam, seen = b"PAR1PAR1", b""
-    while more := file.read(1 << 20):
-        if seam in (seen := seen[-len(seam) :] + more):
-            raise _joined(path)
+    # A column's statistics are left alone, since Python may have no type for them.
+    last = (
+        map(table.metadata.row_group(groups - 1).column, range(table.metadata.num_columns)) if groups else ()
+    )
+    ends = ((x.dictionary_page_offset or x.data_page_offset) + x.total_compressed_size for x in last)
+    _refuse_seam(file, max(ends, default=0), b"PAR1", path)
     for batch in table.iter_batches(TABLE_ROWS, columns=wanted):
         yield batch.select(wanted)
 
 
 def _arrow_batches(file: IO[bytes], path: Path, field: str) -> Iterator[Any]:
     """Of every stream in the file. Arrow's file format is a stream between a mark and a footer."""
-    from pyarrow import ipc
+    from pyarrow import ArrowException, ipc
 
     size, start = file.seek(0, os.SEEK_END), file.seek(0)
     while True:
         has_footer = file.read(len(_ARROW)) == _ARROW
         file.seek(start + 8 * has_footer)
-        stream = ipc.open_stream(file)
+        try:
+            stream = ipc.open_stream(file)
+        except (ArrowException, OSError):
+            if start or not has_footer:
+                raise
+            # What Polars writes can be read only from its footer.
+            _refuse_seam(file, 0, _ARROW, path)
+            table = ipc.open_file(file)
+            wanted = _columns(table.schema, field, path)
+            yield from (table.get_batch(at).select(wanted) for at in range(table.num_record_batches))
+            return
         wanted = _columns(stream.schema, field, path)
         yield from (batch.select(wanted) for batch in stream)
         if (start := file.tell()) == size:
@@ -317,6 +326,15 @@ def _arrow_batches(file: IO[bytes], path: Path, field: str) -> Iterator[Any]:
             if file.read() != _ARROW or end - footer - start >= _MOST_PADDING:
                 raise _joined(path)
             return
+
+
+def _refuse_seam(file: IO[bytes], start: int, mark: bytes, path: Path) -> None:
+    """For a format whose files begin and end with the `mark`."""
+    file.seek(start)
+    seam, seen = mark * 2, b""
+    while more := file.read(1 << 20):
+        if seam in (seen := seen[-len(seam) :] + more):
+            raise _joined(path)
 
 
 def _joined(path: Path) -> UserError:
