@@ -78,9 +78,10 @@ if "--moved" in sys.orig_argv:
     from swarmgrad.node.events import EventLog
 
     def write(log, event, *fields, sound=EventLog.write):
-        sound(log, event, *fields)
+        written = sound(log, event, *fields)
         if event == "resumed":
             os._exit(9)
+        return written
 
     EventLog.write = write
 """
