@@ -227,3 +227,16 @@ def test_a_few_deaths_end_no_exchange_while_the_hostile_share_still_votes():
         swarm.crash(host)
     swarm.advance(1)
     assert all(block.work or block.interlude for block in swarm.checker.blocks[blocks:])
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_attackers_who_keep_taking_back_their_notices_hold_up_no_step(seed, monkeypatch):
+    """A calm step takes 46 s and three blocks."""
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 2)
+    attack, options = "swarmgrad.lab.attacks.entries:Flirt", {"floats": 64}
+    swarm = WatchedSwarm(
+        28, hostile=range(24, 28), attack=attack, delay=0.04, gradient=8, seed=seed, options=options
+    )
+    for _ in range(3):
+        swarm.advance(1, seconds=60)
+    assert 3 * 3 < len(swarm.checker.blocks) < 3 * 20

@@ -10,11 +10,12 @@ from swarmgrad.lab.attacks.gradients import SignFlip
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.network import TwoVersions
 from swarmgrad.protocol.disputes.mempool import MAX_WAITING
-from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.types.blocks import (
     MAX_BLOCK_BYTES,
     Equivocation,
+    Signed,
 )
 from swarmgrad.protocol.types.messages import Submit, Whereabouts
 from swarmgrad.protocol.types.statements import (
@@ -76,6 +77,30 @@ class Turnstile(Attack):
             left or not (self._gone or state.membership.next_layout)
         ):
             self.send(self.victims, Submit(ctx.sign(self.statement(ctx.membership.presence))))
+
+
+class Flirt(Attack):
+    """Gives notice just too late for a block, and takes it back in the next. Its allies take turns."""
+
+    punishable: ClassVar[bool] = False
+
+    def start(self) -> None:
+        self._told_at = -1
+
+    def _presence(self, *, leaving: bool) -> Signed:
+        return self.sign_as_twin(structs.replace(self.ctx.membership.presence, leaving=leaving))
+
+    def hears(self, received: Received) -> bool:
+        proposal, height = statement_in(received.message), self.ctx.view.height
+        mine = sorted({self.ctx.me, *self.allies}).index(self.ctx.me) % 2 == height % 2
+        if mine and isinstance(proposal, Proposal) and proposal.height == height > self._told_at:
+            self._told_at = height
+            self.send(self.victims, self._presence(leaving=True))
+        return True
+
+    def on_height(self) -> None:
+        if (height := self.ctx.view.height) == self._told_at + 1:
+            self.tell_leaders(EntryBatch(height, (self._presence(leaving=False),), ()))
 
 
 class BulkyProof(SignFlip):

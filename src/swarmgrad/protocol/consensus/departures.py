@@ -43,6 +43,8 @@ TOGETHER_SECONDS = 2.0
 """Notices so close may be of one shutdown. If they hold half of the spare votes, no handover waits."""
 FREE_HANDOVERS, RESPITE = 3, 1 / 3
 """Each handover restarts the exchange. After so many, a step is left alone for this share of its age."""
+VAIN_BEATS = 3
+"""Liars can take each notice back within its block. So after so many, prudence waits for a step or a tick."""
 
 
 class Departures:
@@ -69,6 +71,8 @@ class Departures:
         self._seated_at = -inf
         """When the present layout began."""
         self._after_hurried_beat = self._tick_is_late = False
+        self._vain_beats = 0
+        """Hurried ones that have brought no change of seats nearer."""
         self._handovers, self._step_began, self._respite = 0, ctx.view.state.clock, -inf
         """The times are on the ledger's clock, so that voters agree on them."""
         self._away_before = frozenset[PeerId]()
@@ -148,6 +152,10 @@ class Departures:
         self._tick_is_late = not block.seconds and self._ctx.stopwatch.tick(self._ctx.now) > 0
         if state.membership.layout_since == state.height:
             self._seated_at = self._ctx.now
+        elif self._after_hurried_beat:
+            self._vain_beats += not (self.evicts or membership.awaits_layout(self._ctx.view))
+        if block.work or (block.seconds and not self.hurried):
+            self._vain_beats = 0
         if not state.training.cast:
             self._handovers, self._step_began, self._respite = 0, state.clock, -inf
         elif self._after_hurried_beat and state.membership.layout_since == state.height:
@@ -287,7 +295,7 @@ class Departures:
             return
         short = self._is_short_of_votes() or (begun and self._may_be_short_of_votes())
         short = short and self._is_due(self._frees_seats)
-        prudent = not short and self._may_be_prudent()
+        prudent = not short and self._vain_beats < VAIN_BEATS and self._may_be_prudent()
         prudent = prudent and self._is_due(partial(self._is_prudent, begun=begun or self.hurried))
         self.at_stake = short or (prudent and self._honest_votes_run_out(1))
         self._later_seats_gain = self.at_stake and self._gains_votes(self._foresee(()))
