@@ -5,6 +5,7 @@ import pytest
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.rules.parts.debts import KEEP_STEPS, LANES
 from swarmgrad.protocol.rules.parts.forfeits import excess
 from swarmgrad.protocol.rules.state.leaders import SPARE_TURNS
@@ -65,3 +66,19 @@ def test_the_first_of_many_invited_never_outnumber_the_voters():
     swarm = voters_beside_the_first_of_200_invited(6, 8)
     work = [block.work for block in swarm.checker.blocks if block.work][-1]
     assert sum(map(work.share_of, range(6))) > sum(map(work.share_of, range(6, 14)))
+
+
+def test_a_leader_that_passes_its_turns_by_early_interludes_soon_loses_them(monkeypatch):
+    """Behind NAT, voters cannot tell that nobody has died. It knows the draw that its step would give."""
+    swarm, review = WatchedSwarm(8, hidden=range(2, 8), options={"floats": 64}), Leader.review
+    swarm.checker.hostile = frozenset({7})
+
+    def passing(leader):
+        if leader._stage.ctx.me == 7:
+            leader.beat(may_regroup=False)
+        review(leader)
+
+    monkeypatch.setattr(Leader, "review", passing)
+    swarm.advance(150)
+    assert swarm.checker.view.state.lost_turns == {7: SPARE_TURNS + 1}
+    assert all(block.work for block in swarm.checker.blocks[-30:])

@@ -113,6 +113,9 @@ class Beats:
         retried = self._stage.round > 0 and 0 < ctx.resumed_height == self._stage.view.state.height
         timely = bool(beat.seconds) or ctx.now >= patient or retried
         harmless = beat.interlude or self.may_regroup(under_way=self._under_way())
-        return (timely and harmless) or self._departures.allows_hurry(
-            after, harmless=beat.interlude or not self._under_way()
+        if timely and harmless:
+            return True
+        free = not self._departures.passes_turns(self._stage.leader)
+        return self._departures.allows_hurry(
+            after, harmless=free and (beat.interlude or not self._under_way())
         )

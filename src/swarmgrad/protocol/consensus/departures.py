@@ -18,6 +18,7 @@ from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership
+from swarmgrad.protocol.rules.parts import forfeits
 from swarmgrad.protocol.rules.parts.grid import quorum
 from swarmgrad.protocol.rules.state import clock, roll
 from swarmgrad.protocol.rules.state.leaders import LIVELY_BLOCKS
@@ -45,6 +46,8 @@ FREE_HANDOVERS, RESPITE = 3, 1 / 3
 """Each handover restarts the exchange. After so many, a step is left alone for this share of its age."""
 VAIN_BEATS = 3
 """Liars can take each notice back within its block. So after so many, prudence waits for a step or a tick."""
+SPARE_BEATS = 4
+"""The early beats that a leader may make beyond the usual allowance."""
 
 
 class Departures:
@@ -73,6 +76,7 @@ class Departures:
         self._after_hurried_beat = self._tick_is_late = False
         self._vain_beats = 0
         """Hurried ones that have brought no change of seats nearer."""
+        self._early_beats: dict[PeerId, int] = {}
         self._handovers, self._step_began, self._respite = 0, ctx.view.state.clock, -inf
         """The times are on the ledger's clock, so that voters agree on them."""
         self._away_before = frozenset[PeerId]()
@@ -163,6 +167,17 @@ class Departures:
             if self._handovers >= FREE_HANDOVERS and self._ctx.view.hostile:
                 self._respite = state.clock + RESPITE * (state.clock - self._step_began)
                 self._away_before = frozenset(state.membership.away)
+
+    def count_turn(self, leader: PeerId, block: Block) -> None:
+        if not (block.state_hash or block.seconds):
+            forfeits.count(self._early_beats, [leader])
+
+    def passes_turns(self, leader: PeerId) -> bool:
+        """It knows the draw that its step would give, and a beat in its place costs it no turn."""
+        view = self._ctx.view
+        return view.hostile > 0 and leader in forfeits.excess(
+            self._early_beats, view.grid.voters, SPARE_BEATS
+        )
 
     def hear(self, signed: Signed, presence: Presence) -> None:
         if signed.signer not in self._notices:

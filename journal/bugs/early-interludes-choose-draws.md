@@ -1,0 +1,13 @@
+# A hostile leader could pass its turn for nothing, and so choose draws
+
+**Found by** an independent test of the [earlier hurry](quick-turnover-loses-the-quorum.md), in the simulator. No release had it.
+
+**How it showed.** Among 14 peers, 11 of them behind NAT, two attackers proposed an early interlude whenever their beacon was odd. In 400 quick steps they passed 26 of 53 turns, all 27 of their steps had an even beacon, and they lost no turn. Before, each was barred after two tries.
+
+**Cause.** A voter that lacks a link to some other grants any early interlude, since its leader may know of a death. The ledger counts only turns that end in a timeout.
+
+**Fix.** Each voter counts the early beats of each leader. One that has over four more than twice those of a third of the voters gets them only when the quorum is at stake. The same attackers then passed 11 turns in all, and were barred.
+
+**Cost.** An honest leader that is over the allowance by chance can lose a round of a hurry. A voter forgets its counts when it restarts.
+
+**Test.** `test_a_leader_that_passes_its_turns_by_early_interludes_soon_loses_them` in `tests/protocol/test_forfeits.py`.
