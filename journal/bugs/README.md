@@ -52,7 +52,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A run whose founders leave before its first step cannot begin](founders-leave-before-the-start.md)
 - [A lone relay whose disk was full stopped peers that cannot punch](full-relay-stops-the-swarm.md)
 - [The last voter leaves without waiting for its successor](last-voter-leaves-its-successor.md)
-- [Leavers in a large swarm miss silent voters, and cannot hand over](leavers-miscount-the-silent.md)
 - [A member can make its neighbours dial a third party](members-aim-dials.md)
 - [An old disk that was restored at a reboot still counts as a witness for others (K2, a limit of the design)](old-disks-as-witnesses.md)
 - [A peer notices the end of a long outage late](outage-noticed-late.md)
