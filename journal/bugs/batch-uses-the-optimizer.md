@@ -14,6 +14,8 @@
 
 Repeating every batch of a script that keeps a group was dropped: any script that passes groups to its optimizer keeps them.
 
+An independent test of the fix stepped a second optimizer in the loss, for a part of the model that the first lacked. That part was frozen, and the run succeeded without training it. A batch that steps any optimizer of the model's parameters is now refused by name.
+
 **Cost.** A batch may not even log the optimizer's state. `metrics` may.
 
 **Limits of the fix.** Runs that were founded before revision 2 go on as they began. A rate that is taken from `group.values()` by its position is seen only if it differs between the first step and the last.

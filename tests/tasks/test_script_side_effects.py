@@ -34,6 +34,10 @@ class Lora(nn.Linear):
     def forward(self, x):
         return super().forward(x) + (0 if self.merged else x @ self.extra.T)
 
+class Frozen(nn.Linear):
+    def train(self, mode=True):
+        return super().train(mode).requires_grad_(False)
+
 @training_script
 def main(setup):
     model, scheduler, extras = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1)), None, {{"epochs": 10}}
@@ -84,6 +88,7 @@ THERE_AND_BACK = (
     "scheduler = LambdaLR(optimizer, lambda k: min(k, 19 - k)); group = optimizer.param_groups[0]"
 )
 TEACHER = "teacher = copy.deepcopy(model[0]).requires_grad_(False)"
+TWO_OPTIMIZERS = "optimizer, other = (torch.optim.SGD(part.parameters(), 0.1) for part in model)"
 COUNTER = "counter = nn.Module(); counter.register_buffer('calls', torch.zeros(()))"
 
 
@@ -101,6 +106,7 @@ COUNTER = "counter = nn.Module(); counter.register_buffer('calls', torch.zeros((
         ("out = out * (1 + optimizer.param_groups[0].get('lr'))", THERE_AND_BACK, "scheduler's lr"),
         ("out = out * (1 + group['lr'])", THERE_AND_BACK, "scheduler's lr"),
         ("out.register_hook(lambda grad: grad * (1 + group['lr']))", THERE_AND_BACK, "scheduler's lr"),
+        ("other.step()", TWO_OPTIMIZERS, "steps an optimizer of '1.weight'"),
         ("counter.calls += 1", COUNTER, "counter.calls"),
         ("teacher.weight.lerp_(model[0].weight.detach(), 1e-4)", TEACHER, "teacher.weight"),
     ],
@@ -142,11 +148,19 @@ def test_an_evaluation_may_not_set_the_rate(founded):
         ("teacher(x)", "teacher = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4))"),
         ("tied(x)", "tied = nn.Linear(4, 4); tied.weight = model[0].weight"),
         ("counter.calls.fill_(7)", COUNTER),
+        ("torch.optim.SGD([x.clone().requires_grad_()], 0.1).step()", "pass"),
     ],
 )
 def test_what_changes_no_gradient_is_accepted(founded, batch, build):
     gradients = [(task := founded(*x)).gradient(late(task), SEED, 1).copy() for x in ((), (batch, build))]
     assert (gradients[0] == gradients[1]).all()
+
+
+def test_what_a_models_train_method_freezes_is_frozen(founded):
+    layers = "Frozen(4, 4)", "nn.Linear(4, 4).requires_grad_(False)"
+    one, other = (founded(model=f"model[0] = {layer}") for layer in layers)
+    assert one.table() == other.table()
+    assert (one.gradient(late(one), SEED, 1) == other.gradient(late(other), SEED, 1)).all()
 
 
 def test_a_layer_that_merges_its_adapter_for_evaluation_is_refused(founded):

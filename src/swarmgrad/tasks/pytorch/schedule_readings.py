@@ -10,9 +10,10 @@ from contextlib import contextmanager
 from typing import Any
 from unittest.mock import patch
 
-from torch import Tensor
+from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils._pytree import tree_leaves
 
 from swarmgrad.tasks.base import HiddenState
@@ -56,6 +57,22 @@ def without_state(optimizer: Optimizer) -> Iterator[None]:
                     "a batch reads `optimizer.state`, which stays empty in a swarm: "
                     "do without it, and count steps in a float32 buffer of the model"
                 )
+
+
+@contextmanager
+def without_steps(model: nn.Module) -> Iterator[None]:
+    """A second optimizer would move nothing, since what the first lacks is frozen."""
+
+    def refuse(optimizer: Optimizer, *_: object) -> None:
+        stepped = {weight for group in optimizer.param_groups for weight in group["params"]}
+        if names := [name for name, weight in model.named_parameters() if weight in stepped]:
+            raise HiddenState(
+                f"a batch steps an optimizer of {names[0]!r}, which only the swarm may move: "
+                "remove that step, and give ScriptTask one optimizer with a group for each part"
+            )
+
+    with register_optimizer_step_pre_hook(refuse):
+        yield
 
 
 class _State(UserDict[Tensor, Any]):

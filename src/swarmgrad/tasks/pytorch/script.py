@@ -43,7 +43,12 @@ from swarmgrad.tasks.pytorch.samplers import (
     sampler_of,
     some_passes,
 )
-from swarmgrad.tasks.pytorch.schedule_readings import Settings, watching_schedule, without_state
+from swarmgrad.tasks.pytorch.schedule_readings import (
+    Settings,
+    watching_schedule,
+    without_state,
+    without_steps,
+)
 from swarmgrad.tasks.pytorch.script_optimizer import describe
 from swarmgrad.tasks.pytorch.script_probes import Probe
 from swarmgrad.tasks.pytorch.script_schedule import check_planned_length, check_recorded_length
@@ -196,6 +201,7 @@ class ScriptTask(TorchTask[nn.Module]):
         with ExitStack() as watches:
             if self.revised:
                 watches.enter_context(without_state(self._optimizer))
+                watches.enter_context(without_steps(self._model))
             if self.revised and self._scheduler:
                 steps = -(-self._steps // self._period)
                 watches.enter_context(watching_schedule(self._scheduler, self._optimizer, steps))

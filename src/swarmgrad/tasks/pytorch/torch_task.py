@@ -106,6 +106,8 @@ class TorchTask(Task, Generic[Model]):
         self._has_own_modes = not self._is_built_in and any(
             type(module).train is not nn.Module.train for module in self._model.modules()
         )
+        if self._has_own_modes and self.revised:
+            self._model.train()  # It may freeze a part, such as a backbone's norms.
         self._untouched = True
         self._exact = False
         self._mode: Mode = ExactMode
