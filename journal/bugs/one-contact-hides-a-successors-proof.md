@@ -10,5 +10,6 @@
 
 **A slow contact** could still use up its time limit for each question, as a reading of the code showed: 55 minutes for the 32 pieces of a made-up state, and hours for 1,024 missed steps.
 Now another contact is tried beside an attempt that has lasted 20 s, and the next attempt goes to whoever was quickest. A slow line may so fetch one state or step more than once.
+An independent test of that change found that the search gave up on an overtaken contact whose attempt ended over 20 s after the others had failed. So a liar that served one step and lacked the next hid the proof. The search now goes on with that contact.
 
-**Test.** `test_one_lying_contact_does_not_hide_the_proof_of_a_model` in `tests/cli/test_successor_proofs.py`, and `test_a_slow_contact_is_overtaken` in `tests/node/test_caller.py`.
+**Test.** `test_one_lying_contact_does_not_hide_the_proof_of_a_model` in `tests/cli/test_successor_proofs.py`, and `test_a_slow_contact_is_overtaken` and the last test in `tests/node/test_caller.py`.

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from itertools import chain, repeat
 
 import pytest
 
@@ -17,7 +18,9 @@ PATIENCE = 0.2
 SLOW, OTHER = b"s" * 32, b"o" * 32
 
 
-def seconds_to_fetch(monkeypatch, attempts, pieces, others_answer=Give(), slow_answer=Give()):  # noqa: B008
+def seconds_to_fetch(monkeypatch, attempts, pieces, others_answer=Give(), slow_answer=Give(), given=0):  # noqa: B008
+    others_answers = chain([Give()] * given, repeat(others_answer))
+
     class Contacts:
         def __init__(self, _, __, asker):
             self.asker = asker
@@ -27,7 +30,7 @@ def seconds_to_fetch(monkeypatch, attempts, pieces, others_answer=Give(), slow_a
                 self.asker.link_up(key)
 
         def send(self, key, _):
-            delay, answer = (0.8 * PATIENCE, slow_answer) if key == SLOW else (0, others_answer)
+            delay, answer = (0.8 * PATIENCE, slow_answer) if key == SLOW else (0, next(others_answers))
             blob = Blob.of(key) if isinstance(answer, Give) else None
             asyncio.get_running_loop().call_later(delay, self.asker.received, key, encode(answer), blob)
 
@@ -59,3 +62,7 @@ def test_a_slow_contact_is_heard_out_if_the_others_lack_it(monkeypatch):
 def test_the_search_ends_when_all_lack_it(monkeypatch):
     with pytest.raises(Invalid):
         seconds_to_fetch(monkeypatch, 1, 1, Lack(bytes(32)), Lack(bytes(32)))
+
+
+def test_an_overtaken_contact_is_asked_again_once_the_quick_one_lacks_the_next_step(monkeypatch):
+    assert seconds_to_fetch(monkeypatch, 2, 4, Lack(bytes(32)), given=4) > 6 * PATIENCE

@@ -47,7 +47,9 @@ class Caller:
         """
         running: set[asyncio.Task[list[T]]] = set()
         due, end = 0.0, time.monotonic() + PATIENCE_SECONDS
-        while running or (self._left and (time.monotonic() < end or inf in self._took.values())):
+        while running or (self._left and time.monotonic() < end):
+            if inf in self._took.values():  # That contact is worth waiting for, if it was overtaken.
+                end = time.monotonic() + PATIENCE_SECONDS
             free = [key for key in self._left if key in self._linked and self._took.get(key) != inf]
             if free and time.monotonic() >= due:
                 self._took[key := min(free, key=lambda key: self._took.get(key, 0))] = inf
