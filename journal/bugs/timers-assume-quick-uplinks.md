@@ -19,6 +19,9 @@
 **Liars.** Nobody's own progress earns it time. The figure is that of the quickest quarter of the sources that a peer has asked or that owe it work. It rises to their median only if the peer's own uplink is as slow.
 Under twelve slow and withholding attacks at 1 Mbit/s, no simulated step took four times its bytes.
 
+An independent test of this fix found that two liars could still set the figure beside a small model. A real link brings blobs of up to 32 KiB in one piece, which cannot be timed, so the liars' slow messages were the only ones that counted. The simulator times every blob, and had hidden that.
+Among 14 real peers of whom few train, two that began a large message and never ended it allowed 2 steps in 60 s. Timed sources must now outnumber those whose blobs came in one piece, and the same attack allowed 39 steps. `test_liars_lengthen_nobodys_patience_where_honest_blobs_are_too_small_to_time` shows it.
+
 | Real peers | Before | After |
 |---|---|---|
 | 14 on 0.4 Mbit/s | one step in 260 s | two in 163 s, and none given up |
@@ -32,6 +35,7 @@ A first version forgot that relays carry others' blobs, and did not believe a pe
 
 **Cost.** Until a step has been timed on its lines, a leader or relay that withholds is waited for about as long as a step's bytes take. With stalling leaders at 10 Mbit/s, a first step took a third longer.
 Where all train and uplinks range from 0.2 to 20 Mbit/s, the slow are waited for longer: four simulated steps took 1.5, 3.2 and 0.6 times as long as before, by the draw.
+That lasts. Slow owners used to miss the first exchange and lose their tiles to the quickest. They now deliver and keep them, and the ledger's speeds differ too little to move them: in one draw, steps still took 60 to 100 s after 40 steps, against about 30 s with the measured speeds switched off.
 Receivers that read slowly can now talk a peer's gauge down to 4 KB/s while it sends to nobody else, and it then needs some seconds to recover.
 A fall takes a second or two to show, so it can still cost an exchange, or two behind NAT. Copies that wait at a relay are not withdrawn, so there the first step after a fall took up to three times as long as later ones.
 Peers of 0.3.0 ignore withdrawals. The gauge works only on Linux. A peer that catches up still asks another source for a late page of blocks, which was not measured on slow lines.

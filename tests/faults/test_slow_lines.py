@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.line_speed import LineSpeed
@@ -117,6 +118,23 @@ def test_liars_that_claim_progress_lengthen_nobodys_patience(way):
                 swarm.feed(host, fx.Flowing(liar.number, 1))
             assert host.peer.ctx.untimed_seconds < 1
         swarm.advance(1, seconds=10)
+
+
+def test_liars_lengthen_nobodys_patience_where_honest_blobs_are_too_small_to_time(monkeypatch):
+    """A real link brings those in one piece, so the liars' slow messages are all that is ever timed."""
+    swarm, received = WatchedSwarm(14, rules={"few_train": True}), fx.Received.__init__
+
+    def in_one_piece(event, sender, message, blob=None):
+        received(event, sender, message, blob and Blob(blob.digest, blob.data))
+
+    monkeypatch.setattr(fx.Received, "__init__", in_one_piece)
+    swarm.advance(20)
+    liars, honest = swarm.hosts[1:3], swarm.hosts[3:]
+    assert sum({1, 2} <= host.peer.ctx.sources for host in honest) > len(honest) / 2
+    for host in honest:
+        for liar in liars:
+            swarm.feed(host, fx.Flowing(liar.number, 1))
+        assert host.peer.ctx.untimed_seconds < 1
 
 
 def test_a_slow_line_of_my_own_counts_only_as_far_as_my_sources_are_slow_too():

@@ -23,6 +23,8 @@ class LineSpeed:
         self._voices: dict[PeerId, float] = {}
         self._fresh: dict[PeerId, float] = {}
         """Those of this step, which show a fall before most of the others have been timed again."""
+        self._whole: set[PeerId] = set()
+        """Those whose blobs came in one piece. Beside a small model, only liars need ever be timed."""
         self._fewest = FEWEST_VOICES
         self._figure: float | None = None
 
@@ -30,13 +32,18 @@ class LineSpeed:
         self.own, self._figure = seconds, None
 
     def time(self, sender: PeerId, seconds: float, links: int) -> None:
-        self._voices[sender] = self._fresh[sender] = seconds
+        """`seconds` is 0 for a blob that was too small to time."""
+        if seconds:
+            self._voices[sender] = self._fresh[sender] = seconds
+        else:
+            self._whole.add(sender)
         self._fewest, self._figure = min(FEWEST_VOICES, links), None
 
     def renew(self, links: set[PeerId]) -> None:
         """Call as a step ends."""
         self._own_before = self.own or self._own_before
         self._voices = {peer: seconds for peer, seconds in self._voices.items() if peer in links}
+        self._whole &= links
         self._fresh, self._figure = {}, None
 
     @property
@@ -44,7 +51,7 @@ class LineSpeed:
         """It is 0 while I know nothing."""
         if self._figure is None:
             voices = sorted(self._voices.values())
-            if voices and len(voices) >= self._fewest:
+            if len(voices) > len(self._whole - self._voices.keys()) and len(voices) >= self._fewest:
                 # A peer that owns no tile hears nothing for half of a step.
                 fallen = self.own if self.own > FALL * self._own_before else 0
                 most = max(median_low(voices), median_low(self._fresh.values() or [fallen]))
