@@ -23,6 +23,9 @@ Only a dialable member does any of this, and only while some are behind NAT and 
 
 The first version stuck after a restart on the full disk. Its announcements look like forgotten votes in a snapshot, and the record of that doubt waited for the disk. Such a record may now be held too, and is written before the blocks.
 
+An independent test on a real full disk found two more faults. `join` saved its unchanged settings at each start, and so waited for room before the relay could begin. It now goes on if the file already holds them.
+And `verify` took the folder of a relay that was killed meanwhile for one whose ledger had been cut, since its log had later steps. Such lines now say `unsaved`. The last two tests in `tests/cli/test_giving_way.py` show both.
+
 **Cost.** The relay holds the least history in memory, and its seat counts against the quorum like a silent voter's. Writing out needs room for that history beside the old one.
 
 **Limit.** If the quorum needs the relay's vote, as among three members, the run waits for its disk, since a vote that is not saved could fork it. The run also waits if the relay has room neither on its disk nor in its memory, of which it leaves as much free as a peer needs. An archive prunes nothing, and so comes to that in the end.

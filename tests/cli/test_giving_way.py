@@ -60,3 +60,25 @@ def test_peers_that_cannot_punch_train_on_while_their_only_relay_cannot_write(co
     relay.process.kill()
     relay.wait()
     assert "No fault found" in collective.succeed("verify", relay.home)
+
+
+def test_a_relay_that_is_killed_with_steps_in_memory_leaves_a_sound_folder(collective):
+    (collective.folder / "sitecustomize.py").write_text(FULL_DISK)
+    collective.found(checkpoint_steps=8, min_peers=4)
+    lines, relay = collective.invite(3), collective.join("organizer")
+    others = [collective.join(name, line) for name, line in zip("abc", lines, strict=True)]
+    others[0].until(lambda: all(peer.step >= 20 for peer in others))
+    (relay.home / "full").touch()
+    relay.advances(30)
+    relay.process.kill()
+    relay.wait()
+    assert "No fault found" in collective.succeed("verify", relay.home)
+
+
+def test_a_peer_whose_settings_are_unchanged_starts_without_room_for_a_new_file(collective):
+    collective.found()
+    collective.join("organizer").takes_part().leave()
+    (collective.folder / "organizer" / ".settings.json.partial").symlink_to("/dev/full")
+    peer = collective.join("organizer")
+    peer.until(lambda: peer.events("started") or "Waiting: cannot use the disk" in peer.output)
+    assert peer.events("started")

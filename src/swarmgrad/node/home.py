@@ -10,7 +10,7 @@ import msgspec
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.errors import UserError
+from swarmgrad.errors import DiskError, UserError
 from swarmgrad.node.sectors import read_whole
 from swarmgrad.node.settings import FORMAT, Settings
 from swarmgrad.node.storage.files import disk_errors, lock_directory, sync_directory, write_durably
@@ -151,4 +151,12 @@ class Home:
         return settings
 
     def save_settings(self, settings: Settings) -> None:
-        write_durably(self.settings_file, msgspec.json.format(msgspec.json.encode(settings)) + b"\n", 0o600)
+        """A start that changes none of them needs no room."""
+        data = msgspec.json.format(msgspec.json.encode(settings)) + b"\n"
+        try:
+            write_durably(self.settings_file, data, 0o600)
+        except DiskError as error:
+            if not (
+                error.is_full and self.settings_file.exists() and self.settings_file.read_bytes() == data
+            ):
+                raise

@@ -23,12 +23,13 @@ _MILESTONES = ("started", "resumed", "loaded", "applied", "replayed", "diverged"
 
 
 class Milestone(msgspec.Struct, gc=False):
-    """An event that is logged only once what it reports is on disk."""
+    """An event that is logged only once what it reports is on disk, unless it is `unsaved`."""
 
     event: str
     step: int = 0
     height: int = 0
     state_hash: str = ""
+    unsaved: bool = False
 
 
 def milestones(home: Home) -> list[Milestone]:

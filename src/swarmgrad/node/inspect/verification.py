@@ -217,7 +217,7 @@ class _Verification:
         )
 
     def _check_log(self, state: State) -> None:
-        for entry in self._log:
+        for entry in (entry for entry in self._log if not entry.unsaved):
             self._require_height(entry.height)
             require(
                 entry.step <= state.training.step,
