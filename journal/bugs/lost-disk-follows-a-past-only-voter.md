@@ -26,4 +26,6 @@ Exchange the two ledgers' roles, and the peer holds the same folder and hears th
 For the same reason a lost folder must trust whoever answers its code. An early backup looks like the folder of a member who has slept since.
 A second reader could not refute the argument for a newcomer whose line comes from that founder.
 
+**Open.** An independent test of that fix found that a folder without a bookmark is not asked if its ledger's file remains, but is empty or garbled. `test_so_does_one_whose_ledger_is_an_empty_file` is expected to fail.
+
 Test: `test_a_liar_that_once_was_the_only_voter_does_not_make_a_lost_disk_resume`. Its case without a new invitation is a strict expected failure, which shows both.

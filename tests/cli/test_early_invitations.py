@@ -67,6 +67,7 @@ def test_a_line_that_claims_a_swarm_of_seven_needs_the_code_too(invite, lost):
 
 def test_so_does_a_run_on_one_machine(invite, lost, monkeypatch):
     monkeypatch.setattr(enrolment, "_check_network", lambda *_: None)
+    monkeypatch.setattr(enrolment, "is_attended", lambda: True)
     code_in_refusal(lost, replace(invite(), network="machine"))
 
 
@@ -88,3 +89,11 @@ def test_a_folder_that_has_lost_its_ledger_and_its_bookmark_needs_the_code(invit
     with pytest.raises(UserError, match="invite --renew") as refusal:
         enrol(home, *[first] * gives_its_line)
     enrol(home, invite("--renew", first, "--code", re.search(r"--code (\w+)", str(refusal.value))[1]))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a missing ledger counts as lost")
+def test_so_does_one_whose_ledger_is_an_empty_file(invite, tmp_path):
+    enrol(home := Home(tmp_path / "member"), invite())
+    (home.path / DATABASE).write_bytes(b"")
+    with pytest.raises(UserError, match="invite --renew"):
+        enrol(home)

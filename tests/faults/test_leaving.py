@@ -4,7 +4,6 @@ from math import inf
 
 import pytest
 
-from swarmgrad.lab.schedules import RoundsSchedule
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
@@ -257,11 +256,19 @@ def test_those_who_may_not_take_over_say_whom_they_wait_for(waiter):
 
 
 def test_a_run_whose_founders_go_before_its_first_step_pauses_until_they_are_back():
-    schedule = RoundsSchedule(300719)
-    for founder in schedule.simulation.hosts:
-        founder.profile.gradient_seconds = 60  # Or the block with their notices would hold that step.
-    schedule.run()
-    assert any("come back" in line for line in schedule.mishaps.log)
+    swarm = WatchedSwarm(6, invited=1, gradient=60)  # Or the block with their notices would hold that step.
+    last, *founders = swarm.hosts
+    for founder in founders:
+        swarm.feed(founder, fx.Leave(False))
+    assert swarm.run_until(lambda: not any(founder.peer for founder in founders), 300)
+    swarm.join(Profile())
+    swarm.wait(660)
+    assert not swarm.step and "missing: peers 1, 2, 3, 4, 5" in swarm.noted("paused", last)[-1]["reason"]
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = Profile.gradient_seconds
+    for founder in founders:
+        swarm.start(founder)
+    swarm.advance(5, swarm.hosts, seconds=60)
 
 
 @pytest.mark.parametrize("hung_leader", [False, True])

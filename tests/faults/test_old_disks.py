@@ -385,7 +385,7 @@ def test_a_swarm_goes_on_after_a_handover_while_a_lost_disk_loads_its_model(leav
         swarm.advance(2)
         for host in swarm.hosts:
             host.profile.gradient_seconds = 8
-        swarm.advance(2)
+        swarm.advance(1)  # In two such steps it would lose its seat.
         swarm.leave(leavers, 30)
     recovery, view = lost.peer.recovery, swarm.checker.view
     assert swarm.run_until(
