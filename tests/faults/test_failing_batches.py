@@ -144,6 +144,16 @@ def test_an_outage_near_the_end_costs_no_batch(one_epoch, peers, at, tries):
     assert len(one_epoch(peers, at=at, tries=tries)) == 40 * peers
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step after a renewed draw is smaller")
+def test_an_outage_near_the_end_costs_no_batch_where_few_train(streaming, monkeypatch):
+    monkeypatch.setattr(watched, "ENDLESS", 8)
+    swarm = streaming(6, 48, few_train=True)
+    ctx = swarm.hosts[0].peer.ctx
+    fail(swarm, lambda spec: spec.step == 5 and ctx.view.state.membership.redraws < 24)
+    swarm.advance(8, swarm.hosts, seconds=100_000)
+    assert len(uses(swarm)) == 48
+
+
 @pytest.mark.parametrize("peers", [1, 3, 6])
 def test_a_run_ends_although_its_last_batches_always_fail(streaming, monkeypatch, peers):
     monkeypatch.setattr(watched, "ENDLESS", 10)
