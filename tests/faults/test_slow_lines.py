@@ -7,7 +7,8 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.line_speed import LineSpeed
-from swarmgrad.protocol.types.messages import Lack, Want
+from swarmgrad.protocol.types.messages import Lack, Parcel, Want
+from swarmgrad.protocol.types.statements import Release
 
 SCALE = 500
 """The model counts as two million floats."""
@@ -171,3 +172,13 @@ def test_the_slices_of_a_replaced_proposal_are_no_longer_asked_for():
     assert swarm.run_until(lambda: wants, 1)
     assert swarm.run_until(lambda: "prevote" in peer._cell.stage.marks, 10)
     assert not any(pull.scope.open for digest in lost.digests for pull in peer.fetcher._pulls[digest])
+
+
+@pytest.mark.parametrize(("addressee", "kept"), [(1, False), (2, True)])
+def test_a_relay_withdraws_no_parcel_that_it_is_to_pass_on(addressee, kept):
+    swarm = WatchedSwarm(3)
+    swarm.advance(1)
+    set_uplinks([sender := swarm.hosts[0]], 0.001)
+    blob, signed = Blob.of(bytes(100_000)), sender.peer.ctx.sign(Release(1, 2, ""))
+    swarm._react(sender, [fx.Send([1], Parcel(addressee, signed), blob, "step"), fx.Unsend(1, blob.digest)])
+    assert any(upload.send.blob is blob for upload in sender.uploads) == kept

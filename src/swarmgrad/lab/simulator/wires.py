@@ -274,7 +274,9 @@ class Wires:
         if host.uploads and (other := self._host_of(host, request.peer)):
             first, unwanted = host.uploads[0], (other.number, request.digest)
             host.uploads = deque(
-                u for u in host.uploads if (u.to, u.send.blob and u.send.blob.digest) != unwanted
+                u
+                for u in host.uploads
+                if (u.to, u.send.blob and u.send.blob.digest) != unwanted or not u.send.is_for(request.peer)
             )
             if not host.uploads or host.uploads[0] is not first:
                 host.sent_bytes += (self._clock.now - first.began) * host.profile.upload_bytes_per_second
