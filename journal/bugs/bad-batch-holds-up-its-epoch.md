@@ -13,4 +13,8 @@ To waive a batch after so many redraws was weighed and dropped: the ledger canno
 **Cost.** After a redraw, the next epoch can begin before a few sound batches have been used. They come later, unless [the run ends first](outage-costs-the-last-batches.md). Among seven peers with a tenth of the batches bad, one sound batch of 45 waited for three epochs, and had caught up after six. A test that wanted each one used twice by then was wrong, and now counts those that wait.
 The state has an entry for each batch that fails alone. Runs at revision 1 still stop, and one that has stopped needs a successor.
 
-**Tests.** `tests/faults/test_failing_batches.py`.
+**A second cause.** A rerun of the unreadable shard still stopped four real peers, twice in two tries. A member starts its timeouts once it has sent its gradient or has failed, and one that waited for its batch did neither.
+With three of four waiting, no redraw came. Now a member that has asked everybody four times in vain starts them too, and still sends its gradient if the batch comes.
+A plain timer also cured it, but could redraw while a large batch comes over a slow line. The cost is a timer in each step of a run with a dataset, and redraws while all holders are away, as in any outage.
+
+**Tests.** `tests/faults/test_failing_batches.py`, and `test_steps_go_on_although_nobody_has_some_batches` in `tests/protocol/test_streaming.py`.

@@ -282,3 +282,14 @@ def test_few_trainers_use_all_that_is_dealt_despite_liars_and_a_crash(streaming)
         used.update(dataset.batch(seed).number for spec in specs for seed in spec.batch_seeds)
         left += len(view.state.training.lanes[0].left)
     assert left and events(swarm, "suspended")
+
+
+def test_steps_go_on_although_nobody_has_some_batches(streaming):
+    """Once most members hold such a batch, only a redraw frees them."""
+    swarm = streaming([Profile() for _ in range(4)], 400, 300, few_train=False, shuffle_batches=8)
+    assert reaches(swarm, 3)
+    lost = {swarm.run.task.dataset.batch(number.to_bytes(8)).name for number in range(0, 400, 4)}
+    for host in swarm.hosts:
+        find = host.shelf._find
+        host.shelf._find = lambda name, find=find, **how: None if name in lost else find(name, **how)
+    assert reaches(swarm, 60, seconds=1200) and events(swarm, "awaiting_data")
