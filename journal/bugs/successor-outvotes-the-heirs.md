@@ -17,6 +17,8 @@ An independent test of that fix still gave a step a second hash. All four member
 A block as late as the founder's now counts too, so the founder is asked itself. A voter that is away also counts among those who may have saved a step.
 A successor that needed the heir asked nobody, and a second one, founded from it, could then do without the heir. So the check goes back through all runs that took no step.
 
+A third test went round that too, on real peers. A founder handed its successor over before any step, and undid it unasked, since the earlier run needed the heir. It then founded another `--without` the heir, who had trained on. So successors that a folder has given up at the same step are now checked against each new one.
+
 **Cost.** It is asked even if those heirs took no step.
 
 **Open.** Nothing proves the height. A founder who names too late a one, or runs 0.3.0, gets only the first check. The heir keeps its steps, and refuses to follow. To close that, each follower would have to fetch the blocks up to that height, or always be asked.

@@ -200,6 +200,19 @@ def test_a_founder_whose_successor_could_train_without_it_is_asked_before_an_und
     assert not home.run().origin
 
 
+def test_an_undone_successor_still_counts_for_the_next(handed_over, cli, tmp_path):
+    collective, _ = handed_over
+    home = Home(shutil.copytree(collective.folder / "organizer", tmp_path / "organizer"))
+    init = "init", collective.folder / "run.toml", "--from", home.path, "--address", collective.address()
+    cli(*init)
+    run = replace(home.run(), origin=replace(home.run().origin, absent=()))
+    cli(*(undo := ("init", "--undo", "--home", home.path)))
+    swap(home, run.encode(), ())
+    cli(*undo)
+    assert "may have trained in this peer's successor" in cli(*init, "--without", 1, 2, 3, fails=True)
+    cli(*init, "--without", 1, 2, 3, "--at-step", run.start)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing proves the founder's height")
 def test_a_founder_cannot_hide_an_heir_behind_a_false_height(handed_over, cli, tmp_path):
     run, last = successor_of_the_first_leaver(handed_over[0], cli, tmp_path)

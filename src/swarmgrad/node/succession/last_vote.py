@@ -18,6 +18,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader, stored_view
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession.checks import held_ancestors
+from swarmgrad.node.succession.swap import held_runs
 from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import roll
@@ -112,6 +113,7 @@ def check_last_vote(
     that for the one before it, since it may have needed the very members who are ahead.
     """
     key, folders, line = home.identity().key, [home, *held_ancestors(home)], [successor]
+    _check_undone(home, folders, successor, at_step)
     for folder in folders[folders.index(old or home) :]:
         if not (last := view if len(line) == 1 else stored_view(folder)):
             return
@@ -119,6 +121,14 @@ def check_last_vote(
         if last.run.start < last.state.training.step:
             return
         line.append(last.run)
+
+
+def _check_undone(home: Home, own: Collection[Home], successor: Run, at_step: int | None) -> None:
+    """The run that the folder went back to may have needed voters whom this successor can do without."""
+    for folder in held_runs(home):
+        view = None if folder in own else stored_view(folder)
+        if view and view.run.start == successor.start and view.domain.run_id != digest(successor.encode()):
+            check_given_up(home, folder, first_view(successor), at_step)
 
 
 def _check_run(folder: Home, view: View, line: Sequence[Run], at_step: int | None, key: bytes) -> None:
