@@ -8,6 +8,8 @@
 
 **Fix.** It makes room only for the successor's first step, oldest history first, and the peer prunes the rest after that step. It serves the run that took the last step.
 
+A review of that fix found that a follower who downloads a later checkpoint kept the earlier history until its own first step, in room that was made for one step only. On real peers it took 38 MB more, which its limit still allowed. A download now counts as that step.
+
 **Cost.** None seen.
 
-**Tests.** `test_a_full_founder_prunes_only_what_the_successor_needs_of_the_room` and the next, in tests/cli/test_successor_chains.py.
+**Tests.** `test_a_full_founder_prunes_only_what_the_successor_needs_of_the_room` and the next, in tests/cli/test_successor_chains.py, and `test_an_earlier_runs_history_gives_way_to_a_download`.

@@ -166,7 +166,7 @@ class Keeper:
 
     def restore(self, step: int, manifest: bytes) -> Model | list[bytes]:
         """The model, or the pieces that the store lacks for it: none, if it lacks only aggregates."""
-        self._unsaved, self._latest = None, step
+        self._unsaved, self._latest, self._has_stepped = None, step, True
         self.leftovers.published(step, manifest)
         target = Checkpoint(self._store, self._run, step, manifest)
         # First, since it is the load that finds a damaged piece.
