@@ -82,3 +82,19 @@ def test_a_leader_that_passes_its_turns_by_early_interludes_soon_loses_them(monk
     swarm.advance(150)
     assert swarm.checker.view.state.lost_turns == {7: SPARE_TURNS + 1}
     assert all(block.work for block in swarm.checker.blocks[-30:])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a beat that is due costs no turn")
+def test_a_leader_that_lets_a_timely_beat_replace_its_step_loses_its_turn(monkeypatch):
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 2)
+    swarm, propose, passed = WatchedSwarm(7, gradient=30, options={"floats": 64}), Leader._propose, set()
+    swarm.checker.hostile = frozenset({6})
+
+    def withholding(leader, work, *given, **named):
+        if work and leader._stage.ctx.me == 6:
+            return passed.add(leader._stage.view.height)
+        return propose(leader, work, *given, **named)
+
+    monkeypatch.setattr(Leader, "_propose", withholding)
+    swarm.run_until(lambda: swarm.step >= 60, 10_000)
+    assert len(passed) <= SPARE_TURNS + 1
