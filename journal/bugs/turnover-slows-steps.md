@@ -10,7 +10,7 @@ With a change every 15 s, steps go on. Since [handovers wait for a near step](hu
 A handover cannot wait for a long step. Where few of 20 train, with steps of 145 s and a leaver every 40 s, one or two steps come in the time of six, as before. Words and checks name their exchange, so those of members who have gone are lost with it.
 A whole cure needs an exchange that outlasts a change of voters.
 
-`benchmarks/turnover.py` simulates 100 members with a day of ten minutes, 15 of whom never vote. Since [seats change sooner](quick-turnover-loses-the-quorum.md), one run kept its quorum all day, but had 11 steps in the time of 31. Its last gap was of 8.2 calm steps, and had not ended.
+`benchmarks/turnover.py` simulates 100 members with a day of ten minutes, 15 of whom never vote. Since [seats change sooner](quick-turnover-loses-the-quorum.md), one run kept its quorum all day, but had 11 steps in the time of 31. Its last gap was of 8.2 calm steps, and had not ended. Among 300, with 65,536 floats and no limit on processors, one run on f46b2f9f had one step in the time of 31, and then none for 536 s. That was not traced.
 The honest then had two or three votes to spare, so each few deaths ended the exchange. A draft that allowed one such regrouping in a step lost the quorum instead, though it also lacked the earlier ticks. Larger swarms were not run.
 We did not separate the voters from the grid: recovery, seals and snapshots all rely on knowing the next block's voters, so a mistake there could fork a run.
 
