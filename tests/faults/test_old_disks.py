@@ -367,8 +367,7 @@ def test_an_early_copy_of_the_founder_makes_no_witnesses_of_lost_disks():
     assert len(swarm.noted("resumed")) == resumed
 
 
-@pytest.mark.parametrize("leaving", [2, 3])
-def test_a_swarm_goes_on_after_a_handover_while_a_lost_disk_loads_its_model(leaving):
+def left_while_a_lost_disk_loads(leaving, slow_steps):
     swarm = WatchedSwarm(8)
     awake, leavers = swarm.hosts[:-leaving], swarm.hosts[-leaving:]
     lost = awake[-1]
@@ -385,8 +384,26 @@ def test_a_swarm_goes_on_after_a_handover_while_a_lost_disk_loads_its_model(leav
         swarm.advance(2)
         for host in swarm.hosts:
             host.profile.gradient_seconds = 8
-        swarm.advance(1)  # In two such steps it would lose its seat.
+        swarm.advance(slow_steps)
         swarm.leave(leavers, 30)
+    return swarm, awake, lost
+
+
+STRANDED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it needs a block to get its seat back"
+)
+
+
+@pytest.mark.parametrize("leaving", [2, pytest.param(3, marks=STRANDED)])
+def test_a_swarm_goes_on_although_a_lost_disk_has_lost_its_seat_before_others_leave(leaving):
+    swarm, awake, _ = left_while_a_lost_disk_loads(leaving, slow_steps=2)
+    goal = swarm.step + 2
+    assert swarm.run_until(lambda: min(map(swarm.step_of, awake)) >= goal, 200)
+
+
+@pytest.mark.parametrize("leaving", [2, 3])
+def test_a_swarm_goes_on_after_a_handover_while_a_lost_disk_loads_its_model(leaving):
+    swarm, awake, lost = left_while_a_lost_disk_loads(leaving, slow_steps=1)
     recovery, view = lost.peer.recovery, swarm.checker.view
     assert swarm.run_until(
         lambda: view.state.membership.layout_since + 1 == view.state.height and not recovery.done, 60
