@@ -34,7 +34,7 @@ To discount voters that show themselves only by entries (fd27792e) changed nothi
 To poll all voters as soon as one is found dead saved seven of eight simulated runs at 7 s, against six, and none at 5 s.
 To count leavers against the honest spare votes where steps take only a few round trips made steps of 4 s take 16. To let every hurried beat wait for such steps kept leavers longer and ended more exchanges.
 To end exchanges for hostile votes that were still coming [starved the steps](hurried-beats-starve-steps.md) again: that case on real peers had 5 steps and a gap of 103 s. It now has 13 and 24 s, against 11 and 21 s before the second fix, in one run each.
-`test_a_few_deaths_end_no_exchange_while_the_hostile_share_still_votes` in `tests/faults/test_starved_steps.py` shows it.
+`test_a_few_deaths_end_no_exchange_while_the_hostile_share_still_votes` in `tests/faults/test_starved_steps.py` shows it. That mend took one vote for proof that a voter votes, but a withholder signs the blocks that it leads. Our test of 28 simulated peers lost its quorum again, so it now takes two of the last twelve certificates. Eight seeds then held. A withholder that votes that often still passes for a voter.
 
 **Open.** The window is shorter, but it cannot be closed. Once a third of the seated are silent, the others cannot tell sleep from a partition, so to replace them could fork the run.
 A dead link shows after 10 s, an eviction needs a tick and six blocks, and each dead leader adds 4 s. So the run still pauses if its spare votes go within about half a minute, less those of attackers who withhold theirs.

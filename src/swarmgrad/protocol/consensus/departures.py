@@ -8,9 +8,10 @@ The hostile may keep their seats and withhold their votes, so the honest have fe
 Once those run low, beats are hurried only as far as undoes no work, and the step's block seats the layout.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Set
 from functools import partial
+from itertools import chain
 from math import inf
 
 from swarmgrad.errors import Invalid
@@ -215,9 +216,13 @@ class Departures:
 
     @property
     def _withheld(self) -> int:
-        """The hostile votes that may be missing already. No work is undone for those that still come."""
-        view = self._ctx.view
-        return min(view.hostile, len(view.grid.voters.difference(self.gone(), *self._signers)))
+        """The hostile votes that may be missing already. No work is undone for those that still come.
+
+        One vote shows nothing, since even a withholder signs the block that it leads.
+        """
+        view, votes = self._ctx.view, Counter(chain.from_iterable(self._signers))
+        voting = (peer for peer, count in votes.items() if count >= min(2, len(self._signers)))
+        return min(view.hostile, len(view.grid.voters.difference(self.gone(), voting)))
 
     @property
     def _has_respite(self) -> bool:
