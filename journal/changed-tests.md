@@ -753,3 +753,39 @@ The loads that ran between the two commits had the weaker verdict.
 | Test | Change | A second reader |
 |---|---|---|
 | The tests of a sleeper with a small disk, a flipped length and a task that waits for a file | They are no longer expected to fail | Accepted. No limit or workload changed. The first asserts more, and the last has one more case |
+
+## Successors, damaged files, slow lines and seats
+
+Both refused changes were ours. The first is undone, and its bug [is fixed](bugs/founder-drops-the-last-steps.md). The load of the second is back as [an expected failure](bugs/leavers-strand-a-lost-disk.md).
+
+| Test | Change | A second reader |
+|---|---|---|
+| `test_a_follower_is_shown_the_amendments_that_it_catches_up_with` (test_amend_files.py, e9843102) | `at_step=0` becomes `trusted=True` | Accepted. Outdated: the test hides the model, and `--at-step` no longer means trust. The assertion is the same, and the check of the last vote is no longer waived |
+| `test_a_member_with_a_full_folder_and_a_damaged_database_follows` (test_successor_chains.py, e9843102) | `at_step=12` becomes `trusted=True` | Accepted. Outdated likewise. The damage, the limit and the assertion are the same, and no step may be given up any more |
+| `test_it_takes_a_model_whose_steps_are_withheld_only_on_its_owners_word` (test_following_from_behind.py, e9843102) | It joins again with the option that the refusal names, in place of its `--at-step K` | Accepted. Outdated. It still requires the refusal, an unchanged run file and then "cannot check". It does not pin the option's name, but the next row shows that `--at-step` is not enough |
+| `test_a_founder_cannot_pass_off_trust_in_its_model_as_giving_up_one_step` (test_successor_proofs.py, e9843102) | It drops the match on the warning, and requires "nobody has proved" with `at_step` given | Accepted, and stricter. The old one asked only for a warning, with which the forged model still passed. The new one asks for a refusal. `contacts=()` loses nothing, since nobody serves the forged run's id |
+| The fixture `found_successor` (test_following_from_behind.py, f1ef29e2) | The earlier run gets `checkpoint_steps=1024`, so that no checkpoint falls among the missed steps | Refused. The old test was right: upgrading.md promises those steps to a member that stopped a few early, and `init --from` in a full folder prunes them. That repeats on real peers 4 steps behind, and the successor then pauses. The edit changes the workload to miss a fault, with no fix or expected failure. It can stay once `make_room` is fixed and a test has a checkpoint among the missed steps. f1ef29e2 edits no other test |
+| test_leaving.py, test_finding_the_run.py, test_one_ledger.py (a21e491c) | a peer that is to lose its ledger first waits for its bookmark | Accepted. Outdated: without a bookmark `join` now refuses by design, which has its own test. Faults and assertions are the same |
+| `test_an_unreadable_old_log_stops_no_start` (5fd03c0c) | xfail removed, runs `join` by `succeed` | Accepted. It requires the same exit 0 with the same damage |
+| `test_verify_sees_that_an_earlier_ledger_is_an_old_copy` (5fd03c0c), and the two of tests/migration/test_command.py (503ab0b6) | assert the new refusal, delete the `ended` file, then the old assertion | Accepted, and stricter: both checks must fire |
+| test_changes.py `DERIVED` (461c7253) | gains `origin.height` | Accepted as a new field. No member checks it, which the open journal file and its expected failure say |
+| `test_it_is_also_asked_if_the_founder_last_saw_the_heir_away` (461c7253) | xfail removed | Accepted. Body unchanged |
+| fixture of test_following_from_behind.py (f64395af) | `checkpoint_steps=1024` removed | Accepted. It restores the workload that was refused above |
+| `test_voters_may_die_while_a_handover_waits_for_a_step[2]` (427cc64b) | xfail removed | Accepted. Body unchanged; it fails before the commit |
+| `test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute` (427cc64b) | xfail moves from 10 s to 3 s, 7 s added | Accepted. Body unchanged, and 10 s fails before the commit. 7 s passes before it too, so only 10 s shows the fix |
+| `test_an_upgrade_counts_the_invitations_that_have_expired_since_all_were_withdrawn` (afb0091f) | xfail removed | Accepted. Body unchanged; it fails with the fix undone |
+| `test_twenty_peers_fetch_under_twice_what_they_train_on` (test_streaming.py, 84635fc3) | The expected failure at 2 times becomes a passing bound of 1.1 times one more than the checkers | Accepted. The old bound cannot be met: in a first epoch the trainer and each checker must get each batch, and the test shows that one checker fewer is unsafe (1 in 171). It skips the first ten steps, as the old one did. So the impossibility covers about 4 of the shared case's 12 times. The rest is keepers' stock, which no test here bounds |
+| Two tests of false snapshots (test_snapshots.py, 81d956e8) | A fixture lifts the new limit on an offer's size | Accepted. Without it their offers are never fetched. The assertions are the same, and the limit has its own test, which fails without it |
+| `test_a_pause_behind_a_lone_relay_names_its_full_disk_and_ends_once_it_has_room` (test_stalls.py, 425aaf07) | The relay also has no memory to spare | Accepted. With memory there is no pause. The assertions are the same |
+| Marks of expected failure in test_stalls.py, test_starved_steps.py, test_budgets.py and test_bounds.py (425aaf07, 1492c68f, 81d956e8, 69254430) | Removed | Accepted. That is stricter, and the tests now pass |
+| Two tests in test_invited_network.py (af085fd5) | The expected failure becomes two cases and mocks the socket, and another test counts as attended | Accepted. It now sees real dials, the private case is still a strict expected failure, and the other test would miss its trigger |
+| `test_a_trainer_that_withholds_only_under_the_same_leader_runs_out_of_turns` (test_few_train.py, 00707c4b) | It fixes the ranks in place of `View.leader`, and is no longer an expected failure | Accepted. The old patch bypassed the rule under test. The limit of 16 is the same, it adds two assertions, and it fails with the fix undone. |
+| `test_an_outage_near_the_end_costs_no_batch` (test_failing_batches.py, 7012ad5b) | No longer an expected failure, with nine more cases | Accepted. The old case is among them, and all ten fail with the fix undone. |
+| `test_an_export_says_when_its_step_is_not_the_runs_last` (test_export.py, 527c7d1b) | Its last export goes to another name | Accepted. It replaced a later export only by chance, which is now refused and has its own test. The assertion is the same. |
+| `test_a_newcomer_that_never_had_a_seat_gets_none_from_a_successor` (test_successor_chains.py, df29f85c) | The lone organizer ends by `--steps 2` | Accepted. A stop during a vote is rightly asked about, and is not this test's subject. The assertions are the same |
+| `test_nobody_is_asked_about_voters_whom_the_founder_saw_go` (test_last_vote.py, acbb6218) | The founder's height is one more than the follower's | Accepted. At equal heights the founder has not seen them go, and a new test requires the question there |
+| `no_honest_suspension` and its case of a lost disk (dbd4b884) | The exemption is gone | Accepted. That is stricter, and no rule suspends an owner |
+| `test_a_swarm_goes_on_after_a_handover_while_a_lost_disk_loads_its_model` (test_old_disks.py, 04fa92ec) | One slow step in place of two | Refused. With two leavers only the trigger was missed. With three, the old workload now pauses for at least 1,200 s (4 of 4 seeds), and went on before 427cc64b. Keep that case as an expected failure |
+| `test_a_run_whose_founders_go_before_its_first_step_pauses_until_they_are_back` (test_leaving.py, 04fa92ec) | A direct history in place of a random schedule | Accepted. The old one fails only at its check of the trigger. The new one requires the pause, its reason and the resumption |
+| `test_so_does_a_run_on_one_machine` (test_early_invitations.py, 04fa92ec) | It counts as attended | Accepted. The same refusal is required, and an unattended join is refused earlier |
+| `seconds_to_fetch` (test_caller.py, d2ec64a2) | Gains `given=0` | Accepted. The default gives the old answers |
