@@ -38,6 +38,10 @@ class Frozen(nn.Linear):
     def train(self, mode=True):
         return super().train(mode).requires_grad_(False)
 
+class Thawed(nn.Linear):
+    def train(self, mode=True):
+        return super().train(mode).requires_grad_(True)
+
 @training_script
 def main(setup):
     model, scheduler, extras = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1)), None, {{"epochs": 10}}
@@ -154,6 +158,12 @@ def test_an_evaluation_may_not_set_the_rate(founded):
 def test_what_changes_no_gradient_is_accepted(founded, batch, build):
     gradients = [(task := founded(*x)).gradient(late(task), SEED, 1).copy() for x in ((), (batch, build))]
     assert (gradients[0] == gradients[1]).all()
+
+
+def test_what_the_optimizer_lacks_stays_frozen_whatever_train_does(founded):
+    head = "optimizer = torch.optim.AdamW(model[1].parameters(), 0.01)"
+    table = founded(build=head, model="model[0] = Thawed(4, 4)").table()
+    assert {each.name for each in table if each.role == "trained"} == {"1.weight", "1.bias"}
 
 
 def test_what_a_models_train_method_freezes_is_frozen(founded):

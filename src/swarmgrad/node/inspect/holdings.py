@@ -69,7 +69,8 @@ def last_logged_step(home: Home) -> int:
 
 def check_earlier_steps(home: Home, ends: Collection[int]) -> None:
     """`ends` are the last steps of the ledgers under `earlier/`. The log does not say which run was which."""
-    reached = max(map(_last_applied, _milestones_by_run(home)[:-1]), default=0)
+    logs = ([entry for entry in log if not entry.unsaved] for log in _milestones_by_run(home)[:-1])
+    reached = max(map(_last_applied, logs), default=0)
     require(
         reached <= (last := max(ends, default=reached)),
         f"the ledgers in {home.path / EARLIER} end at step {last}, but this peer had reached step {reached}",

@@ -107,7 +107,10 @@ class TorchTask(Task, Generic[Model]):
             type(module).train is not nn.Module.train for module in self._model.modules()
         )
         if self._has_own_modes and self.revised:
+            frozen = [weight for weight in self._model.parameters() if not weight.requires_grad]
             self._model.train()  # It may freeze a part, such as a backbone's norms.
+            for weight in frozen:
+                weight.requires_grad_(False)
         self._untouched = True
         self._exact = False
         self._mode: Mode = ExactMode
