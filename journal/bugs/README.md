@@ -1,7 +1,8 @@
 # Bugs
 
 Each bug has a file here. Those that are not listed below are fixed. A title may also cover a part that is fixed:
-the paragraph that begins with **Open.** or **Limit.** says what remains.
+the paragraph that begins with **Open.** or **Limit.** says what remains. An open bug names a strict expected failure that shows it.
+A limit has an argument that no fix is possible.
 
 ## Open
 
@@ -43,6 +44,21 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [BLS signing is not strictly constant in time](signing-time-varies.md)
 - [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
+- [A task with autocast got honest peers suspended](autocast-punishes.md)
+- [A batch could read or write its script's optimizer unseen](batch-uses-the-optimizer.md)
+- [Founding made a script delete its newest checkpoints](false-date-deletes-files.md)
+- [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
+- [A lone relay whose disk was full stopped peers that cannot punch (Z27)](full-relay-stops-the-swarm.md)
+- [A script's helper module kept a damaged file, and its honest peer was banned](helper-keeps-damaged-file.md)
+- [A volunteer with another version of a script's helper was admitted and then banned](helper-not-in-digest.md)
+- [A very long sampler still filled the memory](long-sampler.md)
+- [A script's batches could depend on what only its loop provides](loss-follows-the-loop.md)
+- [The organizer's key alone could swap the data (Z43)](organizer-swaps-the-data.md)
+- [Rare hidden state in a task escapes founding](rare-hidden-state.md)
+- [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
+- [A view of a weight kept its first values](stale-view-of-a-weight.md)
+- [A wrapped sampler lost the other devices' rows, and validation lost more](wrapped-sampler.md)
+- [Silent attackers among the dialable keep a large run from its first block](silent-relays-stop-the-start.md)
 
 ## Limits of the design
 

@@ -7,3 +7,5 @@
 **Fix.** The missing input of a voter that was on duty shows nothing. All 23 seeds now get one ration a step.
 
 **Limits of the fix.** A voter that withholds both its input and its vote still gets a step without a ration for each new link. One that does restart on duty is rationed for that block, unless it says that it lacks the model.
+
+**Since then,** [every peer has an allowance](redialling-escapes-the-ration.md), whatever it withholds.

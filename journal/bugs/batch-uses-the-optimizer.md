@@ -18,6 +18,9 @@ An independent test of the fix stepped a second optimizer in the loss, for a par
 
 **Cost.** A batch may not even log the optimizer's state. `metrics` may.
 
-**Limits of the fix.** Runs that were founded before revision 2 go on as they began. A rate that is taken from `group.values()` by its position is seen only if it differs between the first step and the last.
+**Limits of the fix.** Runs that were founded before revision 2 go on as they began.
+
+**Open.** A rate that is taken from `group.values()` by its position is not noticed. Founding refuses such a script only if its trial batches do so. If only later ones do, they train on with a rate that no scheduler moves. No fix was tried.
+`test_a_later_batch_that_takes_the_rate_by_its_position_gives_no_gradient` in `tests/tasks/test_script_side_effects.py` is a strict expected failure.
 
 **Tests.** The first four in `tests/tasks/test_script_side_effects.py`.

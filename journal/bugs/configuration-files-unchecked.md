@@ -17,6 +17,7 @@ A peer whose build has neither read nor made one evaluates once, in case that wr
 Files that only an evaluation reads are not required, since they reach no gradient. Nor are those from further away, which may belong to the founder's machine.
 
 **Open.** Python sees no file that native code opens, and nobody is asked for a distant one. Those are covered only by the machine's test, which misses a setting for rare batches. Such a volunteer's gradient never counts, but it is suspended once, and then stops with advice.
+[An edit while the task is built or evaluated](lacked-file-is-never-compared.md) passes for the task's own, with the same result.
 Watching the opens through the kernel was not tried. `test_a_volunteer_with_other_settings_that_native_code_reads_is_refused` in `tests/tasks/test_helpers.py` is a strict expected failure.
 
 **Test.** `tests/tasks/test_other_machines.py`, `test_a_volunteer_with_another_configuration_file_is_refused`, and `tests/tasks/test_helpers.py`.

@@ -12,6 +12,7 @@
 
 **In a gradient (Z54),** found by a review of the known bugs. The repeat of a gradient that has read a clock still runs ahead, since only that finds a schedule by elapsed time. So a gradient that deleted files by age deleted new ones. Such a repeat may now remove, rename or cut only what it got from `tempfile`, and start no command. If it fails, it is made again with the clock set back.
 
-**Limits of the fix.** Python's audit hooks do not see native code that deletes by a date which the task has handed it. A file that the task itself rewrites when it is old is rewritten early.
+**Open.** Python's audit hooks do not see native code that deletes by a date which the task has handed it, so `init` can still cost such a task its new files. A file that the task itself rewrites when it is old is rewritten early.
+To set the clock only back would end both, but would miss a schedule by elapsed time. A repeat in a process that cannot write was not tried. `test_a_gradient_that_deletes_its_old_files_by_native_code_keeps_the_new_ones` in `tests/tasks/test_surroundings.py` is a strict expected failure.
 
 **Tests.** `test_a_build_that_deletes_its_old_files_keeps_the_new_ones` and the next two in `tests/tasks/test_surroundings.py`.

@@ -28,8 +28,11 @@ And `verify` took the folder of a relay that was killed meanwhile for one whose 
 
 **Cost.** The relay holds the least history in memory, and its seat counts against the quorum like a silent voter's. Writing out needs room for that history beside the old one.
 
-**Limit.** If the quorum needs the relay's vote, as among three members, the run waits for its disk, since a vote that is not saved could fork it. The run also waits if the relay has room neither on its disk nor in its memory, of which it leaves as much free as a peer needs. An archive prunes nothing, and so comes to that in the end.
+**Limit.** If the quorum needs the relay's vote, as among three members, the run waits for its disk, since a vote that is not saved could fork it.
+
+**Open.** The run also waits if the relay has room neither on its disk nor in its memory, of which it leaves as much free as a peer needs. An archive prunes nothing, and so comes to that in the end.
 The stalled members then name the relay and its disk. Room ends the pause, and nothing is lost.
+Passing on messages takes neither a ledger nor a model, so nothing shows that this must be. The first three attempts above aimed at such a relay. `test_a_quorum_trains_on_behind_a_lone_relay_with_neither_disk_nor_memory_to_spare` in `tests/faults/test_stalls.py` is a strict expected failure.
 
 **Tests.** Those with `lone_relay` in `tests/faults/test_stalls.py` run for up to 300 steps, through a restart, and back to voting. `tests/node/test_overflow.py` compares the store with a plain one, and `tests/cli/test_giving_way.py` has four real peers.
 On a file system that was really full, five real peers paused for a few seconds, went on at the same pace for over 700 steps, and took in a newcomer. The folder then verified.

@@ -6,6 +6,9 @@ Found by an independent test of tasks. A peer noticed the damage and unpacked th
 
 **Fix.** When a peer builds a custom task again, it first forgets the modules in the task's package or beside it that the task imported.
 
-**Limits of the fix.** A helper that cannot be imported twice stops the peer, which is safe. A cache inside an installed library, or in a helper on another entry of `PYTHONPATH`, survives. Only a new process would drop those.
+**Limits of the fix.** A helper that cannot be imported twice stops the peer, which is safe.
+
+**Open.** A cache inside an installed library, or in a helper on another entry of `PYTHONPATH`, survives. The peer then signs gradients of the damaged file, which do not count, and is suspended. Only a new process would drop those, and that was not tried.
+`test_a_rebuilt_script_drops_what_a_distant_helper_read_from_a_damaged_file` in `tests/tasks/test_other_machines.py` is a strict expected failure.
 
 **Test.** `tests/tasks/test_other_machines.py`, `test_a_rebuilt_script_drops_what_its_helper_read_from_a_damaged_file`.

@@ -6,7 +6,10 @@ Found by an independent test of tasks. `train.py` imported `augment.py`, which d
 
 **Fix.** It also covers the modules and packages beside that one which it imports, directly or not. They are found by parsing, so no code runs before the check.
 
-**Limits of the fix.** A migrated run keeps its old digest. Installed libraries are not followed.
+**Limits of the fix.** A migrated run keeps its old digest.
+
+**Open.** Installed libraries are not followed, nor the helpers of [a script that lies among them](installed-script-refused.md). Only the machine's test covers those, so a version that differs in rare batches is admitted and then suspended. Peers must be free to have other builds of PyTorch, but the task's other libraries could be compared. That was not tried.
+`test_a_volunteer_whose_library_differs_in_a_rare_branch_is_refused` in `tests/tasks/test_helpers.py` is a strict expected failure.
 
 **Test.** `tests/tasks/test_other_machines.py`, `test_a_volunteer_with_another_version_of_a_helper_is_refused`.
 

@@ -8,6 +8,9 @@ Found by an independent test of the clients. After [bugs/endless-sampler.md](end
 
 **Weights that change late (Z12).** A sampler that changed its weights only after so many passes trained with its first ones, as a review of the known bugs noted. That cannot be known without reading it all, so `init` now refuses any sampler that it would cut short, and says to raise `epochs` instead. A stored run and its successors list as they did, while the code stays the same.
 
-One that favours rows by its `set_epoch` had the like fault, since peers name epochs up to a million. `init` now counts the rows of twelve of the script's epochs and of thirteen far ones, and refuses a difference beyond chance. A slight shift, or one in an epoch between those, can pass.
+One that favours rows by its `set_epoch` had the like fault, since peers name epochs up to a million. `init` now counts the rows of twelve of the script's epochs and of thirteen far ones, and refuses a difference beyond chance.
+
+**Open.** A slight shift, or one in an epoch between those, can pass, and the run then weighs rows otherwise than the script. To give the sampler the script's own epochs was not tried.
+`test_a_sampler_that_favours_other_rows_in_one_of_many_epochs_is_refused` in `tests/tasks/test_script_over_time.py` is a strict expected failure.
 
 **Tests.** Those of samplers in `tests/tasks/test_script_over_time.py`, `test_a_huge_random_sampler_is_refused_only_with_a_scheduler` and the three named `test_a_long_sampler_*` in `tests/tasks/test_script_like_pytorch.py`.

@@ -66,6 +66,6 @@ The refusal at `init` is gone, and is in dda24482.
 
 **The spikes (Z14).** `init` now refuses a new run with running statistics and under 8 bits (`test_init_refuses_fewer_bits_for_running_statistics`). At first a successor and `local` could still have them, and now they are refused too (`tests/tasks/test_few_bits.py`). A stored run keeps the bits that its organizer chose, since they are part of its id.
 
-**Limit.** The radius is fixed before a step's batches are drawn, so the first outsized gradient of a kind is cut under any rule that keeps promise 3. In a swarm whose committees could be captured, so is one that lies in a few slices only and is longer than all the step's other inputs together.
+**Limit.** The radius is fixed before a step's batches are drawn, so the first outsized gradient of a kind is cut under any rule that keeps promise 3. In a swarm whose committees could be captured, so is one that lies in a few slices only and is longer than all the step's other inputs together. A captured committee can send that very report, so room for it would let one column widen every radius.
 
 The threat model lists this. `tests/parity/test_rare_classes.py` measures it.

@@ -18,7 +18,10 @@
 
 **Cost.** A gradient that reads one of these, even for a log, is computed twice. Such a task's founding takes one more process, and each start of a peer up to about 3 s more. A task that makes a folder named after the date leaves a misdated one, [in the past](false-date-deletes-files.md).
 
-**Limit.** No test can show that a program never depends on something. These pass: what a library or native code reads for the task, a condition that the other answers happen not to meet, and a kept value or known variable that far under one batch in ten uses. They break the documented rule for tasks, and the threat model lists them. A peer that differs is suspended. From revision 2 it [cannot be banned for that](both-passes-err-alike.md).
+**Limit.** No test can show that a program never depends on something. So these pass: a condition that the other answers happen not to meet, a kept value or known variable that far under one batch in ten uses, and [a transform that differs by processor](numpy-transform-differs.md) only in batches that founding does not make. They break the documented rule for tasks, and the threat model lists them. A peer that differs is suspended. From revision 2 it [cannot be banned for that](both-passes-err-alike.md).
+
+**Open.** What a library or native code reads for the task passes too, and that argument does not cover it: a repeat in a process whose C library gives other answers would find it. That was not tried.
+`test_a_rare_batch_gives_no_result_from_a_date_that_a_library_reads` in `tests/tasks/test_surroundings.py` is a strict expected failure.
 
 **Routers of experts.** `has_kinks` no longer exists, and a task has nothing to declare. One that cannot be exact is [checked by its roots in float64](../one-check.md).
 

@@ -15,7 +15,11 @@ A copy that meets a far later vote of its own now stops 3 s later. That lets the
 
 **Cost.** Two messages. One stranger at a time can learn digests of blocks, though it is shown none. A liar can make a peer read up to forty pages of its ledger a second.
 
-**Limit.** The two sides must link, and a peer that has pruned all the heights which the other holds is not told. A member that slept and one on a dead branch both show it a certified block of a height that it no longer has.
-To tell them apart it would need a record of every such height, or of who voted there, and a pruned folder must not grow with the run's age. An archive has that record. The other side stops if its own key has voted on the longer ledger, and reports a proved state that cannot follow from its own. It only refuses an unproved one, since any liar can sign that.
+**Limit.** The two sides must link, since a peer can learn of another ledger only from somebody who has it.
+
+**Open.** A member is not told of a rival that parted from its ledger at a block which it has pruned. In the simulator that holds whether the rival is far behind or level with it, since a report needs two certificates by the voters of one block.
+We had called this a limit: a member that slept and one on a dead branch both show a block of a height that the peer no longer has, and a pruned folder must not grow with the run's age. But that rules out only a record of every height. The digests of a few old blocks would fit, and the other side, which has stopped, could say why. Neither was tried.
+The other side stops if its own key has voted on the longer ledger, and reports a proved state that cannot follow from its own. It only refuses an unproved one, since any liar can sign that.
+`test_a_member_is_told_of_a_rival_ledger_that_parted_at_a_pruned_block` in `tests/faults/test_snapshots.py` is a strict expected failure.
 
 **Tests.** tests/faults/test_rival_ledgers.py and tests/monitoring/test_silent_trouble.py.

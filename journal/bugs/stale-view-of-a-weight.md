@@ -18,6 +18,9 @@ The second (44d9136) watched the tensors that went into PyTorch's functions duri
 
 **A view that founding never reads (Z12)** stayed stale, as a review of the known bugs noted. We had been wrong about the second copy: memory that a view holds is there anyway. In a run founded at revision 2, each call now writes the weights into such memory, and puts the first values back afterwards. That costs three copies of each held tensor in a call, and nothing for others. The refusal stays, since a view of a buffer, or one on another device, would still lag.
 
-**Limits of the fix.** In float64, a batch that takes a gradient through such a view stops its peer, which says so. Memory in a file's shared or read-only mapping is never written, nor outside Linux any that NumPy or a file shares.
+**Limits of the fix.** In float64, a batch that takes a gradient through such a view stops its peer, which says so.
+
+**Open.** Memory in a file's shared or read-only mapping is never written, nor outside Linux any that NumPy or a file shares. A view of such a weight is then neither refused nor updated, and gives a wrong gradient in every batch without a word. To refuse any such memory that is still held was not tried.
+`test_a_view_of_a_weight_that_is_mapped_from_a_file_follows_training` in `tests/tasks/test_script_over_time.py` is a strict expected failure.
 
 **Tests.** `test_a_view_that_only_a_rare_batch_reads_follows_training`, `tests/tasks/test_generated_scripts.py`, `tests/tasks/test_script_surroundings.py` and `tests/tasks/test_stale_views.py`.

@@ -23,4 +23,4 @@ A third test went round that too, on real peers. A founder handed its successor 
 
 **Open.** Nothing proves the height. A founder who names too late a one, or runs 0.3.0, gets only the first check. The heir keeps its steps, and refuses to follow. To close that, each follower would have to fetch the blocks up to that height, or always be asked.
 
-**Tests.** From `test_one_who_handed_the_run_over_is_asked_before_its_heirs_are_outvoted` on, in tests/cli/test_last_vote.py. The last is expected to fail.
+**Tests.** From `test_one_who_handed_the_run_over_is_asked_before_its_heirs_are_outvoted` on, in tests/cli/test_last_vote.py. `test_a_founder_cannot_hide_an_heir_behind_a_false_height` is expected to fail.

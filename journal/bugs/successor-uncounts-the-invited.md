@@ -12,4 +12,4 @@
 
 **Open.** Each member founds a migration for itself, so its run file must keep its bytes, and it begins at revision 1. It allows only for the hostile among its members until it goes over to revision 2, which takes two checkpoints. Holding back its steps would also hold back those checkpoints. Nor does it count [members who were waiting](successor-forgets-the-waiting.md) until they call.
 
-**Test.** `test_a_successor_allows_for_as_many_hostile_as_its_earlier_run` and those after it in tests/protocol/test_invited.py, one of which is expected to fail.
+**Test.** `test_a_successor_allows_for_as_many_hostile_as_its_earlier_run` and those after it in tests/protocol/test_invited.py. `test_a_migration_allows_for_as_many_hostile_from_its_first_step` is expected to fail.

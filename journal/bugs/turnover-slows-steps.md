@@ -4,6 +4,7 @@
 
 **Open.** With 60 members who sleep half of the day, hour-long rounds took 62% of their calm steps, since a stand-in must begin from the start.
 [Spare checkers](../crews.md#a-silent-or-departed-checker) mend that once members have kept going for a few steps. The first departure from a calm swarm, and any where there is room for only three lines, still costs a turn.
+A bare quorum that has restarted behind NAT [can also wait over 90 s for a redraw](beats-put-off-a-redraw.md), as one seed of `test_beats_do_not_keep_a_bare_quorum_from_its_redraw` is expected to show.
 
 With 11 of 20 awake and one relieved every 5 s, steps of about 20 s came once or never in four minutes. Nearly every change then needs new seats, which begins the exchange again and loses the reports of those who have gone.
 With a change every 15 s, steps go on. Since [handovers wait for a near step](hurried-beats-starve-steps.md), three seeds have 4, 4 and 6 steps in the time of 9, where they had 2, 2 and 1.

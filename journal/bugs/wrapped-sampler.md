@@ -8,6 +8,7 @@
 
 **A regression.** That count printed each index, which is slow for a tensor. With a `SubsetRandomSampler` over a `randperm` of 50,000 rows, `init` took 39 s in place of 18. It now prints the number, and took 25 s.
 
-**Limits of the fix.** It says nothing while later epochs still find new rows, or of a listed sampler over more than 524,288 rows.
+**Open.** It says nothing while later epochs still find new rows, or of a listed sampler over more than 524,288 rows (Z12). A large data set whose sampler keeps its rank under an unknown name so loses the other devices' rows without a word. No fix was tried.
+`test_init_says_so_for_a_large_data_set_too` in `tests/tasks/test_script_like_pytorch.py` is a strict expected failure.
 
 **Tests.** `test_every_devices_rows_are_trained_on_however_the_sampler_is_wrapped` and the next two in `tests/tasks/test_script_like_pytorch.py`.

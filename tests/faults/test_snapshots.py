@@ -331,6 +331,16 @@ def test_a_copy_stops_although_the_block_where_the_ledgers_parted_is_pruned(copy
     assert {who for who, _, reason in two_ledgers(90, copys_steps) if reason == VOTED_ELSEWHERE} == {0}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it keeps nothing of pruned heights")
+@pytest.mark.parametrize("copys_steps", [3, 90], ids=["far behind", "level"])
+def test_a_member_is_told_of_a_rival_ledger_that_parted_at_a_pruned_block(copys_steps):
+    try:
+        notes = two_ledgers(90, copys_steps)
+    except AssertionError:
+        pytest.fail("there are no two ledgers")
+    assert (1, "rival") in {(who, event) for who, event, _ in notes}
+
+
 def test_a_member_does_not_give_up_its_saved_steps_for_a_copys_longer_ledger(monkeypatch):
     assert (1, "snapshot", None) not in two_ledgers(30, 150)
     monkeypatch.setattr("swarmgrad.protocol.rules.state.trust.FEWEST_SIGNERS", 1)

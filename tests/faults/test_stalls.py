@@ -137,6 +137,15 @@ def test_a_lone_relay_without_memory_to_spare_waits_for_its_disk():
     assert goes_on(swarm, 30) and swarm.run_until(its_votes, 10)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it relays only while it follows the ledger")
+def test_a_quorum_trains_on_behind_a_lone_relay_with_neither_disk_nor_memory_to_spare():
+    swarm, relay, _ = behind_a_full_relay(4)
+    need(goes_on(swarm, 120), "it did not go on from memory")
+    relay.engine.overflow.has_memory = lambda _: False
+    swarm.wait(10)
+    assert goes_on(swarm, 120)
+
+
 def test_a_pause_behind_a_lone_relay_names_its_full_disk_and_ends_once_it_has_room():
     swarm = training(4, hidden=range(1, 4))
     relay, *others = swarm.hosts

@@ -9,14 +9,14 @@ from msgspec.structs import replace
 from swarmgrad.cli import amend
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.amending.answers import ANSWERS
-from swarmgrad.node.amending.consent import excess, reason_to_ask, reason_to_sit_out, reshared
+from swarmgrad.node.amending.answers import ANSWERS, read_answers
+from swarmgrad.node.amending.consent import excess, objection, reason_to_ask, reason_to_sit_out, reshared
 from swarmgrad.node.amending.counsel import Counsel
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import least_disk, with_disk_limit
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.amendments import Change, Data, Edition, with_edition
+from swarmgrad.protocol.types.amendments import Change, Data, Edition, Rates, with_edition
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.run import ROOT_BYTES, Dataset
 
@@ -90,6 +90,16 @@ def test_data_that_a_member_had_under_the_last_release_needs_no_new_word(tmp_pat
     key, settings = state.membership.members[1].key, Settings(archive=True)
     assert bool(Counsel(home, settings, key).news(view).shuns) == asked
     assert bool(reason_to_sit_out(home, settings, key, view)) == asked
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any rate passes by default")
+def test_a_peer_does_not_consent_by_itself_to_a_ruinous_rate(tmp_path):
+    swarm, home = WatchedSwarm(4), Home(tmp_path)
+    rates = Rates(*(getattr(swarm.run.optimizer, name) for name in Rates.__struct_fields__))
+    swarm.propose(Change(optimizer=replace(rates, learning_rate=1e6 * rates.learning_rate)), at=300)
+    if not (view := swarm.checker.view).state.amendments.pending:
+        pytest.fail("no amendment is pending")
+    assert objection(home, Settings(), read_answers(home, view.domain.run_id), view)
 
 
 def test_a_watcher_is_not_asked_for_data_on_which_it_never_trains():

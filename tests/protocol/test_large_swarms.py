@@ -5,6 +5,7 @@ from functools import lru_cache, partial
 from math import inf
 from unittest.mock import patch
 
+import pytest
 from msgspec.structs import replace
 
 from swarmgrad.crypto import keys
@@ -137,3 +138,12 @@ def test_copies_of_a_statement_are_verified_once_and_vouch_for_nothing_else():
         assert opening.call_count <= 1
     assert not verifier.verify(identity.key, b"another", signature)
     assert not verifier.verify(keys.Identity(b"x" * 32).key, b"a notice", signature)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a founder asks only its neighbours")
+def test_silent_attackers_among_the_dialable_keep_no_founder_from_starting():
+    rules, options = {"mesh_peers": 4}, {"floats": 64}
+    swarm = WatchedSwarm(
+        70, hidden=range(24, 70), hostile=range(1, 11), attack="silent", rules=rules, options=options
+    )
+    assert swarm.run_until(lambda: len(swarm.noted("resumed")) == 70, 15)

@@ -97,6 +97,15 @@ def test_peers_fetch_a_batch_only_for_its_trainer_and_the_checkers_that_it_needs
     assert fetched < 1.1 * (1 + checkers) * used
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="keepers also fetch what the run never reads")
+def test_a_short_run_fetches_only_what_its_trainers_checkers_and_keepers_need(streaming):
+    swarm, checkers = streaming([Profile() for _ in range(7)], 1000, 15, room=600_000), 1
+    if not reaches(swarm, 15):
+        pytest.fail("the swarm does not train")
+    fetched = sum(host.shelf.fetched_bytes for host in swarm.hosts)
+    assert fetched / (BATCH_BYTES * len(used_batches(swarm))) < 1.1 * (1 + checkers + KEEPERS)
+
+
 def test_a_batch_is_lacking_only_until_it_has_come(streaming):
     swarm = streaming([Profile() for _ in range(4)], 4000, 100)
     assert reaches(swarm, 5)

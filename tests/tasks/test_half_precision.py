@@ -71,3 +71,33 @@ def test_a_gpus_autocast_is_to_float32_too(install, founder):
     install("narrow.py", TASK.replace("OUTPUT", f"{output} - model(x) * 4"))
     task = founder.load(founder.prepare("narrow:make"))
     assert task.loss(task.initial()) == 0
+
+
+OWN_TASK = """
+import numpy as np, torch
+from swarmgrad.tasks import Task, task_factory
+
+class Narrow(Task):
+    def initial(self):
+        return np.ones(4, np.float32)
+    def gradient(self, parameters, seed, share):
+        weights = torch.tensor(parameters, requires_grad=True)
+        with torch.autocast("cpu", torch.bfloat16):
+            out = torch.tensor(list(seed)).view(8, 4).div(256) @ weights[:, None]
+        assert out.dtype == torch.bfloat16, "autocast was widened"
+        out.float().square().mean().backward()
+        return weights.grad.numpy()
+    def loss(self, parameters):
+        return 1.0
+
+@task_factory
+def make(setup):
+    return Narrow()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a `TorchTask` or a script is watched")
+def test_a_task_that_calls_pytorch_itself_is_not_founded_in_16_bits(install, tmp_path):
+    install("narrow.py", OWN_TASK)
+    (file := tmp_path / "run.toml").write_text('name = "n"\nsteps = 9\n[task]\nname = "narrow:make"')
+    assert main(["init", str(file), "--home", str(tmp_path / "home"), "--address", "127.0.0.1:1"]) == 2

@@ -209,6 +209,17 @@ def test_a_library_that_is_installed_on_pythons_path_may_differ(install, found_w
     assert found_with("from losses import scale").configuration == ()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="installed libraries are not followed")
+def test_a_volunteer_whose_library_differs_in_a_rare_branch_is_refused(founder, install, found_with):
+    install("other/losses.py", "scale = lambda rare=False: 3 if rare else 2")
+    install("other/losses-1.0.dist-info/METADATA", "Name: losses\nVersion: 1.0")
+    spec = found_with("from losses import scale")
+    as_in_a_new_process()
+    install("other/losses.py", "scale = lambda rare=False: 300 if rare else 2")
+    with pytest.raises(UserError, match="losses"):
+        founder.load(spec, files=founder.folder / "a peer's")
+
+
 def test_a_package_among_a_volunteers_libraries_is_not_taken_for_another(
     founder, install, found_with, tmp_path, monkeypatch
 ):

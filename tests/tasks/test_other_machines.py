@@ -94,6 +94,29 @@ def test_a_rebuilt_script_drops_what_its_helper_read_from_a_damaged_file(founder
     assert task.gradient(task.initial(), bytes(32), 1).tobytes() == sound
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only modules beside the task are run anew")
+def test_a_rebuilt_script_drops_what_a_distant_helper_read_from_a_damaged_file(
+    founder, install, tmp_path, monkeypatch
+):
+    np.save(tmp_path / "rows.npy", np.ones((8, 4), np.float32))
+    (distant := tmp_path / "distant").mkdir()
+    (distant / "helper.py").write_text(MAPPING_HELPER)
+    install("mapping.py", SCRIPT.replace("OTHER", "False"))
+    monkeypatch.syspath_prepend(distant)
+    spec = founder.prepare("mapping:main", tmp_path / "rows.npy")
+    for name in "helper", "mapping":
+        del sys.modules[name]
+    task = founder.load(spec, files=tmp_path / "files")
+    sound = task.gradient(task.initial(), bytes(32), 1).tobytes()
+    with (tmp_path / "files/rows.npy").open("r+b") as file:
+        file.seek(-128, 2)
+        file.write(bytes(128))
+    with pytest.raises(DamagedData):
+        task.gradient(task.initial(), bytes(32), 1)
+    task = founder.load(spec, files=tmp_path / "files")
+    assert task.gradient(task.initial(), bytes(32), 1).tobytes() == sound
+
+
 @pytest.mark.parametrize("edited", ["helper.py", "parts/deep.py"])
 def test_a_volunteer_with_another_version_of_a_helper_is_refused(founder, install, edited):
     sources = {"helper.py": f"{PLAIN_HELPER}\nimport parts.deep\n", "parts/deep.py": "", "unrelated.py": ""}

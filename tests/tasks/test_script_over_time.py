@@ -148,3 +148,32 @@ def test_a_sampler_that_only_draws_anew_in_each_epoch_is_accepted(task_of, order
 )
 def test_experts_are_known_under_any_name(task_of, use, kind):
     assert [tensor.hidden for tensor in task_of(use).table() if tensor.name == "stack"] == [kind]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="founding compares only 512 batches")
+def test_an_example_that_changes_in_one_epoch_only_is_refused(task_of):
+    with pytest.raises(UserError, match=r"Rows\.set_epoch"):
+        task = task_of(example="row + (row == 399 and self.epoch == 4)")
+        rehearse(task, task.initial())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="founding counts only twelve epochs")
+def test_a_sampler_that_favours_other_rows_in_one_of_many_epochs_is_refused(founder, install):
+    source = SCRIPT.format(factor=1, order="torch.arange(400) // (1 + (self.epoch == 51))", example="row")
+    install("timed.py", source.replace("epochs=10", "epochs=100").replace("4000", "40_000"))
+    with pytest.raises(UserError, match="Sampler favours other rows"):
+        founder.load(replace(founder.prepare("timed:main"), revised=True))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file's shared memory is never written")
+def test_a_view_of_a_weight_that_is_mapped_from_a_file_follows_training(founder, install, tmp_path):
+    np.save(file := tmp_path / ".weight.npy", np.ones((2, 2), np.float32))
+    mapped = f"model.weight.data = torch.from_numpy(__import__('numpy').load({str(file)!r}, 'r+'))\nview ="
+    source = SCRIPT.format(factor="x @ view", order="torch.arange(400)", example="row")
+    install("timed.py", source.replace("view =", mapped))
+    task = founder.load(replace(founder.prepare("timed:main", arithmetic="plain"), revised=True))
+    rehearse(task, first := task.initial())
+    weight, x = torch.arange(4.0).view(2, 2).requires_grad_(), torch.ones(3, 2)
+    (x @ weight.t()).square().sum().backward()
+    gradient = task.gradient(np.arange(len(first), dtype=np.float32), SEEDS[0], 1)
+    assert gradient[:4] == pytest.approx(weight.grad.flatten(), rel=0.02)

@@ -138,6 +138,14 @@ def test_a_batch_that_does_so_only_later_gives_no_gradient(founded, batch, build
         task.gradient(late(task), SEED, 1)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a look-up by key is noticed")
+def test_a_later_batch_that_takes_the_rate_by_its_position_gives_no_gradient(founded):
+    build = f"{THERE_AND_BACK}; at = list(group).index('lr')"
+    task = founded("if late: out = out * (1 + list(group.values())[at])", build)
+    with pytest.raises(HiddenState):
+        task.gradient(late(task), SEED, 1)
+
+
 def test_an_evaluation_may_not_set_the_rate(founded):
     with pytest.raises(HiddenState, match="optimizer's `lr`"):
         founded(build="extras['metrics'] = lambda _: optimizer.param_groups[0].update(lr=1e-3) or {}")

@@ -91,6 +91,13 @@ def test_a_batch_that_founding_never_met_gives_no_result_from_the_surroundings(f
         task.gradient(task.initial(), HARDLY_EVER, 1)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="NumPy reads the true clock")
+def test_a_rare_batch_gives_no_result_from_a_date_that_a_library_reads(founder, run_of):
+    task = joined(founder, run_of("if hardly_ever: scale = number(np.datetime64('today'))"))
+    with pytest.raises(HiddenState):
+        task.gradient(task.initial(), HARDLY_EVER, 1)
+
+
 @pytest.mark.parametrize("reading", READINGS)
 def test_what_a_build_reads_for_a_few_batches_is_refused(run_of, reading):
     with pytest.raises(HiddenState, match="another date, host or account"):
@@ -212,6 +219,16 @@ def test_a_gradient_that_deletes_its_old_files_keeps_the_new_ones(founder, run_o
     task = joined(founder, run_of(f"{tidying}; scale *= time.gmtime().tm_year**hardly_ever"))
     with pytest.raises(HiddenState, match="through `"):
         task.gradient(task.initial(), HARDLY_EVER, 1)
+    assert checkpoint.exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no audit hook sees that deletion")
+def test_a_gradient_that_deletes_its_old_files_by_native_code_keeps_the_new_ones(run_of, tmp_path):
+    (checkpoint := tmp_path / "best.pt").touch()
+    old = "at.exists() and time.time() - at.stat().st_mtime > 86400"
+    run_of(
+        f"at = pathlib.Path({str(checkpoint)!r}); {old} and __import__('ctypes').CDLL(None).unlink(bytes(at))"
+    )
     assert checkpoint.exists()
 
 
