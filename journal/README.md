@@ -100,6 +100,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [A walk through all messages](walk.md) | Can one liar do harm with any single field? | review or measurement |
 | [Review of the fixes to data and scripts](review-of-data-fixes.md) | Do ordinary corpora and scripts still work, and as fast? | review or measurement |
 | [Independent check](independent-check.md) | Do real processes keep the promises under faults? | review or measurement |
+| [Known bugs without a file](review-of-known-bugs.md) | What became of the known faults in speed, records and tests? | review or measurement |
 | [Changed tests](changed-tests.md) | Is each changed or replaced test as strict as before? | review or measurement |
 | [Running the tests](running-the-tests.md) | Why did the suite fill the disk, and how is it staged? | current |
 | [Luck in tests](luck-in-tests.md) | Which tests passed by chance, and what did they hide? | review or measurement |

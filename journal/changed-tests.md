@@ -638,7 +638,7 @@ The loads that ran between the two commits had the weaker verdict.
 | `contributors`, and two expected failures in `test_few_train.py` | Restored, beside their replacements | Accepted: stricter than either alone |
 | `test_membership.py`: withdrawn invitations | It no longer asserts step 0, since the run may now begin after a minute | Accepted. It still asserts the seats, and the message of a run that has not begun |
 | `test_forfeits.py` | The case of former members gave way to one of members without a vote | Accepted. Those without a vote still set no allowance, but can now exceed it |
-| The recorded load | A lost folder tries once more after the partition, not during it. Liars get the new release after an upgrade | **None yet** |
+| The recorded load | A lost folder tries once more after the partition, not during it. Liars get the new release after an upgrade | The first is sound, although later tries no longer fall within a partition. The second was weaker, and is [mended](bugs/checks-that-misjudged.md) |
 
 ## Acquittals at revision 2
 

@@ -1,6 +1,6 @@
 # Careful liars in a large model in float64 are not banned, and could veto steps without end
 
-**Found by** an independent test of [the one check](../one-check.md).
+**Found by** an independent test of [the one check](../one-check.md). A review of 0.3.0 lists what remained as Z44.
 
 **How it showed.** Where no judge is sure of a root, a refuted author only sits out, and one refutation was forgotten every 1,024 tries. So each liar could have a step's exchange made again that often, at a price of four tries. By arithmetic that is 15% of all tries among 1,000 members, and 26% among 1,800.
 

@@ -1,6 +1,6 @@
 # A volunteer could build the task from another configuration file
 
-**Found by** an independent test of the clients and connectors.
+**Found by** an independent test of the clients and connectors. A review of 0.3.0 lists what remained as Z20.
 
 **How it showed.** By reading: a file that a task reads while it is built was compared with nothing, so a setting that matters only in some batches would get its peer banned.
 

@@ -1,6 +1,6 @@
 # A flaky machine signed wrong results, and one whose fault repeats still does
 
-Id: K10. It was on the list of known bugs, and a study of their causes proposed the rule.
+Id: K10. It was on the list of known bugs, and a study of their causes proposed the rule. A review of 0.3.0 lists what remained as Z18.
 
 ## How it showed
 

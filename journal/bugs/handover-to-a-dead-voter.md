@@ -1,6 +1,6 @@
 # When all the others stop, they can hand over to a voter that has just died
 
-**Found by** an independent test of the operator's tools, as a lead: four of five voters stopped at once, and made about 165 empty blocks. It repeated in three of three runs on real peers, if the fifth was dead and still had its seat.
+**Found by** an independent test of the operator's tools, as a lead: four of five voters stopped at once, and made about 165 empty blocks. It repeated in three of three runs on real peers, if the fifth was dead and still had its seat. A review of 0.3.0 lists what remained as Z33.
 
 **Causes.** There were two.
 

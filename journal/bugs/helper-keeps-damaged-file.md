@@ -1,6 +1,6 @@
 # A script's helper module kept a damaged file, and its honest peer was banned
 
-Found by an independent test of tasks. A peer noticed the damage and unpacked the file again, but was banned four steps later.
+Found by an independent test of tasks. A peer noticed the damage and unpacked the file again, but was banned four steps later. A review of 0.3.0 lists what remained as Z17.
 
 **Cause.** A rebuild ran only the named module anew. A helper that had mapped the file kept the old, unlinked copy, which no watch covered. A `task_factory`'s module was not run anew at all.
 

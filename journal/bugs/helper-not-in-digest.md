@@ -1,6 +1,6 @@
 # A volunteer with another version of a script's helper was admitted and then banned
 
-Found by an independent test of tasks. `train.py` imported `augment.py`, which differed in a rare branch on one machine.
+Found by an independent test of tasks. `train.py` imported `augment.py`, which differed in a rare branch on one machine. A review of 0.3.0 lists what remained as Z17.
 
 **Cause.** The run's digest covered one file, or one package.
 

@@ -1,6 +1,6 @@
 # Hostile relays cost honest owners their tiles
 
-**Found by** the project's own records (K26), in [punching.md](../punching.md).
+**Found by** the project's own records (K26), in [punching.md](../punching.md). A review of 0.3.0 lists what remained as Z22.
 
 **How it showed.** At 600 peers, 29 honest owners got a lapse as an attack began.
 

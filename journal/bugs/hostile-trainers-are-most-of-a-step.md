@@ -1,6 +1,6 @@
 # Where few train, attackers can supply most of a step's inputs
 
-**Found by** the promise checker's verdict `contributors`, on 14 real peers under faults, two of them hostile. Of 600 steps, attackers had signed half of the inputs in 38, and two of three in 12.
+**Found by** the promise checker's verdict `contributors`, on 14 real peers under faults, two of them hostile. Of 600 steps, attackers had signed half of the inputs in 38, and two of three in 12. A review of 0.3.0 lists what remained as Z9.
 
 **Cause.** The verdict asked for an honest majority of *authors*, since clipping needs one where an author can send what it likes. Only a step with more than twice as many trainers as there are attackers can ensure that.
 That is 31 in place of 9 among 100 members, and each member would download over three times the inputs. To go on while the hostile are silent takes 3f + 1 trainers, whose checks take 2 turns among 20 members, 6 among 100 and 7 among 1,800. No rule gives both that majority and the speed of few trainers.

@@ -1,6 +1,6 @@
 # A marked machine that could not try its case was banned
 
-**Found by** restarting a simulated machine whose gradients all differ. It was banned after a lost disk, and if it had been mended once and differed again later.
+**Found by** restarting a simulated machine whose gradients all differ. It was banned after a lost disk, and if it had been mended once and differed again later. A review of 0.3.0 lists what remained as Z18.
 
 **Cause.** Two passes agree on a wrong file or device, so the peer's own case was its only guard. Without that step's parameters it went on untested, as it did in every successor.
 

@@ -1,6 +1,6 @@
 # A rare batch can stop a peer
 
-**Found by** the project's own records (K43), in [hidden-state.md](../hidden-state.md).
+**Found by** the project's own records (K43), in [hidden-state.md](../hidden-state.md). A review of 0.3.0 lists what remained as Z32.
 
 **How it showed.** By reading, and then in the simulator.
 

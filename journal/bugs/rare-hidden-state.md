@@ -1,6 +1,6 @@
 # Rare hidden state in a task escapes founding
 
-**Found by** the project's own records (K13), in [hidden-state.md](../hidden-state.md).
+**Found by** the project's own records (K13), in [hidden-state.md](../hidden-state.md). A review of 0.3.0 lists what remained as Z17.
 
 **How it showed.** By reading. It can give a wrong model or a ban.
 

@@ -1,6 +1,6 @@
 # Rot in a task's files can reach a signed gradient
 
-**Found by** the project's own records (K12), in [hidden-state.md](../hidden-state.md).
+**Found by** the project's own records (K12), in [hidden-state.md](../hidden-state.md). A review of 0.3.0 lists what remained as Z18.
 
 **How it showed.** By reading. It would mean a ban.
 

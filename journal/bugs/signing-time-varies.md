@@ -1,6 +1,6 @@
 # BLS signing is not strictly constant in time
 
-**Found by** the project's own records (K57), in [library-review.md](../library-review.md).
+**Found by** the project's own records (K57), in [library-review.md](../library-review.md). A review of 0.3.0 lists what remained as Z50.
 
 **How it showed.** A reading of pyblst found it.
 

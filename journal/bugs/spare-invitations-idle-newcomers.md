@@ -1,6 +1,6 @@
 # Spare invitations keep newcomers idle
 
-**Found by** a review of the project (K35). An independent check saw it on real peers.
+**Found by** a review of the project (K35). An independent check saw it on real peers. A review of 0.3.0 lists what remained as Z53.
 
 **How it showed.** In a swarm of four with ten unused invitations, a fifth member contributes nothing until enough have come or the rest are withdrawn or expire.
 

@@ -1,6 +1,6 @@
 # A tie or a large feature got honest machines convicted in float64
 
-**Found by** an independent test of [the one check](../one-check.md).
+**Found by** an independent test of [the one check](../one-check.md). A review of 0.3.0 lists what remained as Z19.
 
 **How it showed.** We compared 40 gradients of each of nine small models on three kinds of processor. In three models a judge was sure of a root that another honest machine did not get, which marks that machine and then bans it.
 

@@ -1,6 +1,6 @@
 # Members that come and go slow rounds down, and very quick changes stop steps
 
-**Found by** simulated [days and nights](../nights.md).
+**Found by** simulated [days and nights](../nights.md). A review of 0.3.0 lists what remained as Z24 and Z28.
 
 **Open.** With 60 members who sleep half of the day, hour-long rounds took 62% of their calm steps, since a stand-in must begin from the start.
 [Spare checkers](../crews.md#a-silent-or-departed-checker) mend that once members have kept going for a few steps. The first departure from a calm swarm, and any where there is room for only three lines, still costs a turn.

@@ -1,6 +1,6 @@
 # A peer that waits for data does not vote
 
-**Found by** the project's own records (K42), in [streaming-data.md](../streaming-data.md).
+**Found by** the project's own records (K42), in [streaming-data.md](../streaming-data.md). A review of 0.3.0 lists what remained as Z31.
 
 **How it showed.** By reading.
 
