@@ -58,7 +58,7 @@ def test_an_organizer_restored_in_place_waits_for_a_member_and_catches_up(collec
     organizer.advances()
 
 
-def test_after_a_reboot_the_only_voter_needs_its_owners_word_once(collective):
+def reboot_the_only_voter(collective):
     collective.found(min_peers=1)
     (organizer := collective.join("organizer")).advances()
     kill(organizer)
@@ -66,6 +66,10 @@ def test_after_a_reboot_the_only_voter_needs_its_owners_word_once(collective):
     organizer = collective.join("organizer")
     assert waits(organizer)
     organizer.leave()
+
+
+def test_after_a_reboot_the_only_voter_needs_its_owners_word_once(collective):
+    reboot_the_only_voter(collective)
     kill(collective.join("organizer", "--moved").takes_part())
     organizer = collective.join("organizer")
     assert not waits(organizer)
@@ -89,13 +93,7 @@ if "--moved" in sys.orig_argv:
 
 def test_its_owners_word_is_kept_before_the_log_says_that_it_has_resumed(collective):
     (collective.folder / "sitecustomize.py").write_text(DIES_AS_IT_RESUMES)
-    collective.found(min_peers=1)
-    (organizer := collective.join("organizer")).advances()
-    kill(organizer)
-    reboot(organizer.home)
-    organizer = collective.join("organizer")
-    assert waits(organizer)
-    organizer.leave()
+    reboot_the_only_voter(collective)
     assert collective.join("organizer", "--moved").wait() == 9
     assert not waits(collective.join("organizer"))
 

@@ -602,7 +602,7 @@ def test_an_only_voter_returns_although_it_crashed_before_saving_its_handover():
     assert takes_part(swarm, voter) and swarm.contributed(heir)
 
 
-def test_a_sleeper_stores_few_of_the_blocks_that_an_archive_has(monkeypatch):
+def wakes_far_behind_an_archive(monkeypatch):
     monkeypatch.setattr(snapshots, "FAR_BLOCKS", 16)
     swarm = WatchedSwarm(2, rules=RULES, archive=True)
     swarm.advance(5, swarm.hosts)
@@ -611,19 +611,17 @@ def test_a_sleeper_stores_few_of_the_blocks_that_an_archive_has(monkeypatch):
     swarm.archive, held = False, []
     swarm.observers.append(lambda *_: held.append(sleeper.store.height() - sleeper.store.first()))
     swarm.start(sleeper)
+    return swarm, sleeper, held
+
+
+def test_a_sleeper_stores_few_of_the_blocks_that_an_archive_has(monkeypatch):
+    swarm, sleeper, held = wakes_far_behind_an_archive(monkeypatch)
     assert takes_part(swarm, sleeper)
     assert max(held) < 300 and not swarm.noted("snapshot")
 
 
 def test_a_sleeper_that_is_killed_within_a_stretch_goes_on_in_stretches(monkeypatch):
-    monkeypatch.setattr(snapshots, "FAR_BLOCKS", 16)
-    swarm = WatchedSwarm(2, rules=RULES, archive=True)
-    swarm.advance(5, swarm.hosts)
-    swarm.leave([sleeper := swarm.hosts[1]], 30)
-    swarm.advance(600)
-    swarm.archive, held = False, []
-    swarm.observers.append(lambda *_: held.append(sleeper.store.height() - sleeper.store.first()))
-    swarm.start(sleeper)
+    swarm, sleeper, held = wakes_far_behind_an_archive(monkeypatch)
     assert swarm.run_until(lambda: sleeper.store.height() > 60, 60)
     swarm.crash(sleeper)
     swarm.start(sleeper)
@@ -648,3 +646,17 @@ def test_a_pruned_ledger_knows_its_run():
     outrun(swarm := WatchedSwarm(2, rules=RULES))
     assert not is_of_another_run(swarm.hosts[0].store, swarm.run_id, FakeVerifier())
     assert is_of_another_run(swarm.hosts[0].store, bytes(32), FakeVerifier())
+
+
+def test_a_sleeper_that_skips_an_upgrade_notes_it_as_the_others_did():
+    swarm = WatchedSwarm(7, rules=RULES, revision=1)
+    for host in swarm.hosts:
+        host.profile.revision = 2
+    swarm.restart(swarm.hosts)
+    stayer, sleeper, *_ = swarm.hosts
+    swarm.crash(sleeper)
+    assert swarm.run_until(lambda: swarm.noted("upgraded", stayer), 60)
+    outrun(swarm, swarm.checker.view.height)
+    swarm.start(sleeper)
+    assert takes_part(swarm, sleeper) and swarm.noted("snapshot", sleeper)
+    assert swarm.noted("upgraded", sleeper) == swarm.noted("upgraded", stayer)

@@ -96,7 +96,7 @@ class Stance:
         if state.revision.coming and (first or state.revision.coming != old.coming):
             ctx.note("upgrading", revision=state.revision.coming)
         if state.revision.number != old.number:
-            ctx.note("upgraded", revision=state.revision.number, step=state.training.step)
+            ctx.note("upgraded", revision=state.revision.number)
 
     def _tell(self, before: Amendments, *, first: bool) -> None:
         ctx, record, pending = self._ctx, self._record, self._record.pending
