@@ -1,5 +1,6 @@
 """A disk that may be old is never its own witness."""
 
+from contextlib import contextmanager
 from dataclasses import replace
 from unittest.mock import patch
 
@@ -14,6 +15,7 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.jobs import Apply, Restore, SaveCommits, SaveRecord
 from swarmgrad.protocol.rules.membership.membership import coming_voters
 from swarmgrad.protocol.types.blocks import Phase
+from swarmgrad.protocol.types.messages import Want
 from swarmgrad.protocol.types.statements import Vote
 
 
@@ -367,20 +369,24 @@ def test_an_early_copy_of_the_founder_makes_no_witnesses_of_lost_disks():
     assert len(swarm.noted("resumed")) == resumed
 
 
-def left_while_a_lost_disk_loads(leaving, slow_steps):
-    swarm = WatchedSwarm(8)
-    awake, leavers = swarm.hosts[:-leaving], swarm.hosts[-leaving:]
-    lost = awake[-1]
-    swarm.advance(3, swarm.hosts)
-    swarm.restart([lost], wipe=True)
-    perform = lost.engine.perform
+def slow_to_load(host):
+    perform = host.engine.perform
 
     def delay_the_model(job):
         if isinstance(job, Apply | Restore):
             raise OSError("the simulator will try this job again")
         return perform(job)
 
-    with patch.object(lost.engine, "perform", delay_the_model):
+    return patch.object(host.engine, "perform", delay_the_model)
+
+
+def left_while_a_lost_disk_loads(leaving, slow_steps):
+    swarm = WatchedSwarm(8)
+    awake, leavers = swarm.hosts[:-leaving], swarm.hosts[-leaving:]
+    lost = awake[-1]
+    swarm.advance(3, swarm.hosts)
+    swarm.restart([lost], wipe=True)
+    with slow_to_load(lost):
         swarm.advance(2)
         for host in swarm.hosts:
             host.profile.gradient_seconds = 8
@@ -389,12 +395,43 @@ def left_while_a_lost_disk_loads(leaving, slow_steps):
     return swarm, awake, lost
 
 
-STRANDED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it needs a block to get its seat back"
-)
+@contextmanager
+def leaving_beside_two_lost_disks():
+    """Those have lost their seats, and the three voters that stay may not hold every step."""
+    swarm = WatchedSwarm(8)
+    lost, leavers = swarm.hosts[3:5], swarm.hosts[5:]
+    swarm.advance(3, swarm.hosts)
+    swarm.restart(lost, wipe=True)
+    with slow_to_load(lost[0]), slow_to_load(lost[1]):
+        swarm.advance(2)
+        for host in swarm.hosts:
+            host.profile.gradient_seconds = 8
+        assert swarm.run_until(lambda: swarm.checker.view.state.membership.away == {3, 4}, 200)
+        swarm.advance(1)
+        for host in leavers:
+            swarm.feed(host, fx.Leave())
+        yield swarm, leavers
 
 
-@pytest.mark.parametrize("leaving", [2, pytest.param(3, marks=STRANDED)])
+def test_leavers_wait_for_lost_disks_that_may_need_their_copies():
+    with leaving_beside_two_lost_disks() as (swarm, leavers):
+        swarm.wait(20)
+    swarm.advance(2, swarm.hosts[:5], 200)
+    assert not any(host.peer for host in leavers)
+
+
+def test_a_liar_that_never_stops_fetching_holds_no_leaver_for_ever(monkeypatch):
+    monkeypatch.setattr("swarmgrad.protocol.attendance.leaving.SERVING_SECONDS", 100)
+    with leaving_beside_two_lost_disks() as (swarm, leavers):
+        for turn in range(22):
+            assert turn > 15 or all(host.peer for host in leavers)
+            for host in filter(lambda host: host.peer, leavers):
+                swarm.feed(host, fx.Received(3, Want(bytes(32))))
+            swarm.wait(10)
+        assert not any(host.peer for host in leavers)
+
+
+@pytest.mark.parametrize("leaving", [2, 3])
 def test_a_swarm_goes_on_although_a_lost_disk_has_lost_its_seat_before_others_leave(leaving):
     swarm, awake, _ = left_while_a_lost_disk_loads(leaving, slow_steps=2)
     goal = swarm.step + 2

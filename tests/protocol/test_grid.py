@@ -14,11 +14,11 @@ from swarmgrad.protocol.rules.parts.grid import (
     capture_odds,
     committee_count,
     draw_layout,
+    fewest_witnesses,
     majority,
     quorum,
 )
 from swarmgrad.protocol.rules.parts.lines import RUN_ODDS
-from swarmgrad.protocol.sync.recovery import fewest_witnesses
 from swarmgrad.protocol.types.run import Rules
 
 

@@ -14,8 +14,7 @@ from swarmgrad.node.compute.history import remember
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.jobs import Apply, Preview
 from swarmgrad.protocol.peer import RecoveredState
-from swarmgrad.protocol.rules.parts.grid import quorum
-from swarmgrad.protocol.sync.recovery import fewest_witnesses
+from swarmgrad.protocol.rules.parts.grid import fewest_witnesses, quorum
 from swarmgrad.protocol.types.blocks import Phase, Signed
 from swarmgrad.protocol.types.statements import Certified, Vote
 

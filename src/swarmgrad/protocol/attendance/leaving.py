@@ -6,6 +6,7 @@ One who means to come back may leave its notice with the voters, if they do not 
 """
 
 from swarmgrad.protocol.attendance.bearings import QUIET_SECONDS, Bearings
+from swarmgrad.protocol.attendance.lingering import SERVING_SECONDS
 from swarmgrad.protocol.consensus.departures import QUICK_SECONDS, STAY_SECONDS
 from swarmgrad.protocol.context import NOBODY
 from swarmgrad.protocol.lifecycle import Wait
@@ -51,6 +52,8 @@ class Leaver:
         fetching = self._bearings.wanted_at(ctx.links - ctx.watchers) - (self._departures.told_at or 0)
         if not self._passes_the_run or fetching <= 0:
             return 0
+        if ctx.view.hostile:  # They may only pretend to lack something.
+            fetching = min(fetching, SERVING_SECONDS)
         return LEAVE_SECONDS + (0 if self.takes_a_break else fetching)
 
     @property
@@ -144,8 +147,9 @@ class Leaver:
         rules, members = view.run.rules, state.membership
         if membership.could_go_on(rules, state, gone):
             return False
-        # Unlike a leaver that lingers, these have called since the ledger last heard of them.
+        # Unlike a leaver that lingers, these have called since the ledger last heard of them, or never left.
         callers = {peer for peer in ctx.links & members.away if ctx.linked.get(peer, 0) > members.seen[peer]}
+        callers |= ctx.links & departures.evicted & members.away
         guests = len(ctx.admitted - ctx.watchers) if rules.admission != "open" else 0
         promoted = members.probation.keys() - members.away - members.banned if trainees else set()
         roll.imagine(rules, state, callers - members.banned, promoted, guests)

@@ -20,7 +20,7 @@ from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.parts import forfeits
-from swarmgrad.protocol.rules.parts.grid import quorum
+from swarmgrad.protocol.rules.parts.grid import fewest_witnesses, quorum
 from swarmgrad.protocol.rules.state import clock, roll
 from swarmgrad.protocol.rules.state.leaders import LIVELY_BLOCKS
 from swarmgrad.protocol.rules.state.state import State
@@ -83,6 +83,8 @@ class Departures:
         self._away_before = frozenset[PeerId]()
         """As the respite began."""
         self.told_at: float | None = None
+        self.evicted: set[PeerId] = set()
+        """Those whom I have seen lose their seats by silence, and not by their own notice."""
 
     @property
     def notices(self) -> list[Signed]:
@@ -146,12 +148,23 @@ class Departures:
         return self.hurried and bool(self._evictable(self._ctx.view.state))
 
     @property
+    def lacks_only_seats(self) -> bool:
+        """Those who stay hold every saved step, but have no quorum unless members like me take seats."""
+        view, gone = self._ctx.view, self.gone() | {self._ctx.me}
+        if len(view.grid.voters - gone) < fewest_witnesses(len(view.grid.voters), view.hostile):
+            return False
+        state = self._foresee(())
+        return self._ctx.me in roll.members(state) and not membership.could_go_on(view.run.rules, state, gone)
+
+    @property
     def hurried_since(self) -> float:
         return inf if self._due_since is None else self._due_since
 
     def learn(self, block: Block) -> None:
         self._after_hurried_beat = not block.state_hash and (self.hurried or not block.seconds)
         state = self._ctx.view.state
+        self.evicted.update(news.peer for news in self._ctx.view.news if news.event == "evicted")
+        self.evicted &= state.membership.away
         if block.parent_certificate:
             self._signers.append(bitmap.unpack(block.parent_certificate.signers))
         self._tick_is_late = not block.seconds and self._ctx.stopwatch.tick(self._ctx.now) > 0

@@ -49,6 +49,14 @@ def tolerated(hostile: int) -> int:
     return hostile + (hostile + 5) // 6
 
 
+def fewest_witnesses(voters: int, faulty: int) -> int:
+    """So many include an honest holder of any saved step, and an honest member of any quorum.
+
+    A ban leaves fewer voters but also fewer faulty ones, so a quorum is always enough.
+    """
+    return min(quorum(voters), voters + 1 - min(majority(voters - faulty), quorum(voters) - faulty))
+
+
 def fewest_voters(hostile: int) -> int:
     """The floor of seats, among which the faulty are under a third."""
     return 3 * tolerated(hostile) + 1
