@@ -108,6 +108,14 @@ def test_liars_cannot_hold_a_step_on_slow_lines(way, attack):
     assert not given_up(swarm)
 
 
+@pytest.mark.parametrize("seed", [1, 4, 6])
+def test_a_live_voter_that_two_certificates_leave_out_ends_no_exchange(seed):
+    """The liars lose their seats in the third step, and are exactly half of the spare votes."""
+    swarm = swarm_on(1, "all", hostile=[1, 2], attack="last-moment", seed=seed)
+    swarm.advance(3, seconds=300)
+    assert swarm.checker.view.grid.voters.isdisjoint({1, 2}) and not given_up(swarm)
+
+
 @pytest.mark.parametrize("way", ["all", "few"])
 def test_liars_that_claim_progress_lengthen_nobodys_patience(way):
     swarm = swarm_on(100, way)

@@ -257,7 +257,8 @@ class Departures:
         """
         view, state, gone = self._ctx.view, self._ctx.view.state, self.gone()
         if state.height >= state.membership.next_layout_at:
-            gone |= state.membership.unanswered
+            # A certificate closes at a quorum, so some live voters have always yet to answer.
+            gone |= state.membership.unanswered - view.grid.voters
         for seats in (
             view.grid.voters,
             state.membership.next_layout.seats if state.membership.next_layout else (),
