@@ -12,6 +12,7 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.containment import Damaged, Failed
 from swarmgrad.protocol.disputes.exhibits import Exhibits
+from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.trials import claims, evidence
@@ -44,6 +45,16 @@ def test_a_leader_that_cannot_seal_its_block_does_not_try_for_ever(monkeypatch):
     )
     with pytest.raises(IndexError):
         swarm.advance(1)
+
+
+def test_an_error_in_leading_stops_neither_votes_nor_beats(monkeypatch):
+    swarm = lenient()
+    swarm.advance(2)
+    monkeypatch.setattr(Leader, "review", fail)
+    swarm.wait(5)
+    blocks = len(swarm.checker.blocks)
+    swarm.wait(60)
+    assert swarm.noted("mishandled") and len(swarm.checker.blocks) >= blocks + 2
 
 
 def test_a_message_that_raises_an_error_is_logged_once_and_the_peer_goes_on(monkeypatch):

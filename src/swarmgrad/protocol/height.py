@@ -280,7 +280,7 @@ class Height:
         leading = stage.leader == stage.ctx.me
         if now >= due:
             if self._cell.referee.stop_lingering():
-                self._leader.review()
+                stage.ctx.attempt(self._leader.review)
             under_way = self._cell.under_way or bool(self.agreement.blocks)
             self._leader.beat(may_regroup=beats.may_regroup(under_way=under_way))
         if now >= overdue and candidate and (work := candidate.block.work) and not beats.overtake_steps:
@@ -405,7 +405,7 @@ class Height:
         if self._doomed or len(self._proposed_at.keys() - {stage.round}) >= ledger.REDRAW_ROUND:
             self._leader.give_up()
         self._leader.offer(self._departures.notices)
-        self._leader.review()
+        stage.ctx.attempt(self._leader.review)
         if commit := self.agreement.commit:
             return commit
         if may_vote and stage.ctx.me in stage.grid.voters:
