@@ -192,6 +192,16 @@ def test_the_condition_follows_what_the_peer_says(tmp_path):
             assert reader.condition(event["time"]) == expected
 
 
+def test_the_condition_names_the_data_that_the_peer_still_waits_for(tmp_path):
+    reader = Log(path := tmp_path / "events.jsonl")
+    with closing(EventLog(path)) as writer:
+        writer.write("started", {})
+        at = writer.write("awaiting_data", {"reason": "shards/00 is missing"})["time"]
+    reader.refresh()
+    assert reader.condition(at + 6) == ("starting", "shards/00 is missing")
+    assert reader.condition(at + 60) == ("starting", "")
+
+
 def test_news_that_repeats_itself_is_shown_once(tmp_path):
     reader = Log(path := tmp_path / "events.jsonl")
     with closing(EventLog(path)) as writer:

@@ -170,6 +170,17 @@ def test_a_holder_that_forges_data_is_passed_over(streaming):
     assert all(host.shelf.serve(name) for host in swarm.hosts[1:] for name in list(host.shelf._files))
 
 
+def test_a_lone_organizer_names_the_shard_that_it_lacks(streaming):
+    swarm = streaming([Profile()], 400, 400)
+    assert reaches(swarm, 2)
+    names = [name.hex() for name in swarm.run.task.shard_names]
+    for name in names:
+        (swarm.hosts[0].shelf._folder / name).write_bytes(b"damaged")
+    assert swarm.run_until(lambda: events(swarm, "awaiting_data"), 120)
+    reason = events(swarm, "awaiting_data")[0][1].get("reason", "")
+    assert any(f"shards/{name} is missing or damaged" in reason for name in names)
+
+
 def test_without_any_holder_the_run_waits_says_so_and_goes_on_when_one_returns(streaming):
     swarm = streaming([Profile() for _ in range(8)], 4000, 120)
     assert reaches(swarm, 10)

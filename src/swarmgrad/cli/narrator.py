@@ -43,7 +43,7 @@ _SENTENCES = {
     "unfollowed": "Warning: {reason}.",
     "mishandled": "Warning: some of this peer's work ended in an error, which is a bug: {reason}.",
     "downloading": "Downloading the model of step {step}.",
-    "awaiting_data": "Waiting for training data. Peers {holders} may hold it, and {online} are in reach.",
+    "awaiting_data": "Waiting for training data: {reason}.",
     "stocking": "Downloading the task's files: {held} of {shards} are here.",
     "diverged": "This machine's model differs from the swarm's at step {step}. Fetching the swarm's.",
     "damaged": "Block {height} of this peer's ledger is damaged. Asking others for it.",

@@ -27,6 +27,8 @@ DETAILED_BYTES = 1 << 20
 CHUNK_BYTES = 4 << 20
 STALL_SECONDS, STALL_STEPS = 10, 3
 """A wait is a stall once it is this long, and this many times the slowest recent step."""
+LACK_SECONDS = 12
+"""A peer that still waits for data says so twice in this time."""
 MISSED_BLOCKS = 4
 """A slow peer is often too late for a block. Only after more in a row is it said to be catching up."""
 FETCHING, STALLED = "fetching a checkpoint", "no block has been committed"
@@ -78,6 +80,8 @@ class Log:
         self._stopwatch = Stopwatch(watching=watching)
         self._condition: tuple[Condition, str] = "starting", ""
         self._paused = ""
+        self._lack = "", 0.0
+        """The data that it has last said it waits for, and when."""
         self._progress_time = 0.0
         self._catching_up = False
         self._missed = 0
@@ -102,6 +106,12 @@ class Log:
 
     def condition(self, now: float, *, resting: bool = False) -> tuple[Condition, str]:
         """What the peer last said of itself. A run that is `resting` needs no blocks."""
+        condition, reason = self._state(now, resting=resting)
+        lack, since = self._lack
+        starved = condition not in ("finished", "failed") and now < since + LACK_SECONDS
+        return condition, "; ".join(filter(None, (reason, lack * starved)))
+
+    def _state(self, now: float, *, resting: bool) -> tuple[Condition, str]:
         if self._condition[0] in ("finished", "failed"):
             return self._condition
         if self._paused:
@@ -183,6 +193,8 @@ class Log:
             self.alone = name == "unreachable" or (name == "paused" and event.get("links") == 0)
         if name in ("started", "paused", "unpaused"):
             self.missing = msgspec.convert(event.get("missing", []), list[int])
+        if name in ("started", "awaiting_data"):
+            self._lack = str(event.get("reason", "")), float(event["time"])
         if name == "loaded" and self.fetching:
             self._condition = "starting", "catching up"
         if name in ("committed", "resumed"):
