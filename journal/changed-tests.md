@@ -756,7 +756,7 @@ The loads that ran between the two commits had the weaker verdict.
 
 ## Successors, damaged files, slow lines and seats
 
-Both refused changes were ours. The first is undone, and its bug [is fixed](bugs/founder-drops-the-last-steps.md). The load of the second is back as [an expected failure](bugs/leavers-strand-a-lost-disk.md).
+Both refused changes were ours. The first is undone, and its bug [is fixed](bugs/founder-drops-the-last-steps.md). The load of the second is back, and its bug [is fixed too](bugs/leavers-strand-a-lost-disk.md).
 
 | Test | Change | A second reader |
 |---|---|---|

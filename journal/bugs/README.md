@@ -6,7 +6,6 @@ A limit has an argument that no fix is possible.
 
 ## Open
 
-- [Leavers can strand a swarm whose lost disk has lost its seat](leavers-strand-a-lost-disk.md)
 - [A folder with an emptied ledger and no bookmark trusts its first invitation](lost-disk-follows-a-past-only-voter.md)
 - [Members who left in turn could take their heir's steps again in a successor](successor-outvotes-the-heirs.md)
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)

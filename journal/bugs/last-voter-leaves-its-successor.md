@@ -16,7 +16,7 @@ The leaver now waits a minute more if somebody has fetched from it, and makes no
 
 That was still too short for a large model (Z35). So the minute now counts from the last fetch, and the leaver stays for as long as its successor is fetching.
 
-**Cost.** Such a leave lasts as long as the download, unless a second signal ends it.
+**Cost.** Such a leave lasts as long as the download, unless a second signal ends it, or [an hour](leavers-strand-a-lost-disk.md) where a member may be hostile.
 
 **Limit.** A break that the owner's limits call for still ends after two minutes, and so does the wait for a successor that has stopped fetching. A volunteer must be able to stop, and the run cannot pass to a peer that lacks the model. That successor finds the run paused.
 

@@ -1,11 +1,18 @@
-# Leavers can strand a swarm whose lost disk has lost its seat
+# Leavers stranded a swarm whose lost disk had lost its seat
 
 **Found by** a failure of one of our tests, in the simulator. We wrongly took it for a missed trigger, and shortened that test's load. Its second reader refused the change.
 
 **How it showed.** One member of eight had lost its disk, and took two slow steps to load its model. Three others then left. Five were awake, which is a quorum, but no step came in 1,200 s, in 4 of 4 seeds. One leaver's return ended the pause.
 
-**Cause.** Since [seats change sooner](quick-turnover-loses-the-quorum.md), that member has lost its seat by then. The leavers keep theirs for the floor, and go. Its seat needs a block, which the other four cannot commit. We read this from the state, and did not trace the code.
+**Cause.** Since [seats change sooner](quick-turnover-loses-the-quorum.md), that member has lost its seat by then. It saw that the quorum was at stake, but asks for a seat only once it has a model.
+The leavers wait for a member that has called since the ledger last heard of it. A lost disk's first entry comes after its call, so they took it for a leaver that lingers, and went after 3 s. Its seat then needed a block, which the other four could not commit.
 
-**Open.** No fix was tried. The leavers could wait for a member that is catching up, as the last voter does.
+**Fix.** All of it is policy.
 
-**Test.** `test_a_swarm_goes_on_although_a_lost_disk_has_lost_its_seat_before_others_leave` is expected to fail with three leavers.
+1. A member asks for its seat before it is ready, if those who stay are no quorum without it, but enough to include an honest holder of every saved step. The leavers seat it and go, and the run goes on once its model is loaded.
+2. If fewer stay, the leavers may have the last copies. They then wait for a linked member that lost its seat by silence, as [the last voter does](last-voter-leaves-its-successor.md), and no longer than that one: 45 s, or up to 105 s after it last fetched from them. A load that takes longer finds the run paused until a leaver is back.
+3. Where any member may be hostile, fetching prolongs that wait by an hour at most. A liar could hold a leaver for ever before.
+
+**Cost.** If several such members ask at once, the new quorum may have to wait for a load. An honest download of over an hour loses its leavers.
+
+**Tests.** In `tests/faults/test_old_disks.py`: `test_a_swarm_goes_on_although_a_lost_disk_has_lost_its_seat_before_others_leave`, `test_leavers_wait_for_lost_disks_that_may_need_their_copies` and `test_a_liar_that_never_stops_fetching_holds_no_leaver_for_ever`. It was not shown on real peers.
