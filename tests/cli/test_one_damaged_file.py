@@ -6,8 +6,10 @@ from contextlib import closing
 import pytest
 
 from swarmgrad.cli.endings import explain
+from swarmgrad.errors import Invalid
 from swarmgrad.node.home import Home
 from swarmgrad.node.steward import Steward
+from swarmgrad.node.storage.store import DATABASE, Store
 
 
 @pytest.fixture
@@ -84,3 +86,19 @@ def test_a_leave_knows_of_a_request_to_join_without_the_log(collective):
         return steward.shell.first_events[0]
 
     assert asyncio.run(first_event()).requested_at == asked
+
+
+def test_a_zeroed_page_of_old_blocks_stops_no_export(collective, tmp_path):
+    collective.found(steps=150)
+    peer = collective.join("organizer")
+    assert peer.wait() == 0, peer.output
+    collective.succeed("export", peer.home, before := tmp_path / "before.safetensors")
+    with closing(Store(peer.home, readonly=True)) as store:
+        (block,) = store.records(20, 1)
+    with (peer.home / DATABASE).open("r+b") as file:
+        file.seek(file.read().index(block[:200]) // 4096 * 4096)
+        file.write(bytes(4096))
+    with pytest.raises(Invalid, match="is damaged"):
+        Store(peer.home, readonly=True)
+    collective.succeed("export", peer.home, after := tmp_path / "after.safetensors")
+    assert after.read_bytes() == before.read_bytes()

@@ -46,7 +46,8 @@ def configure(parser: ArgumentParser) -> None:
 
 def run(arguments: Namespace) -> None:
     target: Path = arguments.file.resolve()
-    with closing(Reader(Home(arguments.home))) as reader:
+    # The model is checked against its hash, so a damaged page of other blocks does no harm.
+    with closing(Reader(Home(arguments.home), every_page=False)) as reader:
         task = _task(reader)
         as_folder = target.suffix != ".safetensors" and task is not None and task.exports_folder
         _check_target(target, reader.home, as_folder=as_folder)

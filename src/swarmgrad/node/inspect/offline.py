@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
 from itertools import count
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -42,9 +43,10 @@ def refuse_unfinished_swap(home: Home) -> None:
 
 
 class Reader:
-    def __init__(self, home: Home, shards: Path | None = None) -> None:
+    def __init__(self, home: Home, shards: Path | None = None, *, every_page: bool = True) -> None:
         """`shards` is where the data is, if `home` is an earlier run that a folder keeps."""
         self._shards = shards or home.shards
+        self._new_store = partial(Store, home.path, readonly=True, every_page=every_page)
         refuse_unfinished_swap(home)
         self.home, self.run, self.run_id = home, home.run(), home.run_blob().digest
         """`run` has the amendments of the latest view that has been read."""
@@ -54,7 +56,7 @@ class Reader:
         self._open()
 
     def _open(self) -> None:
-        self.store = Store(self.home.path, readonly=True)
+        self.store = self._new_store()
         try:
             refuse_unfinished_swap(self.home)
             if self.home.run_blob().digest != self.run_id:
@@ -105,7 +107,7 @@ class Reader:
             if self.store.gaps or self.store.first() <= 1:
                 raise
         # Its peer may have gone on from a snapshot since the packs were listed.
-        with closing(Store(self.home.path, readonly=True)) as store:
+        with closing(self._new_store()) as store:
             return self.follow(latest_view(store, self.genesis()))
 
     def saved_step(self) -> int:

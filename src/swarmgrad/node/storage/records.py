@@ -72,9 +72,10 @@ Result = TypeVar("Result")
 class Records:
     """Raises `Invalid` for damage, and `OSError` for trouble that may pass, such as a full disk."""
 
-    def __init__(self, path: Path, readonly: bool) -> None:
+    def __init__(self, path: Path, readonly: bool, *, every_page: bool = True) -> None:
+        """Without `every_page`, a reader meets damage only in the blocks that it reads."""
         self._path, self._readonly = path, readonly
-        self.suspect = True
+        self.suspect = every_page
         self._write_lock, self._read_lock = threading.Lock(), threading.Lock()
         if not readonly:
             # A process that was killed before its fsync leaves a commit that SQLite reads and never syncs.

@@ -34,7 +34,12 @@ class Store:
 
     @disk_errors()
     def __init__(
-        self, directory: Path, readonly: bool = False, mapped_bytes: tuple[int, int] = (0, 0)
+        self,
+        directory: Path,
+        readonly: bool = False,
+        mapped_bytes: tuple[int, int] = (0, 0),
+        *,
+        every_page: bool = True,
     ) -> None:
         """`mapped_bytes` of the disk are set aside for the model's arrays, and for bundles and residues."""
         self._directory = directory
@@ -45,7 +50,7 @@ class Store:
             if readonly:
                 if not database.exists():
                     raise UserError(f"{directory} holds no {DATABASE}: give the directory of a peer")
-                self._records = Records(database, readonly=True)
+                self._records = Records(database, readonly=True, every_page=every_page)
             else:
                 _make_directory(packs)
                 # Two processes that shared a store would vote twice and sweep away each other's packs.
