@@ -1,6 +1,18 @@
 # Speeds of earlier versions
 
-**Status: superseded** by [today's results](../docs/results.md#speed). These versions checked single steps only by samples.
+**Status: superseded** by [today's results](../docs/results.md#speed). Up to 0.2.0, single steps were checked only by samples.
+
+## Version 0.3.0 against 0.2.0
+
+`home-attacked` on an idle machine of 32 cores, with seed 51. The two versions took turns, for three runs of 60 steps each.
+
+| Code | Goodput | Median step, s | p99, s |
+|---|---|---|---|
+| 7c9680b8, where few train | 13.42, 13.78, 13.53 | 5.6 to 5.8 | 9.0, 8.7, 9.4 |
+| 0.2.0 | 10.69, 10.81, 10.46 | 6.9 to 7.3 | 17.4, 11.3, 12.9 |
+
+That took 2.1 times the processor time of 0.2.0. [Runs of 20 steps](direct.md#real-peers) show a lower p99, and the simulator makes more, mostly because it gives each peer four cores.
+With 128 calm peers, 0.3.0 made 25.4 to 30.3 gradients a second, and 0.2.0 made 40 to 43.
 
 ## Version 0.2.0 against 0.1.0
 

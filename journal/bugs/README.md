@@ -57,7 +57,6 @@ A limit has an argument that no fix is possible.
 - [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
 - [A view of a weight kept its first values](stale-view-of-a-weight.md)
 - [A wrapped sampler lost the other devices' rows, and validation lost more](wrapped-sampler.md)
-- [Silent attackers among the dialable keep a large run from its first block](silent-relays-stop-the-start.md)
 
 ## Limits of the design
 

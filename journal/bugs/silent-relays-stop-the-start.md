@@ -1,4 +1,4 @@
-# Silent attackers among the dialable keep a large run from its first block
+# Silent attackers among the dialable kept a large run from its first block
 
 **Found by** an audit of the records, which wanted a swarm of over 100 for [a test of leavers](leavers-miscount-the-silent.md). It was seen only in the simulator, where 0.3.0 does the same.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Before the first block, a peer beyond a mesh that has 24 neighbours or more asks only those where the run stands (`LARGE_SAMPLE` in `sync/recovery`). Behind NAT its neighbours are the dialable members, which are no fair sample, and it never asks any others.
 
-**Open.** No fix was tried. With the sample switched off, all of 80 such peers resumed within a second. A peer could go back to all voters once its neighbours have failed to answer. By the code, a successor or a migration that seats over 100 begins in the same way.
+**Fix.** A peer whose neighbours have not sufficed for ten seconds asks all voters, as it would at any later height. The neighbours' answers still do if they come after all. To drop the sample would have a thousand calm founders poll each other.
 
-**Test.** `test_silent_attackers_among_the_dialable_keep_no_founder_from_starting` in `tests/protocol/test_large_swarms.py` is a strict expected failure.
+**Cost.** Under that attack the run begins ten seconds late. By the code, a successor or a migration that seats over 100 begins in the same way, and that was not run.
+
+**Test.** `test_silent_attackers_among_the_dialable_keep_no_founder_from_starting` in `tests/protocol/test_large_swarms.py`.

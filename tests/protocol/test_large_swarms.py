@@ -5,7 +5,6 @@ from functools import lru_cache, partial
 from math import inf
 from unittest.mock import patch
 
-import pytest
 from msgspec.structs import replace
 
 from swarmgrad.crypto import keys
@@ -140,7 +139,6 @@ def test_copies_of_a_statement_are_verified_once_and_vouch_for_nothing_else():
     assert not verifier.verify(keys.Identity(b"x" * 32).key, b"a notice", signature)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a founder asks only its neighbours")
 def test_silent_attackers_among_the_dialable_keep_no_founder_from_starting():
     rules, options = {"mesh_peers": 4}, {"floats": 64}
     swarm = WatchedSwarm(
