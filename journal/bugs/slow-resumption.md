@@ -24,4 +24,7 @@ A slow first step is the lesser harm.
 We sent the first vote to two leaders, and ignored that default. Eight seeds then took 5.7 to 12.7 s, so it was not kept. With only a quorum left, the slowest peer sets each timeout, and a wait for slices then cost 2.5 s more.
 Every first guess would have to be shorter, which the attempts above show to cost rounds on slow links.
 
+**A lead that did not repeat.** A leaver that restarted one block behind was reported to resume only after 45 s. In 800 simulated leaves and restarts among two to four peers, none took over 22 s while another peer ran.
+We did see that a restarted leaver which has kept its seat tells only the leader that it is back. Another leaver then stands by until a block has that news, which took 20 and 26 s among seven and eight peers. To let that one take part made it 10 and 26 s, and was not kept.
+
 **Test.** `test_peers_that_have_just_restarted_soon_pass_over_two_leaders_without_power` in `tests/faults/test_delays.py` is expected to fail. It allows 6 s.
