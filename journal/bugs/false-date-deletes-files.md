@@ -10,9 +10,10 @@
 
 **Cost.** A build that only asks whether some coming date has passed is no longer found out.
 
-**In a gradient (Z54),** found by a review of the known bugs. The repeat of a gradient that has read a clock still runs ahead, since only that finds a schedule by elapsed time. So a gradient that deleted files by age deleted new ones. Such a repeat may now remove, rename or cut only what it got from `tempfile`, and start no command. If it fails, it is made again with the clock set back.
+**In a gradient (Z54),** found by a review of the known bugs. The repeat of a gradient that had read a clock still ran ahead, so a gradient that deleted or rewrote files by age did so to new ones. Now no false clock is ever ahead. To find a schedule by elapsed time all the same, the second process builds the task another 410 days before its gradients.
 
-**Open.** Python's audit hooks do not see native code that deletes by a date which the task has handed it, so `init` can still cost such a task its new files. A file that the task itself rewrites when it is old is rewritten early.
-To set the clock only back would end both, but would miss a schedule by elapsed time. A repeat in a process that cannot write was not tried. `test_a_gradient_that_deletes_its_old_files_by_native_code_keeps_the_new_ones` in `tests/tasks/test_surroundings.py` is a strict expected failure.
+**What lost.** An audit hook forbade the repeat to delete files or start commands. It saw neither native code nor a file that was rewritten, and is gone.
 
-**Tests.** `test_a_build_that_deletes_its_old_files_keeps_the_new_ones` and the next two in `tests/tasks/test_surroundings.py`.
+**Limits of the fix.** A schedule that counts from the first gradient, or waits for a coming date, passes `init`. Once it acts, the repeat differs, and the peer signs nothing and says why. What a gradient does some time after its build, it does at once in the second process. A gradient that waits for a time which its build has named would wait for months in a repeat.
+
+**Tests.** From `test_a_build_that_deletes_its_old_files_keeps_the_new_ones` to `test_a_task_may_log_its_speed` in `tests/tasks/test_surroundings.py`.

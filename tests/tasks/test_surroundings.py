@@ -222,7 +222,6 @@ def test_a_gradient_that_deletes_its_old_files_keeps_the_new_ones(founder, run_o
     assert checkpoint.exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no audit hook sees that deletion")
 def test_a_gradient_that_deletes_its_old_files_by_native_code_keeps_the_new_ones(run_of, tmp_path):
     (checkpoint := tmp_path / "best.pt").touch()
     old = "at.exists() and time.time() - at.stat().st_mtime > 86400"
@@ -230,6 +229,34 @@ def test_a_gradient_that_deletes_its_old_files_by_native_code_keeps_the_new_ones
         f"at = pathlib.Path({str(checkpoint)!r}); {old} and __import__('ctypes').CDLL(None).unlink(bytes(at))"
     )
     assert checkpoint.exists()
+
+
+def test_a_gradient_that_rewrites_an_old_file_leaves_a_new_one(run_of, tmp_path):
+    (log := tmp_path / "log.txt").write_text("kept")
+    run_of(f"at = pathlib.Path({str(log)!r}); time.time() - at.stat().st_mtime > 86400 and at.write_text('')")
+    assert log.read_text() == "kept"
+
+
+@pytest.mark.parametrize(
+    "now", ["time.time()", "datetime.now().timestamp()", "time.monotonic()", "time.perf_counter_ns() / 1e9"]
+)
+def test_a_schedule_by_the_time_since_the_build_is_refused(run_of, now):
+    with pytest.raises(HiddenState, match="auditors could not repeat"):
+        run_of(f"scale *= 1 + ({now} - self.began > 3600)", f"task.began = {now}")
+
+
+def test_a_schedule_by_the_date_of_the_first_call_gives_no_result_once_it_acts(founder, run_of):
+    run = run_of("scale *= 1 + (time.time() - vars(self).setdefault('began', time.time()) > 3600)")
+    task = joined(founder, run)
+    task.began -= 4000
+    with pytest.raises(HiddenState, match="through `time`"):
+        task.gradient(task.initial(), HARDLY_EVER, 1)
+
+
+def test_a_task_may_log_its_speed(founder, run_of):
+    speed = "print(1 / (time.time() - self.began), (time.monotonic() - self.tick) ** 0.5)"
+    task = joined(founder, run_of(speed, "task.began, task.tick = time.time(), time.monotonic()"))
+    assert task.gradient(task.initial(), HARDLY_EVER, 1).all()
 
 
 def test_a_repeated_gradient_leaves_no_temporary_file(run_of, tmp_path):

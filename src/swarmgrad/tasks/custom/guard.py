@@ -86,15 +86,11 @@ class _Watch:
         if not (changed or call.drawn):
             return result
         first = np.array(result)
-        # The first fails where the task would delete a file.
-        for elsewhere in call.afresh(shifted=True), call.in_the_past():
-            try:
-                result = compute(elsewhere)
-                break
-            except Exception as error:
-                if isinstance(error, UserError) or not call.drawn:
-                    raise
-        else:
+        try:
+            result = compute(call.afresh(shifted=True))
+        except Exception as error:
+            if isinstance(error, UserError) or not call.drawn:
+                raise
             result = compute(call.afresh(shifted=False))  # It may need a real name, such as its user's.
         moving = changes(after, snapshot(self._task, packages, result))
         if moving and call.drawn and same(first, result, exactly=not is_wide(self._task)):

@@ -38,8 +38,6 @@ _ON_BEHALF |= {"pathlib", "pathlib._abc", "pathlib._local"}
 _PLUMBING = "importlib", "triton", "torch._", "linecache", "swarmgrad.node", "swarmgrad.tasks.exact"
 """Modules whose own files are no part of a task's data."""
 _SYSTEM = *SYSTEM, site.getusersitepackages()
-_DELETIONS = {"os.remove", "os.rmdir", "os.rename", "os.truncate", "shutil.rmtree"}
-_COMMANDS = {"os.system", "os.posix_spawn", "subprocess.Popen"}
 _ZONE_MINUTES = 13 * 60 + 30
 _LEAST_SHIFT = ((410 * 24 + 7) * 60 + 11) * 60 + 13
 """It changes every field of a date."""
@@ -66,22 +64,15 @@ class Call:
     """
     drawn: set[str] = field(default_factory=set)
     strays: list[str] = field(default_factory=list)
-    temporary: list[str] = field(default_factory=list)
-    """The files and folders that it has got from `tempfile`."""
 
     def afresh(self, *, shifted: bool) -> "Call":
-        shift = _LEAST_SHIFT + secrets.randbelow(1 << 30) if shifted else _displacement
-        return replace(self, shift=shift, drawn=set(), strays=[], temporary=[])
-
-    def in_the_past(self) -> "Call":
-        return replace(self.afresh(shifted=False), shift=-_LEAST_SHIFT)
+        """A false date is always past, or a task that deletes its old files would take new ones for old."""
+        shift = -_LEAST_SHIFT - secrets.randbelow(1 << 24) if shifted else _displacement
+        return replace(self, shift=shift, drawn=set(), strays=[])
 
 
 def displace() -> None:
-    """From now on, tasks in this process find themselves on another date, host and account.
-
-    The date is past, or a build that deletes its old files would take the founder's new ones for old.
-    """
+    """From now on, tasks in this process find themselves on another date, host and account."""
     global _displacement
     _displacement = -_LEAST_SHIFT
 
@@ -120,8 +111,11 @@ def _tag(name: str) -> bytes:
 
 
 def building(packages: frozenset[str]) -> AbstractContextManager[None]:
-    """Any file may be read. A module that is imported meanwhile keeps the tripwires."""
-    return watched(Call(packages, None, lambda _: True, shift=_displacement))
+    """Any file may be read. A module that is imported meanwhile keeps the tripwires.
+
+    A displaced build lies long before its calls, which shows a schedule by the time that has elapsed.
+    """
+    return watched(Call(packages, None, lambda _: True, shift=2 * _displacement))
 
 
 @contextmanager
@@ -245,24 +239,8 @@ def _install_hooks() -> None:
         _watch_class_method(source)
 
 
-def _spare_files(call: Call, event: str, arguments: tuple[Any, ...]) -> None:
-    """By a clock that is ahead, every file is old."""
-    if event in ("tempfile.mkstemp", "tempfile.mkdtemp"):
-        call.temporary.append(os.fsdecode(arguments[0]))
-    elif event in _DELETIONS or event in _COMMANDS:
-        own = event in _DELETIONS and any(map(Path(str(arguments[0])).is_relative_to, call.temporary))
-        # `rmtree` has asked for its whole folder, and the plumbing reads the true clock.
-        in_a_tree = event in ("os.remove", "os.rmdir") and arguments[1] != -1 and "shutil" in _callers(set())
-        if not (own or in_a_tree or next(_callers(_ON_BEHALF | {"subprocess"}), "").startswith(_PLUMBING)):
-            raise PermissionError("this call is a repeat with a false date, so it may delete no file")
-
-
 def _audit(event: str, arguments: tuple[Any, ...]) -> None:
-    if (call := getattr(_thread, "call", None)) is None:
-        return
-    if call.shift > 0:
-        _spare_files(call, event, arguments)
-    if event != "open":
+    if event != "open" or (call := getattr(_thread, "call", None)) is None:
         return
     name, _, flags = arguments
     if isinstance(name, int) or flags & (os.O_WRONLY | os.O_TRUNC | os.O_APPEND | os.O_EXCL):
