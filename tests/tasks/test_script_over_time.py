@@ -157,12 +157,42 @@ def test_an_example_that_changes_in_one_epoch_only_is_refused(task_of):
         rehearse(task, task.initial())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="founding counts only twelve epochs")
-def test_a_sampler_that_favours_other_rows_in_one_of_many_epochs_is_refused(founder, install):
-    source = SCRIPT.format(factor=1, order="torch.arange(400) // (1 + (self.epoch == 51))", example="row")
-    install("timed.py", source.replace("epochs=10", "epochs=100").replace("4000", "40_000"))
+@pytest.fixture
+def long_task(founder, install, monkeypatch):
+    monkeypatch.setattr("swarmgrad.tasks.survey.SECONDS", 1000)
+
+    def load(order):
+        source = SCRIPT.format(factor=1, order=order, example="row")
+        install("timed.py", source.replace("epochs=10", "epochs=100").replace("4000", "40_000"))
+        return founder.load(replace(founder.prepare("timed:main"), revised=True))
+
+    return load
+
+
+def test_a_sampler_that_favours_other_rows_in_one_of_many_epochs_is_refused(long_task):
     with pytest.raises(UserError, match="Sampler favours other rows"):
-        founder.load(replace(founder.prepare("timed:main"), revised=True))
+        long_task("torch.arange(400) // (1 + (self.epoch == 51))")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="chance could explain that epoch")
+def test_so_is_one_that_draws_with_replacement(long_task):
+    with pytest.raises(UserError, match="Sampler favours other rows"):
+        long_task("torch.randint(400, [400], generator=chance) // (1 + (self.epoch == 51))")
+
+
+FEW_DRAWS = pytest.mark.xfail(strict=True, raises=UserError, reason="no far epoch drew a row twice")
+
+
+@pytest.mark.parametrize(
+    "order",
+    [
+        "torch.multinomial(1 / torch.arange(1.0, 401), 400, True, generator=chance)",
+        pytest.param("torch.randint(400, [8], generator=chance).repeat(50)", marks=FEW_DRAWS),
+        "torch.arange(self.epoch % 20, 400, 20).repeat(20)",
+    ],
+)
+def test_no_epoch_of_many_stands_out_by_chance(long_task, order):
+    assert long_task(order).table()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file's shared memory is never written")

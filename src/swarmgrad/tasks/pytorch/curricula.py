@@ -1,7 +1,7 @@
 """Refuses a script whose data changes as its loop goes on. A peer draws its batch from any epoch."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import chain, islice
 from typing import Any
 
@@ -28,6 +28,8 @@ FAR_EPOCHS = range(1 << 16, 1 << 20, 81_001)
 """Like those that a peer names."""
 DEVIATIONS, SLIGHT = 8, 0.05
 """An epoch differs if it is so many deviations further off than others, and this share of their squares."""
+FURTHER = 4
+"""The epochs between the tried ones must be so many times further off, since one of many is by chance."""
 
 
 def check_sampler(loader: DataLoader[Any], epochs: int) -> None:
@@ -42,13 +44,21 @@ def check_sampler(loader: DataLoader[Any], epochs: int) -> None:
     if all(type(part) is DistributedSampler for part in told):
         return
     own = range(0, epochs, -(-epochs // TRIED_EPOCHS) | 1)
-    shares = _shares([_rows_in(loader, told, epoch) for epoch in (*FAR_EPOCHS, *own)])
+    counts = [_rows_in(loader, told, epoch) for epoch in (*FAR_EPOCHS, *own)]
+    rows = list(dict.fromkeys(chain(*counts)))
+    shares = np.array([_shares(epoch, rows) for epoch in counts])
     far, near = shares[: len(FAR_EPOCHS)], shares[len(FAR_EPOCHS) :]
     usual = far.mean(0)
     # Each far epoch has pulled their mean towards itself.
     chance = np.square((far - usual) * len(far) / (len(far) - 1)).sum(1)
     limit = chance.mean() + DEVIATIONS * chance.std() + SLIGHT * np.square(usual).sum()
-    if np.square(near - usual).sum(1).max() > limit:
+
+    def stands_out(epoch: Counter[str]) -> bool:
+        known, squares = _shares(epoch, rows), np.square(_shares(epoch, epoch)).sum()
+        return bool(squares - 2 * known @ usual + usual @ usual > FURTHER * limit)
+
+    others = (_rows_in(loader, told, epoch) for epoch in timely(epochs) if epoch not in own)
+    if np.square(near - usual).sum(1).max() > limit or any(map(stands_out, others)):
         raise UserError(
             f"{name} favours other rows from epoch to epoch, and a swarm draws each batch from any epoch: "
             "let set_epoch change only its seed"
@@ -63,9 +73,8 @@ def _rows_in(loader: DataLoader[Any], told: list[Any], epoch: int) -> Counter[st
     return Counter(str(row.tolist() if isinstance(row, Tensor) else row) for row in rows)
 
 
-def _shares(epochs: list[Counter[str]]) -> NDArray[np.float64]:
-    rows = list(dict.fromkeys(chain(*epochs)))
-    return np.array([np.array([epoch[row] for row in rows]) / (epoch.total() or 1) for epoch in epochs])
+def _shares(epoch: Counter[str], rows: Iterable[str]) -> NDArray[np.float64]:
+    return np.array([epoch[row] for row in rows]) / (epoch.total() or 1)
 
 
 def check_examples(dataset: object, epochs: int, digest: Callable[[bytes], bytes]) -> None:
