@@ -8,7 +8,8 @@
 
 **A regression.** That count printed each index, which is slow for a tensor. With a `SubsetRandomSampler` over a `randperm` of 50,000 rows, `init` took 39 s in place of 18. It now prints the number, and took 25 s.
 
-**Open.** It says nothing while later epochs still find new rows, or of a listed sampler over more than 524,288 rows (Z12). A large data set whose sampler keeps its rank under an unknown name so loses the other devices' rows without a word. No fix was tried.
-`test_init_says_so_for_a_large_data_set_too` in `tests/tasks/test_script_like_pytorch.py` is a strict expected failure.
+**A large data set (Z12)** got no count beyond 524,288 rows. Now it does, in a sorted array of hashes, except under torch's own `SubsetRandomSampler` and `DistributedSampler`, which leave rows out only when asked to. For a sampler over half of 5 million rows that costs `init` 10 s.
 
-**Tests.** `test_every_devices_rows_are_trained_on_however_the_sampler_is_wrapped` and the next two in `tests/tasks/test_script_like_pytorch.py`.
+**Limits of the fix.** It says nothing while later epochs still find new rows. A rank under an unknown name is reported and not mended: the run trains on the rows that the script reaches without a launcher.
+
+**Tests.** `test_every_devices_rows_are_trained_on_however_the_sampler_is_wrapped` and the next three in `tests/tasks/test_script_like_pytorch.py`.

@@ -132,7 +132,6 @@ def test_init_says_how_many_rows_a_loader_never_reaches(charter_of, tmp_path, sa
     assert said == [f"The script's training loader never reaches {lost} rows of its data set."] * bool(lost)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts only up to 524,288 rows")
 def test_init_says_so_for_a_large_data_set_too(charter_of, tmp_path):
     rows = "torch.zeros(1, 12).expand(600_000, 12)"
     charter_of(f"loader = DataLoader({rows}, 1000, sampler=range(0, 600_000, 2))")

@@ -4,10 +4,12 @@ from collections.abc import Iterable, Iterator, Sized
 from itertools import islice
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from torch.utils.data import (
     DataLoader,
     Dataset,
+    DistributedSampler,
     RandomSampler,
     SequentialSampler,
     SubsetRandomSampler,
@@ -170,14 +172,19 @@ def rows_never_reached(loader: DataLoader[Any]) -> int:
         return 0
     if type(sampler) is WeightedRandomSampler:
         return size - int(sampler.weights.count_nonzero())
-    if not isinstance(loader.dataset, Sized) or size * TRIAL_EPOCHS > MOST_LISTED_ROWS or len(loader) > size:
+    if not isinstance(loader.dataset, Sized) or len(loader) > size:
         return 0
+    if type(sampler) in (SubsetRandomSampler, DistributedSampler) and size * TRIAL_EPOCHS > MOST_LISTED_ROWS:
+        return 0  # These leave rows out only when asked to.
     if not size or always_lacks_rows(loader, one_epoch(loader)):
         return 0
-    reached, counts = set[str](), list[int]()
+    reached, counts = np.empty(0, np.int64), list[int]()
     while len(reached) < size and len(counts) < TRIAL_EPOCHS:
         begin_any_epoch(loader)
-        reached |= _rows(on_all_devices(loader))
+        marks = (hash(row) for rows in on_all_devices(loader) for row in _rows([rows]))
+        # A set of millions would take ten times the memory.
+        (reached := np.append(reached, np.fromiter(marks, np.int64))).sort()
+        reached = np.delete(reached, np.flatnonzero(reached[1:] == reached[:-1]))
         counts.append(len(reached))
     return max(0, size - counts[-1]) if counts[len(counts) // 2] == counts[-1] else 0
 
