@@ -20,7 +20,7 @@ An independent test of the fix stepped a second optimizer in the loss, for a par
 
 **Limits of the fix.** Runs that were founded before revision 2 go on as they began.
 
-**Open.** A rate that is taken from `group.values()` by its position is not noticed. Founding refuses such a script only if its trial batches do so. If only later ones do, they train on with a rate that no scheduler moves. No fix was tried.
+**Open.** A rate that is taken from `group.values()` by its position is not noticed. Founding refuses such a script only if its trial batches do so. If only later ones do, they train on with a rate that no scheduler moves. A subclass of `float` that notices its use was tried on its own. `math.sqrt` and `torch.tensor` read it unseen, and YAML and msgspec refused it, which would break scripts that only log their settings.
 `test_a_later_batch_that_takes_the_rate_by_its_position_gives_no_gradient` in `tests/tasks/test_script_side_effects.py` is a strict expected failure.
 
 **Tests.** The first four in `tests/tasks/test_script_side_effects.py`.
