@@ -94,13 +94,16 @@ def test_a_rebuilt_script_drops_what_its_helper_read_from_a_damaged_file(founder
     assert task.gradient(task.initial(), bytes(32), 1).tobytes() == sound
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only modules beside the task are run anew")
+KEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a distant package may be a library")
+
+
+@pytest.mark.parametrize("helper", ["helper.py", pytest.param("helper/__init__.py", marks=KEPT)])
 def test_a_rebuilt_script_drops_what_a_distant_helper_read_from_a_damaged_file(
-    founder, install, tmp_path, monkeypatch
+    founder, install, tmp_path, monkeypatch, helper
 ):
     np.save(tmp_path / "rows.npy", np.ones((8, 4), np.float32))
-    (distant := tmp_path / "distant").mkdir()
-    (distant / "helper.py").write_text(MAPPING_HELPER)
+    ((distant := tmp_path / "distant") / helper).parent.mkdir(parents=True)
+    (distant / helper).write_text(MAPPING_HELPER)
     install("mapping.py", SCRIPT.replace("OTHER", "False"))
     monkeypatch.syspath_prepend(distant)
     spec = founder.prepare("mapping:main", tmp_path / "rows.npy")
