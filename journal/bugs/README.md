@@ -45,7 +45,6 @@ A limit has an argument that no fix is possible.
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
 - [A task with autocast got honest peers suspended](autocast-punishes.md)
 - [A batch could read or write its script's optimizer unseen](batch-uses-the-optimizer.md)
-- [Founding made a script delete its newest checkpoints](false-date-deletes-files.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [A lone relay whose disk was full stopped peers that cannot punch (Z27)](full-relay-stops-the-swarm.md)
 - [A script's helper module kept a damaged file, and its honest peer was banned](helper-keeps-damaged-file.md)
@@ -56,7 +55,6 @@ A limit has an argument that no fix is possible.
 - [Rare hidden state in a task escapes founding](rare-hidden-state.md)
 - [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
 - [A view of a weight kept its first values](stale-view-of-a-weight.md)
-- [A wrapped sampler lost the other devices' rows, and validation lost more](wrapped-sampler.md)
 
 ## Limits of the design
 
