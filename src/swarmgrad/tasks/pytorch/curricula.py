@@ -74,7 +74,7 @@ def _rows_in(loader: DataLoader[Any], told: list[Any], epoch: int) -> Counter[st
 
 
 def _shares(epoch: Counter[str], rows: Iterable[str]) -> NDArray[np.float64]:
-    return np.array([epoch[row] for row in rows]) / (epoch.total() or 1)
+    return np.array([epoch[row] for row in rows], np.float64) / (epoch.total() or 1)
 
 
 def check_examples(dataset: object, epochs: int, digest: Callable[[bytes], bytes]) -> None:
