@@ -14,10 +14,10 @@ from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader, stored_view
-from swarmgrad.node.storage.store import Store
+from swarmgrad.node.storage.store import DATABASE, EARLIER, Store
 from swarmgrad.node.succession.continuation import follow
 from swarmgrad.node.succession.last_vote import check_last_vote
-from swarmgrad.node.succession.swap import swap
+from swarmgrad.node.succession.swap import earlier, swap
 from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.view import View
@@ -149,6 +149,27 @@ def test_a_successor_without_a_step_settles_nothing(handed_over, cli, tmp_path, 
     origin = replace(run.origin, run_id=digest(run.encode()), ancestors=ancestors, absent=(0,), height=0)
     with pytest.raises(UserError, match="peer 0 may have trained on"):
         check_last_vote(last, stored_view(last), replace(run, origin=origin), None)
+
+
+@pytest.mark.parametrize("ancestor", ["in another folder", "deleted", "garbled"])
+def test_nor_does_one_whose_ancestor_is_out_of_sight(handed_over, cli, tmp_path, ancestor):
+    collective, step = handed_over
+    old = Home(shutil.copytree(collective.folder / "c", tmp_path / "c"))
+    home = Home(tmp_path / "new") if ancestor == "in another folder" else old
+    init = "init", collective.folder / "run.toml", "--address", collective.address(), "--from"
+    cli(*init, old.path, "--home", home.path)
+    if ancestor == "deleted":
+        shutil.rmtree(home.path / EARLIER)
+    elif ancestor == "garbled":
+        (earlier(home, home.run().origin.run_id).path / DATABASE).write_bytes(b"junk" * 4096)
+    first = home.run()
+    assert f"--at-step {step}" in cli(*init, home.path, "--without", 0, fails=True)
+    ancestors = tuple(first.origin.lineage.items())
+    origin = replace(first.origin, run_id=digest(first.encode()), ancestors=ancestors, absent=(0,), height=0)
+    with pytest.raises(UserError, match=f"--at-step {step}"):
+        follow(home, replace(first, origin=origin).encode(), print)
+    assert home.run() == first
+    cli(*init, home.path, "--without", 0, "--at-step", step)
 
 
 def test_a_voter_that_was_about_to_leave_may_have_saved_the_step(stopped, cli):

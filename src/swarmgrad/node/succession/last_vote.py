@@ -24,7 +24,7 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import decode_block, parse
-from swarmgrad.protocol.types.run import PeerId, Run, name_peers
+from swarmgrad.protocol.types.run import FORMAT, PeerId, Run, format_of, name_peers
 
 
 def _last_vote(home: Home, view: View) -> tuple[bool, View | None]:
@@ -116,11 +116,24 @@ def check_last_vote(
     _check_undone(home, folders, successor, at_step)
     for folder in folders[folders.index(old or home) :]:
         if not (last := view if len(line) == 1 else stored_view(folder)):
-            return
+            if format_of(bytes(folder.run_blob().data)) != FORMAT:
+                return  # Its migration has checks of its own.
+            break
         _check_run(folder, last, line, at_step, key)
         if last.run.start < last.state.training.step:
             return
         line.append(last.run)
+    _check_unseen_ancestor(line[-1], successor, at_step, key)
+
+
+def _check_unseen_ancestor(stepless: Run, successor: Run, at_step: int | None, key: bytes) -> None:
+    """The folder cannot show who voted in the run before `stepless`, so any other member may be ahead."""
+    members, step = {member.key for member in stepless.founders}, stepless.start
+    if stepless.origin and key in members and len(members) > 1 and successor.start == step != at_step:
+        raise UserError(
+            "this peer's run has taken no step, and its folder lacks the ledger of the run before, in which "
+            f"others may have trained on: compare `swarmgrad status`. {_advice(step)}"
+        )
 
 
 def _check_undone(home: Home, own: Collection[Home], successor: Run, at_step: int | None) -> None:
