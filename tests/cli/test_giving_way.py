@@ -44,12 +44,17 @@ Records._writing = unless_full(Records._writing, lambda records: records._path)
 """
 
 
-def test_peers_that_cannot_punch_train_on_while_their_only_relay_cannot_write(collective):
+def behind_one_relay(collective, steps):
     (collective.folder / "sitecustomize.py").write_text(FULL_DISK)
     collective.found(checkpoint_steps=8, min_peers=4)
     lines, relay = collective.invite(3), collective.join("organizer")
     others = [collective.join(name, line) for name, line in zip("abc", lines, strict=True)]
-    others[0].until(lambda: all(peer.step >= 30 for peer in others))
+    others[0].until(lambda: all(peer.step >= steps for peer in others))
+    return relay, others
+
+
+def test_peers_that_cannot_punch_train_on_while_their_only_relay_cannot_write(collective):
+    relay, others = behind_one_relay(collective, steps=30)
     (full := relay.home / "full").touch()
     others[0].advances(100)
     assert relay.events("disk") and "free some space" in collective.succeed("status", "--home", relay.home)
@@ -63,11 +68,7 @@ def test_peers_that_cannot_punch_train_on_while_their_only_relay_cannot_write(co
 
 
 def test_a_relay_that_is_killed_with_steps_in_memory_leaves_a_sound_folder(collective):
-    (collective.folder / "sitecustomize.py").write_text(FULL_DISK)
-    collective.found(checkpoint_steps=8, min_peers=4)
-    lines, relay = collective.invite(3), collective.join("organizer")
-    others = [collective.join(name, line) for name, line in zip("abc", lines, strict=True)]
-    others[0].until(lambda: all(peer.step >= 20 for peer in others))
+    relay, _ = behind_one_relay(collective, steps=20)
     (relay.home / "full").touch()
     relay.advances(30)
     relay.process.kill()
