@@ -1,5 +1,9 @@
 """A real peer whose disk fills up within its own limit makes room by itself."""
 
+import re
+import sqlite3
+from contextlib import closing
+
 SMALL_DISK = """
 import errno
 from swarmgrad.node.storage.packs import Packs
@@ -74,6 +78,20 @@ def test_a_relay_that_is_killed_with_steps_in_memory_leaves_a_sound_folder(colle
     relay.process.kill()
     relay.wait()
     assert "No fault found" in collective.succeed("verify", relay.home)
+
+    # So does its successor, but not if the earlier ledger lacks steps that were saved.
+    (relay.home / "full").unlink()
+    saved = [event["step"] for event in relay.events("applied") if not event.get("unsaved")][-1]
+    assert saved + 10 < relay.step
+    init = "init", collective.folder / "run.toml", "--from", relay.home
+    advice = re.search(r"--at-step \d+", collective.command(*init).stderr)[0]
+    collective.succeed(*init, *advice.split())
+    assert "No fault found" in collective.succeed("verify", relay.home)
+    (earlier,) = relay.home.glob("earlier/*")
+    with closing(sqlite3.connect(earlier / "ledger.sqlite")) as database:
+        database.executescript("DELETE FROM ledger WHERE height > 10; DELETE FROM named")
+    next(earlier.glob("ledger.sqlite.ended.*")).unlink()  # Only the log is left to show it.
+    assert f"had reached step {saved}\n" in collective.command("verify", relay.home).stderr
 
 
 def test_a_peer_whose_settings_are_unchanged_starts_without_room_for_a_new_file(collective):
