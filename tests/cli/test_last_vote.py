@@ -165,7 +165,7 @@ def test_nor_does_one_whose_ancestor_is_out_of_sight(handed_over, cli, tmp_path,
     first = home.run()
     assert f"--at-step {step}" in cli(*init, home.path, "--without", 0, fails=True)
     ancestors = tuple(first.origin.lineage.items())
-    origin = replace(first.origin, run_id=digest(first.encode()), ancestors=ancestors, absent=(0,), height=0)
+    origin = replace(first.origin, run_id=home.run_blob().digest, ancestors=ancestors, absent=(0,), height=0)
     with pytest.raises(UserError, match=f"--at-step {step}"):
         follow(home, replace(first, origin=origin).encode(), print)
     assert home.run() == first
@@ -232,6 +232,15 @@ def test_an_undone_successor_still_counts_for_the_next(handed_over, cli, tmp_pat
     cli(*undo)
     assert "may have trained in this peer's successor" in cli(*init, "--without", 1, 2, 3, fails=True)
     cli(*init, "--without", 1, 2, 3, "--at-step", run.start)
+
+
+def test_so_does_one_in_another_folder(handed_over, cli, tmp_path):
+    collective, _ = handed_over
+    old = Home(shutil.copytree(collective.folder / "organizer", tmp_path / "organizer"))
+    init = "init", collective.folder / "run.toml", "--from", old.path, "--address", collective.address()
+    cli(*init, "--home", (first := Home(tmp_path / "first")).path)
+    assert f"--at-step {first.run().start}" in cli(*init, fails=True) and not old.run().origin
+    cli(*init, "--at-step", first.run().start)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing proves the founder's height")

@@ -16,6 +16,7 @@ from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.node.events import recent_events
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader, stored_view
+from swarmgrad.node.marks import RETIRED
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession.checks import held_ancestors
 from swarmgrad.node.succession.swap import held_runs
@@ -102,6 +103,15 @@ def _has_started(home: Home) -> bool:
         event for event in recent_events(home.events_file) if event.get("event") in ("started", "continued")
     ]
     return not turns or turns[-1]["event"] == "started" or bool(turns[-1].get("undone"))
+
+
+def check_not_retired(home: Home, step: int, at_step: int | None) -> None:
+    """Such a folder cannot show what its key has done since in another."""
+    if at_step != step and (home.path / RETIRED).exists():
+        raise UserError(
+            f"{home.path} is retired, and its peer may have trained on in another folder: "
+            f"continue that one, or compare `swarmgrad status`. {_advice(step)}"
+        )
 
 
 def check_last_vote(
