@@ -21,11 +21,12 @@ A peer that has followed the wrong ledger is [warned](rival-ledger-unnoticed.md)
 The first rule took any line of the last hour. That left the hour open, and the founder could postdate its invitation.
 The real peers also showed that the advised line, from `invite --renew` without an invitation, had never worked for an invited member. `join` asked it for a pass, and then the peer refused itself by a block from before it had joined. Now only a ledger that has reached the line's block can refuse a peer.
 
+**An emptied ledger.** An independent test of that fix found that a folder without a bookmark was not asked if its ledger's file remained, but was empty or garbled. Only the file's existence was checked.
+Now such a folder tries the rescue on a temporary copy, and needs the code if that finds no block (`test_so_does_one_whose_ledger_cannot_be_read`). To ask at any damage would have shut out a lone founder whose blocks can be saved.
+
 **Limit.** A newcomer knows only what its inviter has signed. A founder who alone had the say there also signs the invitations, so it can write a sequel with as many members as the true one, all of its own making.
 Exchange the two ledgers' roles, and the peer holds the same folder and hears the same bytes. So [no rule can choose](past-voters-sign-another-ledger.md), and to refuse both would keep every run from getting its second member.
-For the same reason a lost folder must trust whoever answers its code. An early backup looks like the folder of a member who has slept since.
+For the same reason a lost folder must trust whoever answers its code. An early backup looks like the folder of a member who has slept since, and so does a ledger of which only early blocks can be rescued.
 A second reader could not refute the argument for a newcomer whose line comes from that founder.
-
-**Open.** An independent test of that fix found that a folder without a bookmark is not asked if its ledger's file remains, but is empty or garbled. `test_so_does_one_whose_ledger_is_an_empty_file` is expected to fail.
 
 Test: `test_a_liar_that_once_was_the_only_voter_does_not_make_a_lost_disk_resume`. Its case without a new invitation is a strict expected failure, which shows both.

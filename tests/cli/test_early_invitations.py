@@ -6,6 +6,7 @@ No peer is started, and nothing is dialled.
 import re
 import time
 from argparse import ArgumentParser
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
@@ -14,7 +15,7 @@ from swarmgrad.cli import enrolment, join
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.setup.invitations import read_invite
-from swarmgrad.node.storage.store import DATABASE
+from swarmgrad.node.storage.store import DATABASE, Store
 
 
 @pytest.fixture
@@ -91,9 +92,22 @@ def test_a_folder_that_has_lost_its_ledger_and_its_bookmark_needs_the_code(invit
     enrol(home, invite("--renew", first, "--code", re.search(r"--code (\w+)", str(refusal.value))[1]))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a missing ledger counts as lost")
-def test_so_does_one_whose_ledger_is_an_empty_file(invite, tmp_path):
+@pytest.mark.parametrize("content", [b"", bytes(1 << 14), b"junk" * 4096], ids=["empty", "zeros", "junk"])
+def test_so_does_one_whose_ledger_cannot_be_read(invite, tmp_path, content):
+    enrol(home := Home(tmp_path / "member"), first := invite())
+    (home.path / DATABASE).write_bytes(content)
+    for _ in range(2):
+        with pytest.raises(UserError, match="invite --renew") as refusal:
+            enrol(home)
+    enrol(home, invite("--renew", first, "--code", re.search(r"--code (\w+)", str(refusal.value))[1]))
+
+
+def test_a_ledger_whose_blocks_can_be_rescued_needs_no_code(invite, tmp_path):
     enrol(home := Home(tmp_path / "member"), invite())
-    (home.path / DATABASE).write_bytes(b"")
-    with pytest.raises(UserError, match="invite --renew"):
-        enrol(home)
+    with closing(Store(home.path)) as store:
+        store.append(1, b"a block")
+    with (home.path / DATABASE).open("r+b") as file:
+        file.write(b"junk" * 64)
+    damaged = (home.path / DATABASE).read_bytes()
+    enrol(home)
+    assert (home.path / DATABASE).read_bytes() == damaged

@@ -32,6 +32,7 @@ from swarmgrad.node.setup.invitations import (
     read_invite,
     terms,
 )
+from swarmgrad.node.storage.rescue import is_lost
 from swarmgrad.node.storage.store import DATABASE
 from swarmgrad.node.succession.checks import continues, predecessor
 from swarmgrad.node.succession.continuation import follow
@@ -188,7 +189,7 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
 
 
 def _has_bearings(home: Home) -> bool:
-    return (home.path / DATABASE).exists() or bool(Bookmark(home, home.run_blob().digest).made_at)
+    return bool(Bookmark(home, home.run_blob().digest).made_at) or not is_lost(home.path / DATABASE)
 
 
 def _is_founder(home: Home, run: Run) -> bool:

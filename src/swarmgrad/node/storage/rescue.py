@@ -5,6 +5,7 @@ import shutil
 from contextlib import ExitStack, closing, suppress
 from itertools import count, takewhile
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from swarmgrad.errors import Invalid
 from swarmgrad.node.sectors import has_bad_sector, open_despite_errors
@@ -32,8 +33,7 @@ def open_or_rescue(database: Path) -> Records:
         opened.enter_context(closing(records))
         if unfinished.exists():
             for damaged in _kept(database):
-                records.salvage(damaged)
-                _salvage_without_first_page(records, damaged, Path(f"{database}.copy"))
+                _salvage(records, damaged, Path(f"{database}.copy"))
             cast_suspicion(database)
             unfinished.unlink()
             sync_directory(database.parent)
@@ -51,6 +51,11 @@ def _open(database: Path, *, readonly: bool) -> Records:
         if error.errno == errno.EIO and (bad := next(filter(has_bad_sector, files), None)):
             raise Invalid(f"{bad} has a bad sector") from error
         raise
+
+
+def _salvage(records: Records, damaged: Path, copy: Path) -> None:
+    records.salvage(damaged)
+    _salvage_without_first_page(records, damaged, copy)
 
 
 def _salvage_without_first_page(records: Records, damaged: Path, copy: Path) -> None:
@@ -75,6 +80,20 @@ def _salvage_without_first_page(records: Records, damaged: Path, copy: Path) -> 
 def _delete(database: Path) -> None:
     for suffix in _SUFFIXES:
         Path(f"{database}{suffix}").unlink(missing_ok=True)
+
+
+def is_lost(database: Path) -> bool:
+    """Missing, or so damaged that a rescue would find no block. Trouble that may pass is no loss."""
+    if not database.exists():
+        return True
+    with suppress(OSError):
+        try:
+            _open(database, readonly=True).close()
+        except Invalid:
+            with TemporaryDirectory() as folder, closing(Records(Path(folder, "trial"), False)) as trial:
+                _salvage(trial, database, Path(folder, "copy"))
+                return not trial.height()
+    return False
 
 
 def rescue_if_damaged(database: Path) -> None:
