@@ -75,3 +75,12 @@ def upgrade(collective, release, revision, advice):
     assert "later swarmgrad" in collective.command("verify", peers["organizer"].home).stderr
     collective.environment["PYTHONPATH"] = release
     assert "No fault found" in collective.succeed("verify", peers["organizer"].home)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the line has the version of 0.3.0's")
+def test_a_successors_line_makes_the_last_release_ask_for_an_upgrade(cli, tmp_path):
+    """It does so for a line of a later version, and shows no words that a peer sends it."""
+    (file := tmp_path / "run.toml").write_text('name = "n"\nsteps = 9\n[task]\nname = "synthetic"')
+    cli("init", file, "--home", home := tmp_path / "organizer", "--address", "127.0.0.1:1")
+    if "swarmgrad join swarmgrad1-" in cli("init", file, "--from", home):
+        pytest.fail("0.3.0 takes that line, and then says that the peer broke a rule")
