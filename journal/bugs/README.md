@@ -6,7 +6,6 @@ A limit has an argument that no fix is possible.
 
 ## Open
 
-- [A folder with an emptied ledger and no bookmark trusts its first invitation](lost-disk-follows-a-past-only-voter.md)
 - [Members who left in turn could take their heir's steps again in a successor](successor-outvotes-the-heirs.md)
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
 - [A successor stopped counting the invited, and a migration still does at first](successor-uncounts-the-invited.md)
@@ -55,6 +54,7 @@ A limit has an argument that no fix is possible.
 - [Rare hidden state in a task escapes founding](rare-hidden-state.md)
 - [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
 - [A view of a weight kept its first values](stale-view-of-a-weight.md)
+- [A member on 0.3.0 is not told to upgrade for a new successor](old-member-gets-no-advice.md)
 
 ## Limits of the design
 
