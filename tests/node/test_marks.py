@@ -18,9 +18,10 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.marks import INNER, Marks
 from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.storage.store import DATABASE, Store
-from swarmgrad.node.succession.swap import swap
+from swarmgrad.node.succession.swap import earlier, install, swap
 from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.run import Origin
 
 
 @pytest.fixture(scope="module")
@@ -91,6 +92,73 @@ def test_a_folder_is_current_until_a_reboot_even_if_it_was_killed_before_a_mark(
 def test_a_folder_that_follows_or_migrates_to_a_run_is_unproven(home):
     swap(home, structs.replace(home.run(), name="next").encode(), ())
     assert start(home) == "unproven"
+
+
+def go_on(home, name="next", *, fresh=False):
+    """Returns where the folder keeps the run that it has left."""
+    left = earlier(home, home.run_blob().digest)
+    swap(home, structs.replace(home.run(), name=name).encode(), (), fresh=fresh)
+    return left
+
+
+def restore(backup, home):
+    for path in home.path.iterdir():
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    shutil.copytree(backup, home.path, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("founder", [True, False])
+def test_a_backup_from_just_before_a_successor_is_unproven(home, tmp_path, founder):
+    vote(home, 0)
+    backup = shutil.copytree(home.path, tmp_path / "backup")
+    go_on(home, fresh=founder)
+    restore(backup, home)
+    assert start(home) == "unproven"
+    install(home, go_on(home, "another"))
+    assert start(home) == "unproven"
+
+
+def test_a_successors_peer_sets_aside_the_mark_that_the_swap_could_not_see(home, tmp_path, monkeypatch):
+    vote(home, 0)
+    backup = shutil.copytree(home.path, tmp_path / "backup")
+    successor = structs.replace(home.run(), origin=Origin(home.run_blob().digest, 0, (), ()))
+    with monkeypatch.context() as other_account:
+        other_account.setattr(marks, "machines_place", lambda: tmp_path / "other memory")
+        swap(home, successor.encode(), ())
+    with closing(Store(home.path)) as store:
+        marks_of(home).recall(store, successor, FakeVerifier())
+    restore(backup, home)
+    assert start(home) == "unproven"
+
+
+def test_a_folder_is_unproven_once_its_copy_has_gone_on_to_a_successor(home, tmp_path):
+    vote(home, 0)
+    go_on(Home(shutil.copytree(home.path, tmp_path / "copy")))
+    assert start(home) == "unproven"
+
+
+@pytest.mark.parametrize("founder", [True, False])
+def test_an_undo_brings_the_proof_back_and_takes_it_from_the_successor(home, tmp_path, founder):
+    vote(home, 0)
+    first, second = go_on(home, fresh=founder), go_on(home, "third", fresh=founder)
+    vote(home, 0)
+    backup = shutil.copytree(home.path, tmp_path / "backup")
+    install(home, second)
+    install(home, first)
+    assert start(home) == "current"
+    restore(backup, home)
+    assert start(home) == "unproven"
+
+
+def test_an_old_copy_of_a_successor_gets_no_proof_by_undoing_it(home, tmp_path):
+    vote(home, 0)
+    first, second = go_on(home, fresh=True), go_on(home, "third", fresh=True)
+    backup = shutil.copytree(home.path, tmp_path / "backup")
+    vote(home, 0)
+    restore(backup, home)
+    for held in second, first:
+        install(home, held)
+        assert start(home) == "unproven"
 
 
 def test_a_folder_stays_unproven_through_the_heights_at_which_a_copy_may_have_voted(home):

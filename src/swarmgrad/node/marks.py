@@ -65,7 +65,7 @@ class Vote(NamedTuple):
 class _Outer(NamedTuple):
     vote: Vote
     folder: tuple[int, int]
-    """The device and the inode, which tell the folder from a copy beside it."""
+    """The device and the inode, which tell the folder from a copy beside it. See `Marks.set_aside`."""
     path: bytes
     unproven_through: int
     """Up to this height another copy may have voted."""
@@ -91,7 +91,7 @@ class Marks:
     """The marks of one key in one run. `place` holds the outer one, and is the machine's by default."""
 
     def __init__(self, home: Home, run_id: bytes, place: Path | None = None) -> None:
-        self._home, self._run_id = home, run_id
+        self._home, self._run_id, self._place = home, run_id, place
         self._name = _name(run_id, home.identity().key)
         places = [place] if place else [machines_place(), *spare_places()]
         self.outers = [folder / self._name[:16].hex() for folder in places]
@@ -140,6 +140,9 @@ class Marks:
     def recall(self, store: Store, run: Run, verifier: Verifier) -> RecoveredState:
         """What a starting peer knows, and how far it may trust that."""
         self._claim()
+        for run_id in run.origin.lineage if run.origin else ():
+            # The swap may not have seen these marks, as with sudo.
+            Marks(self._home, run_id, self._place).set_aside()
         record = WalRecord(0)
         with suppress(Invalid):
             record = parse(_RECORD, store.get(WAL_RECORD) or encode(record))
@@ -148,7 +151,7 @@ class Marks:
             raise UserError(
                 f"{self._home.run_file} is damaged, or is not this ledger's: copy another member's"
             )
-        outer = max(filter(None, map(_read_outer, self.outers)), key=lambda mark: mark.vote, default=None)
+        outer = self._outer
         if inner is None or self._vote < max(inner, outer.vote if outer else inner):
             # On disk, since a reboot would take the outer mark's evidence away.
             store.put(WAL_RECORD, encode(replace(record, doubt=ANY_HEIGHT)))
@@ -188,9 +191,42 @@ class Marks:
     def retire(self, folder: Path) -> None:
         """A copy is to go on elsewhere, so the ledger in `folder` is unproven, as after a reboot."""
         write_durably(folder / RETIRED, b"")
+        self.disown()
+
+    def disown(self) -> None:
+        """The outer mark is to vouch for no folder."""
+        self._amend(lambda mark: mark._replace(unproven_through=ANY_HEIGHT))
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether the outer mark shows that the key has gone on without this folder's ledger."""
+        inner, outer = self.last_vote(), self._outer
+        return outer is not None and (inner is None or inner < outer.vote or outer.folder != self._folder)
+
+    def set_aside(self) -> None:
+        """The folder leaves this run. Its backup has the same last vote, so the mark must fit no folder."""
+        self._rebind(self._folder, self._aside)
+
+    def take_up(self) -> None:
+        """The folder is in this run now, and if it was before, as proven as it was then."""
+        self._rebind(self._aside, self._folder)
+
+    def _rebind(self, old: tuple[int, int], new: tuple[int, int]) -> None:
+        self._amend(lambda mark: mark._replace(folder=new) if mark.folder == old else mark)
+
+    def _amend(self, change: Callable[[_Outer], _Outer]) -> None:
         for path in self.outers:
             if mark := _read_outer(path):
-                _write_outer(path, mark._replace(unproven_through=ANY_HEIGHT))
+                _write_outer(path, change(mark))
+
+    @property
+    def _outer(self) -> _Outer | None:
+        return max(filter(None, map(_read_outer, self.outers)), key=lambda mark: mark.vote, default=None)
+
+    @property
+    def _aside(self) -> tuple[int, int]:
+        device, inode = self._folder
+        return ~device, inode
 
     @property
     def _folder(self) -> tuple[int, int]:

@@ -115,9 +115,20 @@ def install(home: Home, source: Home) -> None:
         # Closing a database folds its log into it, which frees most of its room.
         with suppress(Invalid, OSError), closing(Records(database, readonly=False)) as records:
             write_number(database, ENDED, records.height())
+    coming = Marks(home, source.run_blob().digest)
+    _set_proof_aside(home)
     source.path.rename(home.path / READY)
     sync_directory(home.path)
+    coming.take_up()
     _finish(home)
+
+
+def _set_proof_aside(home: Home) -> None:
+    """An old copy has none to come back to, since it cannot tell what its key has done since."""
+    if (marks := Marks(home, home.run_blob().digest)).is_outdated:
+        for held in home, *held_runs(home):
+            Marks(home, held.run_blob().digest).disown()
+    marks.set_aside()
 
 
 def _carry_withdrawals(home: Home, source: Home) -> None:
