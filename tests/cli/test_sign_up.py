@@ -100,6 +100,16 @@ def test_a_watcher_of_an_open_run_takes_no_seat_until_it_joins(collective):
     collective.join("a").takes_part()
 
 
+def test_two_things_to_withdraw_are_refused_since_one_would_stay(collective, cli):
+    collective.found()
+    words = "invite", "--home", collective.folder / "organizer"
+    key, line, other = cli(*words, "--delegate"), cli(*words), cli(*words)
+    known = collective.command(*words, "--watch").stderr.split()[-1]
+    for two in (known, line), (f"{known},", key), (line, key), (line, other), (line, "--revoke", other):
+        assert "one at a time" in cli(*words, "--revoke", *two, fails=True)
+    assert "Withdrew 1" in cli(*words, "--revoke", "swarmgrad", "join", line[:40], line[40:])
+
+
 def test_mistakes_with_keys_get_one_clear_line(collective, cli):
     collective.found()
     words = "invite", "--home", (home := collective.folder / "organizer")

@@ -28,6 +28,7 @@ from swarmgrad.terminal import say
 
 PER_DAY = 20
 ID_DIGITS = 12
+_ID = f"[0-9a-f]{{{ID_DIGITS},64}}"
 
 
 def configure(parser: ArgumentParser) -> None:
@@ -47,9 +48,10 @@ def configure(parser: ArgumentParser) -> None:
     what.add_argument(
         "--withdraw",
         "--revoke",
+        action="extend",
         nargs="+",
         metavar="INVITE",
-        help="take back an unused invitation, or a sign-up key or watchers' line, whose id will do",
+        help="take back one unused invitation, or a sign-up key or watchers' line, whose id will do",
     )
     what.add_argument("--withdraw-unused", action="store_true", help="take back all of them")
     parser.add_argument("--code", help="with --renew, the one that `join` gave a member who lost its folder")
@@ -190,13 +192,17 @@ def _named(
 ) -> tuple[bytes, int | None]:
     """The key that is to be withdrawn, and its number if the ledger expects a member for it."""
     text = " ".join(words).lower()
-    if re.fullmatch(f"[0-9a-f]{{{ID_DIGITS},64}}", text):
+    if re.fullmatch(_ID, text):
         for key in record.standing.union(view.state.membership.delegates):
             if key.hex().startswith(text):
                 return key, None
         raise UserError(
             f"{home.path} knows no key with that id: give the key itself, or use --withdraw-unused"
         )
+    # Several words are one line that mail has wrapped, and its reader skips whatever comes before it.
+    before, *lines = re.split(rf"(?:swarmgrad|{invitations.SIGN_UP_PREFIX})\d", text)
+    if len(lines) + len(re.findall(_ID, before)) > 1:
+        raise UserError("that names more than one invitation or key: withdraw one at a time")
     if invitations.SIGN_UP_PREFIX in text:
         made = invitations.read_sign_up_key(text)
         _read(home, view, [str(made.blank)])
