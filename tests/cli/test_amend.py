@@ -106,6 +106,11 @@ def test_a_long_pause_is_still_explained_to_members_and_spectators(collective, m
         assert "steps: 100000 becomes 200000" in shown.amendments[0].changes
 
 
+def test_the_organizer_cannot_refuse_since_its_peer_always_agrees(collective, cli):
+    collective.found()
+    assert "--withdraw" in cli("amend", "--refuse", "--home", collective.folder / "organizer", fails=True)
+
+
 def test_bad_files_and_killed_commands_change_nothing(collective, cli):
     collective.found(min_peers=2)
     home = "--home", collective.folder / "organizer"

@@ -55,6 +55,8 @@ def run(arguments: Namespace) -> None:
     answering = arguments.accept or arguments.refuse or (arguments.resume and not organizes)
     if not (organizes or (answering and not arguments.file)):
         raise UserError("only the organizer can propose an amendment: members --accept, --refuse or --resume")
+    if organizes and arguments.refuse:
+        raise UserError("the organizer cannot refuse its own amendment: --withdraw takes it back")
     if (answering or arguments.withdraw) and (arguments.file or arguments.at_step is not None):
         raise UserError("that option takes neither a file nor --at-step")
     if not (
