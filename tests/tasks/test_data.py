@@ -81,6 +81,8 @@ def test_an_arrow_file_whose_schema_is_only_in_its_footer_is_read(shards_of):
     assert shards_of("a.arrow", bare) == shards_of("a.jsonl", CLEAN["a.jsonl"])
     with pytest.raises(UserError, match="several files in one"):
         shards_of("a.arrow", bare * 2)
+    with pytest.raises(UserError, match="several files in one"):
+        shards_of("a.arrow", bare + whole[8:end] + bare)
 
 
 def test_tables_that_were_joined_into_one_file_lose_no_rows(shards_of):
@@ -105,6 +107,21 @@ def test_tables_that_were_joined_into_one_file_lose_no_rows(shards_of):
     ):
         with pytest.raises(UserError, match="several files in one"):
             shards_of(name, b"".join(written(writer, DOCUMENTS) for writer in writers))
+
+
+def test_a_seam_between_parquet_files_is_found_anywhere_and_only_behind_a_footer(shards_of):
+    arrow, parquet = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
+
+    def written(rows):
+        sink = arrow.BufferOutputStream()
+        parquet.write_table(arrow.table({"text": rows}), sink, compression="none", use_dictionary=False)
+        return sink.getvalue().to_pybytes()
+
+    marked = [*DOCUMENTS, "PAR1PAR1", "~ PAR1PAR1 ~"]
+    lines = "".join(json.dumps({"text": row}) + "\n" for row in marked)
+    assert shards_of("a.parquet", written(marked)) == shards_of("a.jsonl", lines)
+    with pytest.raises(UserError, match="several files in one"):
+        shards_of("a.parquet", written(DOCUMENTS) + written([row * 2 for row in DOCUMENTS]))
 
 
 @pytest.mark.parametrize(

@@ -30,6 +30,7 @@ TOKENS = "input_ids"
 _JSON, _TABLES, _SEPARATED = (".jsonl", ".ndjson", ".json"), (".parquet", ".arrow"), (".csv", ".tsv")
 _RENAME = "let the name of a file of JSON records end in .jsonl"
 _ARROW, _MOST_PADDING = b"ARROW1", 64
+_ARROW_MESSAGE, _PARQUET = b"\xff" * 4, b"PAR1"
 _JSON_TYPE = "extension<arrow.json"
 _WORD_START = re.compile(r"(?<=\S)\s")
 _BLANK_LINES = re.compile(r"\A\s*[\r\n]")
@@ -286,13 +287,9 @@ def _parquet_batches(file: IO[bytes], path: Path, field: str) -> Iterator[Any]:
     from pyarrow.parquet import ParquetFile
 
     table = ParquetFile(file, buffer_size=1 << 20, pre_buffer=False)
-    wanted, groups = _columns(table.schema_arrow, field, path), table.num_row_groups
-    # A column's statistics are left alone, since Python may have no type for them.
-    last = (
-        map(table.metadata.row_group(groups - 1).column, range(table.metadata.num_columns)) if groups else ()
-    )
-    ends = ((x.dictionary_page_offset or x.data_page_offset) + x.total_compressed_size for x in last)
-    _refuse_seam(file, max(ends, default=0), b"PAR1", path)
+    wanted = _columns(table.schema_arrow, field, path)
+    if any(_ends_parquet_footer(file, at) for at in _places_of(file, _PARQUET * 2)):
+        raise _joined(path)
     for batch in table.iter_batches(TABLE_ROWS, columns=wanted):
         yield batch.select(wanted)
 
@@ -311,7 +308,8 @@ def _arrow_batches(file: IO[bytes], path: Path, field: str) -> Iterator[Any]:
             if start or not has_footer:
                 raise
             # What Polars writes can be read only from its footer.
-            _refuse_seam(file, 0, _ARROW, path)
+            if _places_of(file, _ARROW * 2, _ARROW + _ARROW_MESSAGE):
+                raise _joined(path) from None
             table = ipc.open_file(file)
             wanted = _columns(table.schema, field, path)
             yield from (table.get_batch(at).select(wanted) for at in range(table.num_record_batches))
@@ -328,13 +326,30 @@ def _arrow_batches(file: IO[bytes], path: Path, field: str) -> Iterator[Any]:
             return
 
 
-def _refuse_seam(file: IO[bytes], start: int, mark: bytes, path: Path) -> None:
-    """For a format whose files begin and end with the `mark`."""
-    file.seek(start)
-    seam, seen = mark * 2, b""
+def _places_of(file: IO[bytes], *seams: bytes) -> set[int]:
+    """It reads only forwards, since a compressed file would start again for each step back."""
+    places, seen, end = set[int](), b"", file.seek(0)
     while more := file.read(1 << 20):
-        if seam in (seen := seen[-len(seam) :] + more):
-            raise _joined(path)
+        seen, end = seen[-max(map(len, seams)) :] + more, end + len(more)
+        for seam in seams:
+            places.update(end - len(seen) + found.start() for found in re.finditer(seam, seen))
+    return places
+
+
+def _ends_parquet_footer(file: IO[bytes], at: int) -> bool:
+    """Whether the mark at this place follows a footer and its length, rather than being part of a text."""
+    from pyarrow import ArrowException
+    from pyarrow.parquet import read_metadata
+
+    file.seek(max(0, at - 4))
+    if (start := at - 4 - int.from_bytes(file.read(4), "little")) < 0:
+        return False
+    file.seek(start)
+    footer = file.read(at - start)
+    with suppress(ArrowException, OSError):
+        read_metadata(io.BytesIO(_PARQUET + footer + _PARQUET))
+        return True
+    return False
 
 
 def _joined(path: Path) -> UserError:
