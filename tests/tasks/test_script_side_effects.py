@@ -6,6 +6,8 @@ from msgspec import json
 from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
+from swarmgrad.node.setup.founding import Inheritance, found
+from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.tasks.base import HiddenState
 from swarmgrad.tasks.custom.guard import rehearse
 
@@ -41,6 +43,17 @@ class Frozen(nn.Linear):
 class Thawed(nn.Linear):
     def train(self, mode=True):
         return super().train(mode).requires_grad_(True)
+
+class Follows(nn.Linear):
+    def train(self, mode=True):
+        return super().train(mode).requires_grad_(mode)
+
+class Halved(nn.Sequential):
+    def train(self, mode=True):
+        self.keep = 0.5 if mode else 1.0
+        super().train(mode)
+    def forward(self, x):
+        return super().forward(x) * self.keep
 
 @training_script
 def main(setup):
@@ -93,6 +106,7 @@ THERE_AND_BACK = (
 )
 TEACHER = "teacher = copy.deepcopy(model[0]).requires_grad_(False)"
 TWO_OPTIMIZERS = "optimizer, other = (torch.optim.SGD(part.parameters(), 0.1) for part in model)"
+UPPER = "optimizer = torch.optim.AdamW(model[1].parameters(), 0.01)"
 COUNTER = "counter = nn.Module(); counter.register_buffer('calls', torch.zeros(()))"
 
 
@@ -169,9 +183,22 @@ def test_what_changes_no_gradient_is_accepted(founded, batch, build):
 
 
 def test_what_the_optimizer_lacks_stays_frozen_whatever_train_does(founded):
-    head = "optimizer = torch.optim.AdamW(model[1].parameters(), 0.01)"
-    table = founded(build=head, model="model[0] = Thawed(4, 4)").table()
+    table = founded(build=UPPER, model="model[0] = Thawed(4, 4)").table()
     assert {each.name for each in table if each.role == "trained"} == {"1.weight", "1.bias"}
+
+
+@pytest.mark.parametrize("decay", [0, 0.01])
+def test_what_train_thaws_is_not_taken_for_a_reading_of_the_scheduler(founded, decay):
+    build = f"{UPPER}; optimizer.param_groups[0]['weight_decay'] = {decay}; {THERE_AND_BACK}"
+    founded(build=build, model="model[0] = Thawed(4, 4)")
+
+
+def test_a_successor_names_the_weight_that_its_stored_run_trained(founder, spec_of, tmp_path):
+    stored = founder.load(replace(spec_of(model="model[0] = Frozen(4, 4)"), revised=False))
+    (tmp_path / "run.toml").write_text('name = "n"\n[task]\nname = "busy:main"\n')
+    charter = RunFile(tmp_path / "run.toml").charter(founder.folder)
+    with pytest.raises(UserError, match=r"'0\.weight' is trainable: leave it so, also in the model's train"):
+        found(charter, founder.folder, [], Inheritance(None, stored.initial(), (), b"", stored.table()))
 
 
 def test_what_a_models_train_method_freezes_is_frozen(founded):
@@ -179,6 +206,91 @@ def test_what_a_models_train_method_freezes_is_frozen(founded):
     one, other = (founded(model=f"model[0] = {layer}") for layer in layers)
     assert one.table() == other.table()
     assert (one.gradient(late(one), SEED, 1) == other.gradient(late(other), SEED, 1)).all()
+
+
+DEEPER = "model[1] = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1)); nn.init.zeros_(model[1][1].weight)"
+CHECKPOINTED = "out = model[1][1](checkpoint(model[1][0], model[0](x), use_reentrant={}))"
+
+
+@pytest.mark.filterwarnings("ignore:None of the inputs")
+@pytest.mark.parametrize(
+    ("batch", "model", "name"),
+    [
+        (CHECKPOINTED.format(True), DEEPER, "1.0.bias"),
+        ("out = out * (1 + model[0](x).requires_grad)", "pass", r"1\.\w+"),
+        (
+            "if model.twin.requires_grad: model.twin.data.lerp_(model[1].weight.data, 0.1)",
+            "model.twin = copy.deepcopy(model[1].weight)",
+            "twin",
+        ),
+    ],
+)
+def test_a_script_that_needs_what_its_optimizer_lacks_unfrozen_is_refused(spec_of, batch, model, name):
+    with pytest.raises(UserError, match=f"'{name}' trains otherwise.*use_reentrant=False"):
+        spec_of(batch, UPPER, model)
+
+
+@pytest.mark.parametrize(
+    ("batch", "model"),
+    [
+        (CHECKPOINTED.format(False), DEEPER),
+        (
+            "return out.mean() + sum(w.square().sum() for w in model.parameters() if w.requires_grad)",
+            "pass",
+        ),
+        ("pass", "model[0] = nn.Sequential(model[0], nn.Dropout(0.5), nn.BatchNorm1d(4))"),
+        ("model.twin.data.lerp_(model[1].weight.data, 0.1)", "model.twin = copy.deepcopy(model[1].weight)"),
+    ],
+)
+def test_one_that_does_not_is_accepted(founded, batch, model):
+    founded(batch, UPPER, model)
+
+
+def same_training(one, other):
+    for task in one, other:
+        task.metrics(task.initial())
+    gradients = [task.gradient(task.initial(), SEED, 1) for task in (one, other)]
+    return gradients[0].any() and np.array_equal(*gradients)
+
+
+def test_a_train_method_need_not_return_the_model(founded):
+    task = founded(model="model.__class__ = Halved")
+    assert task.tensors(task.initial()).keys() == {"step", "0.weight", "0.bias", "1.weight", "1.bias"}
+
+
+@pytest.mark.parametrize(
+    ("part", "plain"),
+    [
+        (
+            "model[0] = Halved(model[0].requires_grad_(False)); model[0].eval()",
+            "model[0].requires_grad_(False)",
+        ),
+        ("model[0] = Halved(model[0]); model[0].eval(); model[0][0].train()", "pass"),
+        ("model[0].__class__ = Follows; model[0].eval()", "model[0].requires_grad_(False)"),
+    ],
+)
+def test_a_part_that_is_kept_in_evaluation_mode_is_told_so(founded, part, plain):
+    assert same_training(founded(model=part), founded(model=plain))
+
+
+def test_in_a_stored_run_only_its_flag_is_set(founder, spec_of):
+    spec = spec_of(model="model[0] = Halved(model[0].requires_grad_(False)); model[0].eval()")
+    assert not same_training(founder.load(spec), founder.load(replace(spec, revised=False)))
+
+
+def test_a_train_method_may_be_set_on_the_model_itself(founded):
+    patch = "model.train = lambda on=True: nn.Module.train(model, on)[0].requires_grad_(False)"
+    assert same_training(founded(model=patch), founded(model="model[0].requires_grad_(False)"))
+
+
+def test_train_may_thaw_what_eval_froze(founded):
+    assert same_training(founded(model="model[0].__class__ = Follows"), founded())
+
+
+def test_an_evaluation_may_not_freeze_what_train_leaves_frozen(founded):
+    freezing = "extras['metrics'] = lambda _: model[1].requires_grad_(False) and {}"
+    with pytest.raises(HiddenState, match=r"`requires_grad` of '1\.weight'"):
+        founded(build=freezing, model="model[0].__class__ = Follows")
 
 
 def test_a_layer_that_merges_its_adapter_for_evaluation_is_refused(founded):

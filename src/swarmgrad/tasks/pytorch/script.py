@@ -29,6 +29,7 @@ from swarmgrad.tasks.exact.device_test import fingerprint
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.pytorch.curricula import check_examples, check_sampler, parts_with_epochs
 from swarmgrad.tasks.pytorch.examples import values_in
+from swarmgrad.tasks.pytorch.lacked_weights import check_freezing
 from swarmgrad.tasks.pytorch.samplers import (
     ONE_PASS,
     always_lacks_rows,
@@ -91,7 +92,8 @@ class ScriptTask(TorchTask[nn.Module]):
         stepped = {weight for group in optimizer.param_groups for weight in group["params"]}
         if stepped - set(model.parameters()):
             raise UserError("the optimizer has parameters that the model lacks: put them all in one module")
-        for weight in set(model.parameters()) - stepped:
+        self._lacked = {weight for weight in set(model.parameters()) - stepped if weight.requires_grad}
+        for weight in self._lacked:
             weight.requires_grad_(False)
         self._loss, self._loader, self._validation, self._metrics = loss, loader, validation, metrics
         self._optimizer, self._scheduler, self._settings = optimizer, scheduler, Settings(optimizer)
@@ -134,6 +136,7 @@ class ScriptTask(TorchTask[nn.Module]):
                 probe.check_scheduler()
             probe.check_rounding(self._doubles)
             probe.check_epochs(self._loader.dataset, self._epochs - 1)
+        check_freezing(self._slots, self._trial_batch, self._stepped, self._lacked)
         return replace(spec, **self._extras)
 
     def refuse_changes_over_time(self) -> None:

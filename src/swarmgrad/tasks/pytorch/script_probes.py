@@ -21,6 +21,8 @@ class Probe:
 
     def __init__(self, slots: dict[str, Slot], run: RunBatch) -> None:
         self._slots, self._run = slots, run
+        self._weights = [slot.tensor for slot in slots.values() if slot.trainable]
+        """Listed once, since the model's `train()` may thaw others."""
         self._first = self._outcome({})
         self.always_fails = all(part is None for part in self._first)
 
@@ -57,7 +59,9 @@ class Probe:
 
     def _trial(self, seed: bytes, buffers: Mapping[str, Tensor]) -> tuple[Tensor | None, Tensor | None]:
         """The loss, and the length of each weight's gradient."""
-        weights = [slot.tensor for slot in self._slots.values() if slot.trainable]
+        weights = self._weights
+        for weight in weights:
+            weight.grad = None
         built = {name: slot.tensor.detach() for name, slot in self._slots.items() if not slot.trainable}
         for name, tensor in built.items():
             self._slots[name].put(buffers.get(name, tensor).to(tensor.device, copy=True))

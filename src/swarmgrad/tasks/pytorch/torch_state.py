@@ -96,6 +96,17 @@ def kept_in_evaluation(model: nn.Module) -> list[nn.Module]:
     return list(within(model)) if any(module.training for module in model.modules()) else []
 
 
+def keep_in_evaluation(model: nn.Module, kept: list[nn.Module], *, by_method: bool) -> None:
+    """After the model's `train()`. A part's own `train` may set more than a flag, in its pieces too."""
+    modes = {module: module.training for module in model.modules()} | dict.fromkeys(kept, False)
+    for module, mode in modes.items() if by_method else ():
+        if module.training != mode:
+            module.train(mode)
+    for module, mode in modes.items():
+        if module.training != mode:
+            module.training = mode
+
+
 def hidden_matrices(model: nn.Module, slots: dict[str, Slot]) -> set[str]:
     """The trained matrices, except the embeddings and the last matrix, which is taken for the head."""
 

@@ -44,6 +44,7 @@ from swarmgrad.tasks.pytorch.torch_state import (
     Slot,
     find_slots,
     hidden_matrices,
+    keep_in_evaluation,
     kept_in_evaluation,
     tensor_digest,
 )
@@ -104,7 +105,8 @@ class TorchTask(Task, Generic[Model]):
         self._model = self._build_on_cpu().to(self.device)
         self._in_evaluation = kept_in_evaluation(self._model)
         self._has_own_modes = not self._is_built_in and any(
-            type(module).train is not nn.Module.train for module in self._model.modules()
+            type(module).train is not nn.Module.train or (self.revised and "train" in vars(module))
+            for module in self._model.modules()
         )
         if self._has_own_modes and self.revised:
             frozen = [weight for weight in self._model.parameters() if not weight.requires_grad]
@@ -376,7 +378,11 @@ class TorchTask(Task, Generic[Model]):
                 torch.no_grad(),
                 _unfused_attention() if self._exact else nullcontext(),
             ):
-                yield self._model.eval()
+                self._model.eval()
+                yield self._model
+                left_frozen = not self._model.training and not all(x.trainable for x in weights.values())
+                if left_frozen and self._has_own_modes and self.revised:
+                    self._begin_training()  # It may thaw what `eval()` froze.
         finally:
             written = [name for name in expected if self._slots[name].fingerprint() != expected[name]]
             # A clamp that has yet to bite changes no value, but it will.
@@ -447,8 +453,8 @@ class TorchTask(Task, Generic[Model]):
 
     def _training_loss(self, seed: bytes, share: float) -> Tensor | Iterator[Tensor]:
         self._begin_training()
-        for module in self._in_evaluation if self.keeps_modes else ():
-            module.training = False
+        if self.keeps_modes and self._in_evaluation:
+            keep_in_evaluation(self._model, self._in_evaluation, by_method=self.revised)
         return self._batch_loss(self._model, Batch(seed, share, self.device))
 
     def _loss_parts(self, seed: bytes, share: float) -> Iterator[Tensor]:
@@ -474,7 +480,8 @@ class TorchTask(Task, Generic[Model]):
 
     def _held_out(self) -> dict[str, float]:
         with seeded(HELD_OUT, self.device), autocast_to_float32(), torch.no_grad():
-            found = self._held_out_loss(self._model.eval())
+            self._model.eval()
+            found = self._held_out_loss(self._model)
         named = found if isinstance(found, Mapping) else {"loss": found}
         if "loss" not in named:
             raise UserError(f'the task measures {", ".join(named)} on held-out data: add the "loss"')
