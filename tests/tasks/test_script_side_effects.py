@@ -293,6 +293,19 @@ def test_an_evaluation_may_not_freeze_what_train_leaves_frozen(founded):
         founded(build=freezing, model="model[0].__class__ = Follows")
 
 
+def test_a_backward_pass_before_the_training_reaches_no_gradient(founder, spec_of):
+    build = "model(torch.ones(4)).sum().backward()"
+    table = founder.load(spec := spec_of(build=build)).table()
+    volunteer = founder.load(replace(spec, tensors=table))
+    first, second = (volunteer.gradient(volunteer.initial(), SEED, 1).copy() for _ in range(2))
+    assert np.array_equal(first, second)
+
+
+def test_an_optimizer_may_not_step_a_weight_twice(spec_of):
+    with pytest.raises(UserError, match=r"lists '0\.bias' twice"):
+        spec_of(build="optimizer.param_groups[0]['params'].append(model[0].bias)")
+
+
 def test_a_layer_that_merges_its_adapter_for_evaluation_is_refused(founded):
     with pytest.raises(HiddenState, match=r"train\(\) writes to '0.weight'"):
         founded(model="model[0] = Lora()")

@@ -4,6 +4,7 @@ import glob
 import math
 import sys
 import warnings
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from statistics import fmean
 from types import SimpleNamespace
@@ -41,6 +42,12 @@ def describe(
     if not all(0 <= momentum < 1 for momentum in momenta):
         raise UserError("the script's momentum must be at least 0 and under 1 at every step")
     names = {weight: glob.escape(name) for name, weight in model.named_parameters() if weight.requires_grad}
+    listed = Counter(weight for group in optimizer.param_groups for weight in group["params"])
+    if repeated := [name for weight, name in names.items() if listed[weight] > 1]:
+        raise UserError(
+            f"the optimizer lists {repeated[0]!r} twice, so PyTorch steps it twice, and a swarm cannot: "
+            "list each parameter once, also a tied one"
+        )
     groups = []
     for group, own in zip(optimizer.param_groups, rates, strict=True):
         peak = max(own)

@@ -120,6 +120,9 @@ class TorchTask(Task, Generic[Model]):
         self._slots = find_slots(self._model)
         if not any(slot.trainable for slot in self._slots.values()):
             raise UserError("the model has no trainable parameters: freeze fewer of them")
+        for slot in self._slots.values():
+            if slot.trainable:
+                slot.tensor.grad = None  # The build may have tried a backward pass.
         dense = {name: slot for name, slot in self._slots.items() if slot.tensor.layout == torch.strided}
         self._first_memory = {
             name: FirstMemory(slot.tensor)
