@@ -1,6 +1,6 @@
 # A weight that was listed twice, and a gradient from the build, were mishandled
 
-**Found by** a rerun of the cases of an independent test of scripts.
+**Found by** an independent test of scripts.
 
 **How it showed.** An optimizer that lists a tied weight twice steps it twice in PyTorch. The swarm stepped it once, and ended at a loss of 0.57 for PyTorch's 0.47. A script that tried one backward pass before its loop was refused as keeping state between calls.
 

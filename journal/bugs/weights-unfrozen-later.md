@@ -8,7 +8,7 @@
 
 **Fix.** A call is refused by name if it gives a gradient to a frozen parameter, or leaves a trained one frozen. The second would reach the next batch, which may be an audit of an earlier step. A script's parameter that its optimizer lacks may get a gradient, as in PyTorch. Freezing and unfreezing within one batch stays allowed.
 
-**That refused a sound model**, as an independent test of the fix found: one whose `train()` freezes its norms or its first stages, as many backbones do. In a new run, such a model's `train()` is now called before the roles are read. Release 0.3.0 counted those weights as trained, and decayed them, so the successor of such a run needs a `train()` that leaves them trainable. An independent test of scripts found that `init --from` said only "keep the model". It now names the weight and that edit, and so does the changelog.
+**That refused a sound model**, as an independent test of the fix found: one whose `train()` freezes its norms or its first stages, as many backbones do. In a new run, such a model's `train()` is now called before the roles are read. Release 0.3.0 counted those weights as trained, and decayed them, so the successor of such a run needs a `train()` that leaves them trainable. An independent test of scripts found that `init --from` said only "keep the model". It now names the weight and that edit, and so does the changelog. The edit goes in a copy of the module, since founding a successor needs the earlier code too.
 
 **Cost.** A script that freezes two networks in turn must detach them instead. A change that comes late stops the peers late. Runs that were founded before revision 2 go on as they began.
 
