@@ -17,10 +17,17 @@ An independent test of that fix still gave a step a second hash. All four member
 A block as late as the founder's now counts too, so the founder is asked itself. A voter that is away also counts among those who may have saved a step.
 A successor that needed the heir asked nobody, and a second one, founded from it, could then do without the heir. So the check goes back through all runs that took no step.
 
-A third test went round that too, on real peers. A founder handed its successor over before any step, and undid it unasked, since the earlier run needed the heir. It then founded another `--without` the heir, who had trained on. So successors that a folder has given up at the same step are now checked against each new one.
+A third test went round that too, on real peers. A founder handed its successor over before any step, and undid it unasked, since the earlier run needed the heir. It then founded another `--without` the heir, who had trained on. So successors that a folder has given up at the same step are now checked against each new one. A fourth went round it with [another folder](successor-in-another-folder-forks.md).
 
 **Cost.** It is asked even if those heirs took no step.
 
-**Open.** Nothing proves the height. A founder who names too late a one, or runs 0.3.0, gets only the first check. The heir keeps its steps, and refuses to follow. To close that, each follower would have to fetch the blocks up to that height, or always be asked.
+**Open.** Nothing proves the height. A founder who names too late a one, or runs 0.3.0, gets only the first check. The heir keeps its steps, and refuses to follow.
+
+**An attempt,** of about 30 lines, took no height on trust. A member always counted the voters of its last block. If that would have had it asked, it fetched the founder's later blocks (`last_steps`), checked their certificates, and counted the voters of the last one without a step.
+The false height was then refused, and the first of six real peers to leave still followed an honest founder unasked. It was not merged, for these reasons:
+
+- By our reading it closes only part. The founder still counts as one who is behind, so one that voted with the heirs can hide them wherever they needed its vote.
+- It adds a fetch to the usual way of following, and asks honest members whose contacts lack those blocks, or who are in a successor without a step.
+- `test_nobody_is_asked_about_voters_whom_the_founder_saw_go` has to be replaced, and there was no time for the whole suite or for an independent test.
 
 **Tests.** From `test_one_who_handed_the_run_over_is_asked_before_its_heirs_are_outvoted` on, in tests/cli/test_last_vote.py. `test_a_founder_cannot_hide_an_heir_behind_a_false_height` is expected to fail.
