@@ -14,6 +14,10 @@
 
 **What lost.** An audit hook forbade the repeat to delete files or start commands. It saw neither native code nor a file that was rewritten, and is gone.
 
-**Limits of the fix.** A schedule that counts from the first gradient, or waits for a coming date, passes `init`. Once it acts, the repeat differs, and the peer signs nothing and says why. What a gradient does some time after its build, it does at once in the second process. A gradient that waits for a time which its build has named would wait for months in a repeat.
+**Limits of the fix.** A schedule that counts from the first gradient, or waits for a coming date, passes `init`. Once it acts, the repeat differs, and the peer signs nothing and says why. What a gradient does some time after its build, it does at once in the second process.
 
-**Tests.** From `test_a_build_that_deletes_its_old_files_keeps_the_new_ones` to `test_a_task_may_log_its_speed` in `tests/tasks/test_surroundings.py`.
+**That hung `init`**, as an independent test of scripts found with a rate limiter: a gradient that slept until a time which its build had named slept for months in the repeat. Under a false clock, a `time.sleep` of over a day now returns at once.
+
+**Open.** A gradient that polls the clock in a loop until such a time, or waits for it by another call, still hangs. To give up such a repeat after some seconds would leave slow gradients unchecked, and was not tried. `test_a_gradient_may_poll_for_a_time_that_has_passed` is a strict expected failure.
+
+**Tests.** From `test_a_build_that_deletes_its_old_files_keeps_the_new_ones` to `test_a_gradient_may_sleep_until_a_time_that_has_passed` in `tests/tasks/test_surroundings.py`.

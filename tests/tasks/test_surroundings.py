@@ -259,6 +259,21 @@ def test_a_task_may_log_its_speed(founder, run_of):
     assert task.gradient(task.initial(), HARDLY_EVER, 1).all()
 
 
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize("sleep", ["time.sleep", "self.sleep"])
+def test_a_gradient_may_sleep_until_a_time_that_has_passed(founder, run_of, sleep):
+    build = "task.ready, Bowl.sleep = time.time(), time.sleep"
+    task = joined(founder, run_of(f"{sleep}(max(0, self.ready - time.time()))", build))
+    assert task.gradient(task.initial(), HARDLY_EVER, 1).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repeat's clock stays months behind")
+def test_a_gradient_may_poll_for_a_time_that_has_passed(run_of, tmp_path):
+    gave_up = f"pathlib.Path({str(tmp_path / 'waited')!r}).touch()"
+    run_of(f"any(time.time() >= self.ready for _ in range(9)) or {gave_up}", "task.ready = time.time() - 1")
+    assert not (tmp_path / "waited").exists()
+
+
 def test_a_repeated_gradient_leaves_no_temporary_file(run_of, tmp_path):
     (scratch := tmp_path / "scratch").mkdir()
     folder = f"at = __import__('tempfile').mkdtemp(dir={str(scratch)!r})"

@@ -41,6 +41,7 @@ _SYSTEM = *SYSTEM, site.getusersitepackages()
 _ZONE_MINUTES = 13 * 60 + 30
 _LEAST_SHIFT = ((410 * 24 + 7) * 60 + 11) * 60 + 13
 """It changes every field of a date."""
+_SLEEP, _LONGEST_SLEEP = Source(time, "sleep", lambda *_: None), 24 * 60 * 60
 _DRAWN: defaultdict[str, set[str]] = defaultdict(set)
 """By package, all that its code has drawn on in this process. A variable's name follows a dollar sign."""
 _thread = threading.local()
@@ -122,7 +123,7 @@ def building(packages: frozenset[str]) -> AbstractContextManager[None]:
 def watched(call: Call) -> Iterator[None]:
     _install_hooks()
     with ExitStack() as undo:
-        for source in FUNCTIONS:
+        for source in *FUNCTIONS, _SLEEP:
             if (real := getattr(source.owner, source.name, None)) and not isinstance(real, _Tripwire):
                 undo.callback(setattr, source.owner, source.name, real)
                 setattr(source.owner, source.name, _tripwire(source, real))
@@ -174,7 +175,17 @@ class _Tripwire:
         return pkgutil.resolve_name, (f"{self._source.owner.__name__}:{self._source.name}",)
 
 
-_tripwire = functools.cache(_Tripwire)
+class _Sleep(_Tripwire):
+    """By a clock that is set back, a time that has passed is months away."""
+
+    def __call__(self, *arguments: Any, **options: Any) -> Any:
+        if not (is_shifted() and arguments and arguments[0] > _LONGEST_SLEEP):
+            self._real(*arguments, **options)
+
+
+@functools.cache
+def _tripwire(source: Source, real: Callable[..., Any]) -> _Tripwire:
+    return (_Sleep if source is _SLEEP else _Tripwire)(source, real)
 
 
 def _noted(name: str) -> Call | None:
