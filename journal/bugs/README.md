@@ -34,6 +34,7 @@ A limit has an argument that no fix is possible.
 - [Hostile relays cost honest owners their tiles](hostile-relays-rest-owners.md)
 - [Some scripts failed at `init` with a misleading message](misleading-script-errors.md)
 - [A newcomer may never catch up](newcomer-never-catches-up.md)
+- [Founding made a script delete its newest checkpoints, and its false clock can hang a gradient](false-date-deletes-files.md)
 - [A rare batch can stop a peer](rare-batch-stops-a-peer.md)
 - [One reboot during a handover stopped a run whose voters were all up](reboot-during-a-handover.md)
 - [A redraw forgave every debt](redraw-forgives-debts.md)
