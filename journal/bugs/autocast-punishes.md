@@ -11,7 +11,8 @@ Founding also watches four batches of a plain task, and refuses it if a tensor o
 
 **A migrated run's own casts** stay. [The machine's test](../one-check.md) now demands the same bytes, and so turns away a processor that rounds them otherwise before it can be punished (`tests/tasks/test_calibrate.py`).
 
-**Open.** A plain `Task` that calls PyTorch itself is neither changed nor watched (Z19). So it can be founded in 16 bits, and a processor that rounds otherwise only in rare batches is suspended. No fix was tried.
-`test_a_task_that_calls_pytorch_itself_is_not_founded_in_16_bits` in `tests/tasks/test_half_precision.py` is a strict expected failure. It shows the founding, and not the suspension, which takes two kinds of processor.
+**A plain `Task` that calls PyTorch itself (Z19)** was not watched, and could be founded in 16 bits. Founding now watches four of its batches too, and refuses it. Its autocast is not widened.
+
+**Limits of the fix.** A cast that none of the four batches makes is not seen, nor is a `Task` that overrides `test_accuracy` or promises to be `bit_reproducible`.
 
 **Test.** `tests/tasks/test_half_precision.py`.

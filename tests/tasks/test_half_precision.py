@@ -96,8 +96,10 @@ def make(setup):
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a `TorchTask` or a script is watched")
-def test_a_task_that_calls_pytorch_itself_is_not_founded_in_16_bits(install, tmp_path):
-    install("narrow.py", OWN_TASK)
+@pytest.mark.parametrize("narrow", [True, False])
+def test_a_task_that_calls_pytorch_itself_is_not_founded_in_16_bits(install, tmp_path, capsys, narrow):
+    wide = OWN_TASK.replace("torch.bfloat16):", "enabled=False):").replace("bfloat16", "float32")
+    install("narrow.py", OWN_TASK if narrow else wide)
     (file := tmp_path / "run.toml").write_text('name = "n"\nsteps = 9\n[task]\nname = "narrow:make"')
-    assert main(["init", str(file), "--home", str(tmp_path / "home"), "--address", "127.0.0.1:1"]) == 2
+    code = main(["init", str(file), "--home", str(tmp_path / "home"), "--address", "127.0.0.1:1"])
+    assert (code, "computes in bfloat16" in capsys.readouterr().err) == (2 * narrow, narrow)

@@ -1,12 +1,13 @@
 """The founder's choice of a run's arithmetic: exact wherever the task allows it, or else float64."""
 
+import sys
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from swarmgrad.errors import Inexact, UserError, describe, is_machines_fault
 from swarmgrad.protocol.types.run import FULL_EFFORT, Calibration, TaskSpec
-from swarmgrad.tasks.base import Task
+from swarmgrad.tasks.base import Task, Vector
 
 NOT_EXACT = "float64", "plain"
 
@@ -20,6 +21,18 @@ def may_be_exact(spec: TaskSpec, task: Task) -> bool:
     except Exception:  # Founding will meet it again, and explain it.
         return False
     return task.bit_reproducible
+
+
+def refuse_own_half_precision(task: Task, initial: Vector) -> None:
+    """For a task that calls PyTorch itself. A `TorchTask` looks for that as it tests its accuracy."""
+    if (
+        "torch" in sys.modules
+        and type(task).test_accuracy is Task.test_accuracy
+        and not task.bit_reproducible
+    ):
+        from swarmgrad.tasks.pytorch.half_precision import refuse_half_precision
+
+        refuse_half_precision(lambda seed: task.gradient(initial, seed, 1.0))
 
 
 def choose_arithmetic(
