@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable
+from functools import partial
 from itertools import chain, islice
 from typing import Any
 
@@ -81,13 +82,25 @@ def check_examples(dataset: object, epochs: int, digest: Callable[[bytes], bytes
     """Each batch is made in the first epoch and in one other, so that a rare row or one epoch shows."""
     parts = parts_with_epochs(dataset)
     for number in timely(MOST_BATCHES if parts and epochs > 1 else 0):
-        for part in parts:
-            found = []
-            for epoch in 0, 1 + number % (epochs - 1), 0:
-                part.set_epoch(epoch)
-                found.append(digest(derive("epochs", number)))
-            if found[0] == found[2] != found[1]:
-                raise changes_examples(part)
+        _require_same(parts, 1 + number % (epochs - 1), partial(digest, derive("epochs", number)))
+
+
+def check_rows(loader: DataLoader[Any], epochs: int, digest: Callable[[list[int]], bytes]) -> None:
+    """Then every batch of one pass is made in every epoch, for as long as there is time."""
+    parts = parts_with_epochs(loader.dataset)
+    pairs = ((list(rows), epoch) for rows in loader.batch_sampler or () for epoch in range(1, epochs))
+    for _, (rows, epoch) in zip(timely(len(loader) * (epochs - 1) if parts else 0), pairs, strict=False):
+        _require_same(parts, epoch, partial(digest, rows))
+
+
+def _require_same(parts: list[Any], other: int, digest: Callable[[], bytes]) -> None:
+    for part in parts:
+        found = []
+        for epoch in 0, other, 0:
+            part.set_epoch(epoch)
+            found.append(digest())
+        if found[0] == found[2] != found[1]:
+            raise changes_examples(part)
 
 
 def changes_examples(part: object) -> UserError:

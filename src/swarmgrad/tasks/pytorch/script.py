@@ -27,7 +27,7 @@ from swarmgrad.tasks.draws import draw_integers
 from swarmgrad.tasks.exact import ExactMode
 from swarmgrad.tasks.exact.device_test import fingerprint
 from swarmgrad.tasks.factory import Setup
-from swarmgrad.tasks.pytorch.curricula import check_examples, check_sampler, parts_with_epochs
+from swarmgrad.tasks.pytorch.curricula import check_examples, check_rows, check_sampler, parts_with_epochs
 from swarmgrad.tasks.pytorch.examples import values_in
 from swarmgrad.tasks.pytorch.lacked_weights import check_freezing
 from swarmgrad.tasks.pytorch.samplers import (
@@ -143,6 +143,8 @@ class ScriptTask(TorchTask[nn.Module]):
         with seeded(b"sampler", self.device):
             check_sampler(self._loader, self._epochs)
         check_examples(self._loader.dataset, self._epochs, self.examples_digest)
+        with seeded(b"sampler", self.device):
+            check_rows(self._loader, self._epochs, self._digest_of_rows)
 
     def remarks(self) -> list[str]:
         with seeded(b"sampler", self.device):
@@ -186,9 +188,15 @@ class ScriptTask(TorchTask[nn.Module]):
         return torch.cat([first[row.name].cpu().flatten() for row in rows]).numpy()
 
     def examples_digest(self, seed: bytes) -> bytes:
+        return self._digest(seed, lambda: self._examples(Batch(seed, 1.0, self.device)))
+
+    def _digest_of_rows(self, rows: list[int]) -> bytes:
+        return self._digest(b"rows", lambda: self._collate(self._loader, rows))
+
+    def _digest(self, seed: bytes, make: Callable[[], Any]) -> bytes:
         try:
             with seeded(seed, self.device), ExactMode():
-                examples = self._examples(Batch(seed, 1.0, self.device))
+                examples = make()
         except Exception as error:
             if self.in_float64 and isinstance(error, Inexact):
                 return b""  # Torch computes that transform, and so it is widened too.
