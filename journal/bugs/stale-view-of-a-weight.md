@@ -20,7 +20,9 @@ The second (44d9136) watched the tensors that went into PyTorch's functions duri
 
 **Limits of the fix.** In float64, a batch that takes a gradient through such a view stops its peer, which says so.
 
-**Open.** Memory in a file's shared or read-only mapping is never written, nor outside Linux any that NumPy or a file shares. A view of such a weight is then neither refused nor updated, and gives a wrong gradient in every batch without a word. To refuse any such memory that is still held was not tried.
-`test_a_view_of_a_weight_that_is_mapped_from_a_file_follows_training` in `tests/tasks/test_script_over_time.py` is a strict expected failure.
+**A file's shared or read-only mapping** is never written, so a view of a weight in one was neither refused nor updated. Founding now refuses any such memory that is still held, even if nothing reads it. safetensors, `from_pretrained` and `torch.load(mmap=True)` map privately, and a script may keep what they gave it.
 
-**Tests.** `test_a_view_that_only_a_rare_batch_reads_follows_training`, `tests/tasks/test_generated_scripts.py`, `tests/tasks/test_script_surroundings.py` and `tests/tasks/test_stale_views.py`.
+**Open.** A script that makes a weight of a NumPy array with `torch.from_numpy`, and later reads the array itself, reads the first values without a word. Torch has let go of that memory, and cannot tell who else holds it. To keep it alive and write to it in each call was not built: every model from safetensors would pay for that.
+`test_the_array_that_a_weight_was_made_from_may_not_be_read` in `tests/tasks/test_script_over_time.py` is a strict expected failure.
+
+**Tests.** `test_a_view_that_only_a_rare_batch_reads_follows_training`, `test_a_view_of_a_weight_that_cannot_be_written_privately_is_refused` and the next two, `tests/tasks/test_generated_scripts.py`, `tests/tasks/test_script_surroundings.py` and `tests/tasks/test_stale_views.py`.

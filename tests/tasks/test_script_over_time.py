@@ -150,8 +150,12 @@ def test_experts_are_known_under_any_name(task_of, use, kind):
     assert [tensor.hidden for tensor in task_of(use).table() if tensor.name == "stack"] == [kind]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="founding compares only 512 batches")
-def test_an_example_that_changes_in_one_epoch_only_is_refused(task_of):
+NO_TIME = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="founding's time is bounded")
+
+
+@pytest.mark.parametrize("seconds", [1000, pytest.param(0.01, marks=NO_TIME)])
+def test_an_example_that_changes_in_one_epoch_only_is_refused(task_of, monkeypatch, seconds):
+    monkeypatch.setattr("swarmgrad.tasks.survey.SECONDS", seconds)
     with pytest.raises(UserError, match=r"Rows\.set_epoch"):
         task = task_of(example="row + (row == 399 and self.epoch == 4)")
         rehearse(task, task.initial())
@@ -162,7 +166,7 @@ def long_task(founder, install, monkeypatch):
     monkeypatch.setattr("swarmgrad.tasks.survey.SECONDS", 1000)
 
     def load(order):
-        source = SCRIPT.format(factor=1, order=order, example="row")
+        source = SCRIPT.format(factor=1, order=order, example="row").replace("Wrapper(Rows())", "range(400)")
         install("timed.py", source.replace("epochs=10", "epochs=100").replace("4000", "40_000"))
         return founder.load(replace(founder.prepare("timed:main"), revised=True))
 
@@ -195,15 +199,53 @@ def test_no_epoch_of_many_stands_out_by_chance(long_task, order):
     assert long_task(order).table()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file's shared memory is never written")
-def test_a_view_of_a_weight_that_is_mapped_from_a_file_follows_training(founder, install, tmp_path):
-    np.save(file := tmp_path / ".weight.npy", np.ones((2, 2), np.float32))
-    mapped = f"model.weight.data = torch.from_numpy(__import__('numpy').load({str(file)!r}, 'r+'))\nview ="
-    source = SCRIPT.format(factor="x @ view", order="torch.arange(400)", example="row")
-    install("timed.py", source.replace("view =", mapped))
-    task = founder.load(replace(founder.prepare("timed:main", arithmetic="plain"), revised=True))
-    rehearse(task, first := task.initial())
-    weight, x = torch.arange(4.0).view(2, 2).requires_grad_(), torch.ones(3, 2)
-    (x @ weight.t()).square().sum().backward()
-    gradient = task.gradient(np.arange(len(first), dtype=np.float32), SEEDS[0], 1)
-    assert gradient[:4] == pytest.approx(weight.grad.flatten(), rel=0.02)
+@pytest.fixture
+def mapped(founder, install, tmp_path):
+    """Founds the script, after a line that takes its weights from the file `AT`."""
+
+    def found(line, factor=1, keeps_view=False):
+        source = SCRIPT.format(factor=factor, order="torch.arange(400)", example="row")
+        line = f"import numpy\nAT = {str(tmp_path / '.weights.bin')!r}\n{line}\n"
+        view = "view = model.weight.t()"
+        install("timed.py", source.replace(view, line + view * keeps_view))
+        task = founder.load(replace(founder.prepare("timed:main", arithmetic="plain"), revised=True))
+        rehearse(task, task.initial())
+        return task
+
+    np.ones(4, np.float32).tofile(tmp_path / ".weights.bin")
+    return found
+
+
+def in_numpy(mode):
+    return f"model.weight.data = torch.from_numpy(array := numpy.memmap(AT, 'f', {mode!r}, shape=(2, 2)))"
+
+
+@pytest.mark.filterwarnings("ignore:The given NumPy array is not writable")
+@pytest.mark.parametrize("line", [in_numpy("r+"), in_numpy("r")])
+def test_a_view_of_a_weight_that_cannot_be_written_privately_is_refused(mapped, line):
+    mapped(line)
+    with pytest.raises(UserError, match="view of 'weight'"):
+        mapped(line, "x @ view", keeps_view=True)
+
+
+@pytest.mark.parametrize("reader", ["safetensors.torch.load_file(AT)", "torch.load(AT, mmap=True)"])
+def test_a_script_may_keep_the_checkpoint_that_its_weights_are_mapped_from(mapped, tmp_path, reader):
+    save = pytest.importorskip("safetensors.torch").save_file if "safe" in reader else torch.save
+    save({"weight": torch.ones(2, 2)}, tmp_path / ".weights.bin")
+    line = f"import safetensors.torch\nkept = {reader}\nmodel.load_state_dict(kept, False, assign=True)"
+    assert mapped(line).left_behind() == ["weight"]
+
+
+def test_a_script_may_keep_the_state_of_a_pretrained_model(mapped, tmp_path):
+    library = pytest.importorskip("transformers")
+    config = library.GPT2Config(vocab_size=8, n_positions=4, n_embd=4, n_layer=1, n_head=1)
+    library.GPT2Model(config).save_pretrained(folder := tmp_path / ".model")
+    line = f"model.part = __import__('transformers').AutoModel.from_pretrained({str(folder)!r})"
+    task = mapped(f"{line}\nkept = model.state_dict()", "model.part(torch.tensor([[1]]))[0].square().sum()")
+    assert "part.wte.weight" in task.left_behind()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="torch does not know who holds it")
+def test_the_array_that_a_weight_was_made_from_may_not_be_read(mapped):
+    with pytest.raises(UserError, match="view of 'weight'"):
+        mapped(in_numpy("c"), "float(array[0, 0])")

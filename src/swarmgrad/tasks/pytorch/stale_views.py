@@ -5,6 +5,7 @@ at other memory instead. Founding refuses a view that it sees read. For any othe
 given the weight's values during each call.
 """
 
+import gc
 import sys
 import weakref
 from collections.abc import Iterable, Iterator
@@ -40,6 +41,13 @@ class FirstMemory:
         if (tensor := self.tensor()) is None:
             return False
         return tensor.untyped_storage().resizable() or any(tensor.data_ptr() in x for x in _private_memory())
+
+    def is_beyond_reach(self) -> bool:
+        """Whether something holds it, and it can be neither spoiled nor made to follow training."""
+        if sys.platform != "linux" or self.is_private or not self._form[1].numel():
+            return False
+        gc.collect()
+        return self.tensor() is not None
 
 
 @contextmanager

@@ -242,6 +242,12 @@ class TorchTask(Task, Generic[Model]):
 
     @contextmanager
     def spoiling(self, names: Sequence[str]) -> Iterator[None]:
+        for name in names if self.revised else ():
+            if self._first_memory[name].is_beyond_reach():
+                raise HiddenState(
+                    f"the task keeps a view of {name!r} in a file's shared or read-only mapping, which would "
+                    "not follow training in a swarm: give the model a clone of that tensor"
+                )
         follow, self._views_follow = self._views_follow, False
         try:
             with spoiled(self._first_memory[name] for name in names):
