@@ -43,7 +43,6 @@ A limit has an argument that no fix is possible.
 - [BLS signing is not strictly constant in time](signing-time-varies.md)
 - [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
-- [A task with autocast got honest peers suspended](autocast-punishes.md)
 - [A batch could read or write its script's optimizer unseen](batch-uses-the-optimizer.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [A lone relay whose disk was full stopped peers that cannot punch (Z27)](full-relay-stops-the-swarm.md)
