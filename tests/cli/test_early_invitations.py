@@ -62,6 +62,12 @@ def test_a_lost_folder_needs_a_line_from_after_its_loss(invite, lost, hours):
     assert code_in_refusal(lost, answer) != code
 
 
+def test_the_command_with_which_a_lost_folder_came_back_resumes_it(invite, lost):
+    enrol(lost, line := invite("--renew", "--code", code_in_refusal(lost, invite("--renew"))))
+    Store(lost.path).close()  # As its peer does.
+    enrol(lost, line)
+
+
 def test_a_line_that_claims_a_swarm_of_seven_needs_the_code_too(invite, lost):
     code_in_refusal(lost, replace(line := invite(), trust=replace(line.trust, faulty=2)))
 

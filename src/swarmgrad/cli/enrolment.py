@@ -146,7 +146,8 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
     following = not new and data != home.run_blob().data
     # Only the ledger can tell whether such a key needs a pass.
     lost = home.key_file.exists() and (new or not (following or settings.watching or _has_bearings(home)))
-    if invite and not _is_founder(home, run) and (invite.secret or not (settings.invitation or lost)):
+    may_enter = settings.invitation or lost or resuming
+    if invite and not _is_founder(home, run) and (invite.secret or not may_enter):
         check_admission(invite, run)
     if invite:
         _check_network(invite, run)
