@@ -105,6 +105,28 @@ def test_from_far_behind_it_goes_by_the_votes_of_those_who_had_the_say(collectiv
     assert "cannot check" not in member.output
 
 
+@pytest.mark.parametrize("far", [False, True])
+def test_an_archive_stores_the_steps_that_it_has_missed(collective, cli, far):
+    (collective.folder / "sitecustomize.py").write_text(FAR_BEHIND * far)
+    collective.found(min_peers=2, checkpoint_steps=4)
+    organizer = collective.join("organizer")
+    archive = collective.join("a", *collective.invite(), "--archive", "--steps", 2)
+    assert archive.wait() == 0
+    organizer.advances(8)
+    organizer.leave()
+    (more := collective.folder / "more.toml").write_text("name='test'\nsteps=200000")
+    line = re.search(r"swarmgrad1-\S+", cli("init", more, "--from", organizer.home))[0]
+    missed = range(archive.step + 1, Home(organizer.home).run().start + 1)
+    collective.join("organizer").advances(1)
+    (archive := collective.join("a", line)).advances(1)
+    archive.leave()
+    hashes = {event["step"]: event["state_hash"] for event in organizer.events("applied")}
+    for step in missed[0], missed[-2]:
+        file = collective.folder / f"{step}.safetensors"
+        assert hashes[step][:12] in cli("export", archive.home, file, "--step", step)
+    assert "No fault found" in cli("verify", archive.home)
+
+
 def test_the_votes_of_a_founder_who_has_left_the_others_out_prove_nothing(collective, found_successor):
     (collective.folder / "sitecustomize.py").write_text(FAR_BEHIND)
     member = collective.join("a", found_successor("--without", 1, 2, 3))

@@ -30,7 +30,7 @@ from swarmgrad.node.succession.changes import (
 )
 from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, held_ancestors, predecessor
 from swarmgrad.node.succession.endorsement import is_endorsed, roll_has_expired
-from swarmgrad.node.succession.last_steps import catch_up
+from swarmgrad.node.succession.last_steps import catch_up, complete_archive
 from swarmgrad.node.succession.last_vote import check_given_up, check_last_vote, check_not_retired, first_view
 from swarmgrad.node.succession.outset import rules_to_go_on, view_after, with_shipped_tensors
 from swarmgrad.node.succession.passes import inherit_register, passes_of
@@ -296,6 +296,8 @@ def follow(
     if is_source := home.run().is_source(home.identity().key):
         told.append("this peer's copy of all the earlier data may be pruned once the new run has trained")
     consent(told)
+    if settings and settings.archive:
+        complete_archive(home, old, settings, run, digest(data))
     make_room(home, run, settings or home.settings())
     if is_source:
         # The peer will keep only a volunteer's share, and `init --undo` needs it all.

@@ -4,7 +4,8 @@ They are asked for like blobs. A name gives a height and a part: 0 for the block
 """
 
 import os
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import closing, suppress
 from functools import cached_property, partial
 from pathlib import Path
 
@@ -15,7 +16,9 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
-from swarmgrad.node.storage.store import Store
+from swarmgrad.node.storage.packs import Packs
+from swarmgrad.node.storage.records import Records
+from swarmgrad.node.storage.store import DATABASE, Store
 from swarmgrad.node.succession.caller import Caller
 from swarmgrad.node.succession.swap import earlier
 from swarmgrad.numeric.codec import Codec
@@ -25,6 +28,7 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Block, decode_commit, require
 from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, MAX_PIECE_BYTES
 from swarmgrad.protocol.types.run import Run
+from swarmgrad.terminal import say
 
 MOST_STEPS, SMALL_BYTES = 1024, 256 << 20
 """A member downloads the model instead if it lacks more steps, or if they outweigh both it and this."""
@@ -108,21 +112,63 @@ def catch_up(home: Home, settings: Settings, reader: Reader, successor: Run, run
 
 
 async def _replay(caller: Caller, reader: Reader, view: View, model: Model, last: int) -> None:
-    height = reader.history.height_of(model.step + 1)
-    while model.step < last:
-        if height < view.height:
-            block = reader.history.block(height)
-        else:
-            block, view = await caller.from_any(partial(_block, caller, view, height))
-            reader.follow(view)
+    async for block, slices, _ in _missed(caller, reader, view, model.step, last):
         if block.work:
-            slices = await caller.from_any(partial(_slices, caller, reader.store, block, height))
             require(reader.history.advance(model, block.work, slices) is not None, "a slice is missing")
-        height += 1
 
 
-async def _block(caller: Caller, view: View, height: int) -> tuple[Block, View]:
-    return ledger.accept(view, decode_commit(bytes((await caller.get(block_name(height))).data)))
+def complete_archive(home: Home, old: Home, settings: Settings, successor: Run, run_id: bytes) -> None:
+    """Store the steps that `old` has missed, since no peer fetches an earlier run's. Hold the locks."""
+    records: list[bytes] = []
+    step = last = 0
+
+    async def fetch(reader: Reader) -> None:
+        nonlocal step
+        caller = Caller(home.identity(), run_id, settings.contacts, largest_blob(reader.run))
+        packs = Packs(old.packs, readonly=False)
+        try:
+            async for block, slices, record in _missed(caller, reader, view, step, last):
+                if not all(packs.has(blob.digest) for blob in slices):
+                    packs.write("aggregate", block.step, slices)
+                records.extend([record] if record else ())
+                step += bool(block.work)
+        finally:
+            await caller.transport.close()
+
+    with suppress(Invalid, UserError), closing(Reader(old, home.shards)) as reader:
+        view, model, _ = reader.latest()
+        step, last = model.step, successor.origin.lineage[reader.run_id] if successor.origin else 0
+        if step < last:
+            say(f"Fetching steps {step + 1:,} to {last:,} for this archive.")
+            with addresses.runner(addresses.run_network(settings, successor)) as runner:
+                runner.run(fetch(reader))
+    # An open reader would make SQLite's log read-only for this whole process.
+    if records:
+        with closing(Records(old.path / DATABASE, readonly=False)) as stored:
+            stored.append_many(view.height, records)
+    if step < last:
+        say(f"This archive will lack steps {step + 1:,} to {last:,}, since no member in reach sends them.")
+
+
+async def _missed(
+    caller: Caller, reader: Reader, view: View, step: int, last: int
+) -> AsyncIterator[tuple[Block, list[Blob], bytes | None]]:
+    """The blocks after `step` up to `last`, with their slices, and their records if they lie past `view`."""
+    height = reader.history.height_of(step + 1)
+    while step < last:
+        if height < view.height:
+            block, record = reader.history.block(height), None
+        else:
+            record, block, view = await caller.from_any(partial(_block, caller, view, height))
+            reader.follow(view)
+        fetch = partial(_slices, caller, reader.store, block, height)
+        yield block, await caller.from_any(fetch) if block.work else [], record
+        height, step = height + 1, step + bool(block.work)
+
+
+async def _block(caller: Caller, view: View, height: int) -> tuple[bytes, Block, View]:
+    record = bytes((await caller.get(block_name(height))).data)
+    return record, *ledger.accept(view, decode_commit(record))
 
 
 async def _slices(caller: Caller, store: Store, block: Block, height: int) -> list[Blob]:
