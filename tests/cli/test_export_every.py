@@ -12,6 +12,7 @@ from safetensors.numpy import save_file
 
 from swarmgrad.cli.exporter import RECORD, Exporter
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.storage.store import Store
 
 
@@ -122,7 +123,8 @@ def test_a_successor_exports_the_steps_that_it_takes_again_and_keeps_those_given
     reports = [folder / f"step-00000020.{ending}" for ending in ("json", "log", "txt", "safetensors.gz")]
     for report in reports:
         report.write_text("as from --then")
-    collective.succeed("init", tmp_path / "run.toml", "--from", home.path)
+    step = stored_view(home).state.training.step
+    collective.succeed("init", tmp_path / "run.toml", "--from", home.path, "--at-step", step)
     assert collective.join("heir", *options, "--moved").wait() == 0
     new = home.run_blob().digest.hex()
     assert runs_in(folder) == {10: old, 20: new, 30: new}

@@ -183,6 +183,22 @@ def test_founding_again_from_the_same_key_or_backup_gives_another_id(collective)
     assert len({*ids, Home(home).run_blob().digest}) == 4
 
 
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_a_folder_that_is_known_to_be_old_founds_only_on_its_owners_word(collective, cli, rebooted):
+    collective.found(min_peers=1)
+    assert (organizer := collective.join("organizer", "--steps", 2)).wait() == 0
+    backup, step = shutil.copytree(organizer.home, collective.folder / "backup"), organizer.step
+    assert collective.join("organizer", "--steps", step + 5).wait() == 0
+    restore_in_place(backup, organizer.home)
+    if rebooted:
+        assert waits(organizer := collective.join("organizer"))
+        kill(organizer)
+        reboot(organizer.home)
+    init = "init", collective.folder / "run.toml", "--from", organizer.home
+    assert f"--at-step {step}" in cli(*init, fails=True)
+    cli(*init, "--at-step", step)
+
+
 def test_a_successor_and_its_undoing_do_not_bless_a_copy(collective):
     collective.found(min_peers=1)
     home = collective.folder / "organizer"
@@ -191,6 +207,6 @@ def test_a_successor_and_its_undoing_do_not_bless_a_copy(collective):
     organizer.leave()
     shutil.rmtree(home)
     shutil.copytree(backup, home)
-    collective.succeed("init", collective.folder / "run.toml", "--from", home)
+    collective.succeed("init", collective.folder / "run.toml", "--from", home, "--at-step", 0)
     collective.succeed("init", "--undo", "--home", home)
     assert waits(collective.join("organizer"))

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.succession.continuation import follow
 
 MADE_UP = bytes(32)
@@ -120,7 +121,7 @@ def test_a_watcher_can_follow_a_successor_that_gives_up_steps(collective):
     organizer.leave()
     shutil.rmtree(home)
     backup.rename(home)
-    continued(collective, "steps = 200_000")
+    continued(collective, "steps = 200_000", "--at-step", stored_view(Home(home)).state.training.step)
     collective.join("organizer").advances()
     watcher = collective.start("watch", "w", "--at-step", Home(home).run().start)
     watcher.until(lambda: watcher.step > 20)

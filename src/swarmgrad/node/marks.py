@@ -198,10 +198,17 @@ class Marks:
         self._amend(lambda mark: mark._replace(unproven_through=ANY_HEIGHT))
 
     @property
-    def is_outdated(self) -> bool:
-        """Whether the outer mark shows that the key has gone on without this folder's ledger."""
+    def is_behind(self) -> bool:
+        """Whether the outer mark shows a later vote than the inner."""
         inner, outer = self.last_vote(), self._outer
-        return outer is not None and (inner is None or inner < outer.vote or outer.folder != self._folder)
+        return inner is not None and outer is not None and inner < outer.vote
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether the key may have gone on without this folder's ledger, by the outer mark."""
+        if (outer := self._outer) is None:
+            return False
+        return outer.folder != self._folder or self.last_vote() is None or self.is_behind
 
     def set_aside(self) -> None:
         """The folder leaves this run. Its backup has the same last vote, so the mark must fit no folder."""

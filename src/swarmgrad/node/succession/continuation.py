@@ -31,7 +31,12 @@ from swarmgrad.node.succession.changes import (
 from swarmgrad.node.succession.checks import Knowledge, check_successor, given_up, held_ancestors, predecessor
 from swarmgrad.node.succession.endorsement import is_endorsed, roll_has_expired
 from swarmgrad.node.succession.last_steps import catch_up, complete_archive
-from swarmgrad.node.succession.last_vote import check_given_up, check_last_vote, check_not_retired, first_view
+from swarmgrad.node.succession.last_vote import (
+    check_given_up,
+    check_last_vote,
+    check_not_superseded,
+    first_view,
+)
 from swarmgrad.node.succession.outset import rules_to_go_on, view_after, with_shipped_tensors
 from swarmgrad.node.succession.passes import inherit_register, passes_of
 from swarmgrad.node.succession.room import make_room
@@ -87,7 +92,7 @@ def found_successor(
         advice = "leave out --at-step" if model is latest else f"give --at-step {model.step}"
         raise UserError(f"the successor would start after step {model.step}: {advice}")
     del latest
-    check_not_retired(old, model.step, at_step)
+    check_not_superseded(old, model.step, at_step)
     state, run, charter = view.state, reader.run, charter_after(model.step)
     charter = dataclasses.replace(charter, task=with_shipped_tensors(charter.task, run.task))
     me = _my_number(state, key)

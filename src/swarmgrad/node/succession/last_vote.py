@@ -16,11 +16,11 @@ from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.node.events import recent_events
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader, stored_view
-from swarmgrad.node.marks import RETIRED
+from swarmgrad.node.marks import RETIRED, Marks
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession.checks import held_ancestors
 from swarmgrad.node.succession.swap import held_runs
-from swarmgrad.protocol.jobs import WalRecord
+from swarmgrad.protocol.jobs import ANY_HEIGHT, WalRecord
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.view import View
@@ -28,11 +28,16 @@ from swarmgrad.protocol.types.blocks import decode_block, parse
 from swarmgrad.protocol.types.run import FORMAT, PeerId, Run, format_of, name_peers
 
 
+def _record(home: Home) -> WalRecord:
+    with closing(Store(home.path, readonly=True)) as store, suppress(Invalid):
+        return parse(msgspec.msgpack.Decoder(WalRecord), store.get(WAL_RECORD) or b"")
+    return WalRecord(0)
+
+
 def _last_vote(home: Home, view: View) -> tuple[bool, View | None]:
     """Whether it was for the next step. If it was for a change of the voters, the view after that."""
-    voted = False
-    with closing(Store(home.path, readonly=True)) as store, suppress(Invalid):
-        record = parse(msgspec.msgpack.Decoder(WalRecord), store.get(WAL_RECORD) or b"")
+    voted, record = False, _record(home)
+    with suppress(Invalid):
         if record.height >= view.height and record.precommitted >= 0 and (lock := record.lock):
             blocks = [block for block in record.blocks if digest(block) == lock.subject]
             if not (voted := all(decode_block(block).work for block in blocks)):
@@ -105,12 +110,19 @@ def _has_started(home: Home) -> bool:
     return not turns or turns[-1]["event"] == "started" or bool(turns[-1].get("undone"))
 
 
-def check_not_retired(home: Home, step: int, at_step: int | None) -> None:
-    """Such a folder cannot show what its key has done since in another."""
-    if at_step != step and (home.path / RETIRED).exists():
+def check_not_superseded(home: Home, step: int, at_step: int | None) -> None:
+    """A retired folder, or an old copy, cannot show what its key has done since."""
+    if at_step == step:
+        return
+    if (home.path / RETIRED).exists():
         raise UserError(
             f"{home.path} is retired, and its peer may have trained on in another folder: "
             f"continue that one, or compare `swarmgrad status`. {_advice(step)}"
+        )
+    if _record(home).doubt == ANY_HEIGHT or Marks(home, home.run_blob().digest).is_behind:
+        raise UserError(
+            f"the ledger in {home.path} was lost or is an old copy, so others may have later steps: "
+            f"compare `swarmgrad status`, and let a member who is ahead found the successor. {_advice(step)}"
         )
 
 
