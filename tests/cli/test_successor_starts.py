@@ -131,7 +131,7 @@ def test_the_batches_of_steps_that_are_given_up_are_dealt_again(lone):
 
     lone.train("--steps", 10)
     lone.init("--from", (sound := lone.copy()).path)
-    assert lone.train() == 2
+    assert lone.train("--moved") == 2  # Its copy has gone on to a successor.
     lone.successor()
     assert lone.home.run().start == 10 and place(lone.home) == place(sound) and all(place(sound))
 
