@@ -186,12 +186,14 @@ def test_founding_again_from_the_same_key_or_backup_gives_another_id(collective)
 @pytest.mark.parametrize("rebooted", [False, True])
 def test_a_folder_that_is_known_to_be_old_founds_only_on_its_owners_word(collective, cli, rebooted):
     collective.found(min_peers=1)
-    assert (organizer := collective.join("organizer", "--steps", 2)).wait() == 0
+    organizer = collective.join("organizer", "--steps", 2)
+    assert organizer.wait() == 0
     backup, step = shutil.copytree(organizer.home, collective.folder / "backup"), organizer.step
     assert collective.join("organizer", "--steps", step + 5).wait() == 0
     restore_in_place(backup, organizer.home)
     if rebooted:
-        assert waits(organizer := collective.join("organizer"))
+        organizer = collective.join("organizer")
+        assert waits(organizer)
         kill(organizer)
         reboot(organizer.home)
     init = "init", collective.folder / "run.toml", "--from", organizer.home
