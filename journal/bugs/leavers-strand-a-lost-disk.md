@@ -13,6 +13,8 @@ The leavers wait for a member that has called since the ledger last heard of it.
 2. If fewer stay, the leavers may have the last copies. They then wait for a linked member that lost its seat by silence, as [the last voter does](last-voter-leaves-its-successor.md), and no longer than that one: 45 s, or up to 105 s after it last fetched from them. A load that takes longer finds the run paused until a leaver is back.
 3. Where any member may be hostile, fetching prolongs that wait by an hour at most. A liar could hold a leaver for ever before.
 
+**That caused a stall,** which an independent test of the fix showed on real peers. A lost disk that still had its seat counted it among those that the others must fill. So it asked to keep it, and with four members one Ctrl-C stopped the run until its model was loaded. It now reckons as if it were away.
+
 **Cost.** If several such members ask at once, the new quorum may have to wait for a load. An honest download of over an hour loses its leavers.
 
-**Tests.** In `tests/faults/test_old_disks.py`: `test_a_swarm_goes_on_although_a_lost_disk_has_lost_its_seat_before_others_leave`, `test_leavers_wait_for_lost_disks_that_may_need_their_copies` and `test_a_liar_that_never_stops_fetching_holds_no_leaver_for_ever`. It was not shown on real peers.
+**Tests.** In `tests/faults/test_old_disks.py`: `test_a_swarm_goes_on_although_a_lost_disk_has_lost_its_seat_before_others_leave`, `test_leavers_wait_for_lost_disks_that_may_need_their_copies`, `test_a_lost_disk_that_still_loads_keeps_no_seat_that_the_others_can_do_without` and `test_a_liar_that_never_stops_fetching_holds_no_leaver_for_ever`.

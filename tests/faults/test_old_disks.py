@@ -431,6 +431,21 @@ def test_a_liar_that_never_stops_fetching_holds_no_leaver_for_ever(monkeypatch):
         assert not any(host.peer for host in leavers)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_lost_disk_that_still_loads_keeps_no_seat_that_the_others_can_do_without(seed):
+    swarm = WatchedSwarm(4, seed=seed)
+    *staying, lost, leaver = swarm.hosts
+    swarm.advance(3, swarm.hosts)
+    swarm.restart([lost], wipe=True)
+    with slow_to_load(lost):
+        swarm.advance(2)
+        for host in swarm.hosts:
+            host.profile.gradient_seconds = 3
+        swarm.advance(1)
+        swarm.leave([leaver], 30)
+        swarm.advance(2, staying, 70)
+
+
 @pytest.mark.parametrize("leaving", [2, 3])
 def test_a_swarm_goes_on_although_a_lost_disk_has_lost_its_seat_before_others_leave(leaving):
     swarm, awake, _ = left_while_a_lost_disk_loads(leaving, slow_steps=2)

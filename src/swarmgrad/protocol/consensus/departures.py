@@ -154,7 +154,10 @@ class Departures:
         if len(view.grid.voters - gone) < fewest_witnesses(len(view.grid.voters), view.hostile):
             return False
         state = self._foresee(())
-        return self._ctx.me in roll.members(state) and not membership.could_go_on(view.run.rules, state, gone)
+        if self._ctx.me not in roll.members(state):
+            return False
+        roll.mark_away(state, self._ctx.me)  # A seat that I still hold may be all that they are short of.
+        return not membership.could_go_on(view.run.rules, state, gone)
 
     @property
     def hurried_since(self) -> float:
