@@ -94,16 +94,25 @@ def test_a_rebuilt_script_drops_what_its_helper_read_from_a_damaged_file(founder
     assert task.gradient(task.initial(), bytes(32), 1).tobytes() == sound
 
 
-KEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a distant package may be a library")
+def test_a_rebuilt_script_shares_a_distant_module_with_the_package_that_uses_it(
+    founder, install, tmp_path, monkeypatch
+):
+    (package := tmp_path / "distant/helper").mkdir(parents=True)
+    (package / "__init__.py").write_text(f"import knobs\n{PLAIN_HELPER}")
+    (package.parent / "knobs.py").write_text("")
+    install("split.py", SCRIPT.replace("OTHER", "False") + "import helper, knobs\n")
+    monkeypatch.syspath_prepend(package.parent)
+    founder.load(founder.prepare("split:main"))
+    assert sys.modules["split"].knobs is sys.modules["split"].helper.knobs
 
 
-@pytest.mark.parametrize("helper", ["helper.py", pytest.param("helper/__init__.py", marks=KEPT)])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only modules beside the task are run anew")
 def test_a_rebuilt_script_drops_what_a_distant_helper_read_from_a_damaged_file(
-    founder, install, tmp_path, monkeypatch, helper
+    founder, install, tmp_path, monkeypatch
 ):
     np.save(tmp_path / "rows.npy", np.ones((8, 4), np.float32))
-    ((distant := tmp_path / "distant") / helper).parent.mkdir(parents=True)
-    (distant / helper).write_text(MAPPING_HELPER)
+    (distant := tmp_path / "distant").mkdir()
+    (distant / "helper.py").write_text(MAPPING_HELPER)
     install("mapping.py", SCRIPT.replace("OTHER", "False"))
     monkeypatch.syspath_prepend(distant)
     spec = founder.prepare("mapping:main", tmp_path / "rows.npy")

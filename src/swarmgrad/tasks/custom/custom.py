@@ -159,9 +159,8 @@ def _without_command_line(name: str) -> Iterator[None]:
 def forget_modules(name: str, own: Collection[str], *, wholly: bool) -> dict[str, ModuleType]:
     """Have a task's own modules run anew, since they hold what an earlier build made of its files.
 
-    Those are the ones in the packages `own`, beside it or in no package that were imported after the first
-    call of this for any task that shares them, or `wholly` also those that came with the factory before it.
-    A package elsewhere may be a library, of which others hold parts. Returns them.
+    Those are the ones in the packages `own` or beside it that were imported after the first call of this
+    for any task that shares them, or `wholly` also those that came with the factory before it. Returns them.
     """
     beside, forgotten, loaded = _FACTORIES.roots(name)[0], {}, frozenset(sys.modules)
     earlier = loaded.intersection(*(_BEFORE_BUILD.setdefault(place, loaded) for place in (str(beside), *own)))
@@ -169,8 +168,7 @@ def forget_modules(name: str, own: Collection[str], *, wholly: bool) -> dict[str
         earlier &= _BEFORE_IMPORT.get(name, earlier)
     for module in sys.modules.keys() - earlier:
         path = _file_of(sys.modules[module])
-        is_helper = path.is_relative_to(beside) or path.name == f"{module}.py"
-        near = is_helper and not any(map(path.is_relative_to, LIBRARIES))
+        near = path.is_relative_to(beside) and not any(map(path.is_relative_to, LIBRARIES))
         package = module.partition(".")[0]
         if path.suffix in (".py", "") and package != "swarmgrad" and (near or package in own):
             forgotten[module] = sys.modules.pop(module)
