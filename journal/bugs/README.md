@@ -55,6 +55,10 @@ A limit has an argument that no fix is possible.
 - [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
 - [A view of a weight kept its first values](stale-view-of-a-weight.md)
 - [A member on 0.3.0 is not told to upgrade for a new successor](old-member-gets-no-advice.md)
+- [`clip_norm` leaves out the gradients of what the optimizer lacks](norm-omits-lacked-weights.md)
+- [A part in evaluation mode was trained in training mode (M9)](frozen-backbone-unfrozen.md)
+- [A frozen encoder in evaluation mode could not train exactly, and its padded positions still differ](frozen-encoder-not-exact.md)
+- [Models with a `train()` of their own trained otherwise, were refused, or could not be exported](own-train-methods.md)
 
 ## Limits of the design
 

@@ -18,6 +18,6 @@
 
 **That hung `init`**, as an independent test of scripts found with a rate limiter: a gradient that slept until a time which its build had named slept for months in the repeat. Under a false clock, a `time.sleep` of over a day now returns at once.
 
-**Open.** A gradient that polls the clock in a loop until such a time, or waits for it by another call, still hangs. To give up such a repeat after some seconds would leave slow gradients unchecked, and was not tried. `test_a_gradient_may_poll_for_a_time_that_has_passed` is a strict expected failure.
+**Open.** A gradient that polls the clock in a loop until such a time, or waits for it by another call, still hangs. An independent test of the fixes found that one which caps its sleep, as with `min(60, ready - now)`, sleeps that long in every repeat. To cut short sleeps too would break a gradient that waits for a thread. To give up such a repeat after some seconds would leave slow gradients unchecked, and was not tried. `test_a_gradient_may_poll_for_a_time_that_has_passed` is a strict expected failure.
 
 **Tests.** From `test_a_build_that_deletes_its_old_files_keeps_the_new_ones` to `test_a_gradient_may_sleep_until_a_time_that_has_passed` in `tests/tasks/test_surroundings.py`.

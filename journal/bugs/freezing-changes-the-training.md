@@ -8,6 +8,8 @@
 
 **Fix.** `init` computes two batches with those weights frozen and two with them thawed. It refuses the script by name if other weights get a gradient, if the gradients' lengths differ by over 1%, or if a batch writes to other lacked weights. The losses may differ, since a penalty on a frozen weight is a constant.
 
+An independent test of the fixes found that a head which starts at zero, with a penalty on all weights, hid such a block: the loss was 0.478 for 0.336. In the trial, a weight of all zeros now holds seeded noise.
+
 **Cost.** For such a script, `init` takes four more batches, and memory for a copy of the model and all its gradients. A stored run that has this fault goes on as it began, but needs the edit before it reads its script again for an amendment or a successor. A dependence that neither trial batch shows is not seen.
 
 **Tests.** `test_a_script_that_needs_what_its_optimizer_lacks_unfrozen_is_refused` and `test_one_that_does_not_is_accepted` in `tests/tasks/test_script_side_effects.py`.

@@ -6,8 +6,12 @@ Found by an independent test of the fixes to the connectors to users' models. An
 
 **Fix.** An exact task turns that fast path off while it holds parameters. That includes evaluation, which could otherwise leave plain bits in a frozen part's cache.
 
-**Cost.** Such layers evaluate without the fused operators in exact runs. The fast path gives zeros at padded positions and the ordinary one does not, so a model that reads those positions sees other values than in PyTorch's own inference.
+**Cost.** Such layers evaluate without the fused operators in exact runs.
 
 **Tests.** `test_frozen_attention_in_evaluation_mode_trains_exactly` and `test_an_evaluation_leaves_exact_bits_in_a_frozen_encoders_cache` in `tests/tasks/test_modes.py`.
 
 The same test of the fixes found that a cached output of such a layer got honest peers banned, since evaluation filled the cache on the fused path. This fix ends that too, and its case passes.
+
+**An encoder that the optimizer lacks,** found by an independent test of the fixes. The fast path gives zeros at padded positions, and the ordinary one does not. PyTorch takes the ordinary one for such an encoder, but a swarm freezes it. With a mean over all positions, a plain run had a loss of 0.790 for PyTorch's 0.765, as in 0.3.0, and [the trial of freezing](freezing-changes-the-training.md) then refused the script in every arithmetic. That trial now runs without the fast path. In a new run, such an encoder zeroes those positions only without autograd, as in its script. `test_an_encoders_padded_positions_are_as_in_pytorch` in `tests/tasks/test_script_side_effects.py` shows both.
+
+**Open.** Where the script itself takes the fast path, with a frozen encoder or without autograd, an exact run does not. A model that reads the padded positions then trains on other values: its loss was 0.793 for 0.799. To zero them in exact runs would mean copying PyTorch's dozen conditions for that path, and was not tried. By reading, a plain run still differs if the encoder is frozen and only the layers before it are left out of the optimizer. Masking those positions avoids all this. The case `frozen-exact` of that test is a strict expected failure.

@@ -55,6 +55,23 @@ class Halved(nn.Sequential):
     def forward(self, x):
         return super().forward(x) * self.keep
 
+class Cooled(nn.Sequential):
+    heat = 1.0
+    def eval(self):
+        self.heat = 0.1
+        return super().eval()
+
+class Reheated(Cooled):
+    def train(self, mode=True):
+        if mode: self.heat = 1.0
+        return super().train(mode)
+
+class CooledByTrain(nn.Sequential):
+    heat = 1.0
+    def train(self, mode=True):
+        if not mode: self.heat = 0.1
+        return super().train(mode)
+
 @training_script
 def main(setup):
     model, scheduler, extras = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1)), None, {{"epochs": 10}}
@@ -210,6 +227,7 @@ def test_what_a_models_train_method_freezes_is_frozen(founded):
 
 DEEPER = "model[1] = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1)); nn.init.zeros_(model[1][1].weight)"
 CHECKPOINTED = "out = model[1][1](checkpoint(model[1][0], model[0](x), use_reentrant={}))"
+PENALIZED = "return out.square().mean() + 1e-4 * sum(w.square().sum() for w in model[1].parameters())"
 
 
 @pytest.mark.filterwarnings("ignore:None of the inputs")
@@ -217,6 +235,7 @@ CHECKPOINTED = "out = model[1][1](checkpoint(model[1][0], model[0](x), use_reent
     ("batch", "model", "name"),
     [
         (CHECKPOINTED.format(True), DEEPER, "1.0.bias"),
+        (f"{CHECKPOINTED.format(True)}; {PENALIZED}", DEEPER, r"1\.0\.\w+"),
         ("out = out * (1 + model[0](x).requires_grad)", "pass", r"1\.\w+"),
         (
             "if model.twin.requires_grad: model.twin.data.lerp_(model[1].weight.data, 0.1)",
@@ -234,6 +253,7 @@ def test_a_script_that_needs_what_its_optimizer_lacks_unfrozen_is_refused(spec_o
     ("batch", "model"),
     [
         (CHECKPOINTED.format(False), DEEPER),
+        (f"{CHECKPOINTED.format(False)}; {PENALIZED}", DEEPER),
         (
             "return out.mean() + sum(w.square().sum() for w in model.parameters() if w.requires_grad)",
             "pass",
@@ -244,6 +264,45 @@ def test_a_script_that_needs_what_its_optimizer_lacks_unfrozen_is_refused(spec_o
 )
 def test_one_that_does_not_is_accepted(founded, batch, model):
     founded(batch, UPPER, model)
+
+
+ENCODER = (
+    "model.encoder = nn.TransformerEncoder(nn.TransformerEncoderLayer(4, 2, 4, batch_first=True), 1).eval()"
+)
+POOLED = (
+    "x, padding = torch.eye(4)[None], torch.arange(4)[None] > 1; "
+    "out = model[1](model.encoder(x, src_key_padding_mask=padding).mean(1))"
+)
+FROZEN_ENCODER = f"{ENCODER}.requires_grad_(False)"
+NESTED = pytest.mark.filterwarnings("ignore:The PyTorch API of nested tensors")
+
+
+def is_like_pytorch(founder, spec, *, thawed):
+    """Compares the head's gradient with that of the script's own loss, in a model that no run has used."""
+    task, own = founder.load(spec), founder.load(replace(spec, revised=False))
+    own._model.encoder.requires_grad_(thawed)
+    own._loss(torch.eye(4)[:2]).backward()
+    expected = torch.cat([weight.grad.flatten() for weight in own._model[1].parameters()])
+    return np.allclose(task.gradient(task.initial(), SEED, 1)[:5], expected, atol=1e-3)
+
+
+UNFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fused path is not exact")
+
+
+@NESTED
+@pytest.mark.parametrize(
+    ("model", "arithmetic"),
+    [
+        (ENCODER, "exact"),
+        (ENCODER, "plain"),
+        (FROZEN_ENCODER, "plain"),
+        pytest.param(FROZEN_ENCODER, "exact", marks=UNFUSED),
+    ],
+    ids=["lacked-exact", "lacked-plain", "frozen-plain", "frozen-exact"],
+)
+def test_an_encoders_padded_positions_are_as_in_pytorch(founder, spec_of, model, arithmetic):
+    spec = replace(spec_of(POOLED, UPPER, model), arithmetic=arithmetic)
+    assert is_like_pytorch(founder, spec, thawed=model == ENCODER)
 
 
 def same_training(one, other):
@@ -287,6 +346,25 @@ def test_train_may_thaw_what_eval_froze(founded):
     assert same_training(founded(model="model[0].__class__ = Follows"), founded())
 
 
+@pytest.mark.xfail(strict=True, raises=HiddenState, reason="its optimizer's group would be lost")
+def test_train_may_thaw_a_weight_that_was_built_frozen(founded):
+    assert same_training(founded(model="model[0] = Thawed(4, 4).requires_grad_(False)"), founded())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a freshly loaded part looks the same")
+def test_a_resting_part_that_is_not_frozen_stays_in_evaluation_mode(founded):
+    part = "model[0] = nn.Sequential(model[0], nn.Dropout(0.5)).eval()"
+    detached = "out = model[1](model[0](x).detach())"
+    resting, kept = (founded(batch, model=part) for batch in (detached, f"model[0].eval(); {detached}"))
+    assert same_training(resting, kept)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a sound script looks the same")
+def test_a_norm_that_may_cover_what_the_optimizer_lacks_is_refused(spec_of):
+    with pytest.raises(UserError, match="clip_norm"):
+        spec_of(build=f"{UPPER}; extras['clip_norm'] = 0.05")
+
+
 def test_an_evaluation_may_not_freeze_what_train_leaves_frozen(founded):
     freezing = "extras['metrics'] = lambda _: model[1].requires_grad_(False) and {}"
     with pytest.raises(HiddenState, match=r"`requires_grad` of '1\.weight'"):
@@ -304,6 +382,19 @@ def test_a_backward_pass_before_the_training_reaches_no_gradient(founder, spec_o
 def test_an_optimizer_may_not_step_a_weight_twice(spec_of):
     with pytest.raises(UserError, match=r"lists '0\.bias' twice"):
         spec_of(build="optimizer.param_groups[0]['params'].append(model[0].bias)")
+
+
+@pytest.mark.parametrize("kind", ["Cooled", "CooledByTrain"])
+def test_an_eval_that_train_does_not_undo_is_refused(spec_of, kind):
+    with pytest.raises(UserError, match=r"let train\(\) undo"):
+        spec_of("out = out * model.heat", model=f"model.__class__ = {kind}")
+
+
+@pytest.mark.parametrize(
+    ("batch", "kind"), [("pass", "Cooled"), ("out = out * model.heat", "Reheated")], ids=["unread", "undone"]
+)
+def test_an_eval_that_leaves_training_alone_is_accepted(spec_of, batch, kind):
+    spec_of(batch, model=f"model.__class__ = {kind}")
 
 
 def test_a_layer_that_merges_its_adapter_for_evaluation_is_refused(founded):

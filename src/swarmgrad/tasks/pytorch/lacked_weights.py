@@ -4,13 +4,16 @@ import math
 from collections.abc import Set
 from typing import NamedTuple
 
-from torch import Tensor
+import torch
+from torch import Tensor, nn
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.pytorch.script_probes import BATCHES, SAME_WHEN_ROUNDED
 from swarmgrad.tasks.pytorch.torch_roles import NUDGE, RunBatch
 from swarmgrad.tasks.pytorch.torch_state import Slot
+
+_SOME_WEIGHT = 0.1
 
 
 class _Outcome(NamedTuple):
@@ -19,6 +22,23 @@ class _Outcome(NamedTuple):
     lengths: dict[str, float]
     """Of the gradients that the optimizer would get."""
     written: set[str]
+
+
+def keep_padded_positions(model: nn.Module, lacked: Set[Tensor]) -> None:
+    """Once it is frozen, an encoder in evaluation mode would zero those under autograd too."""
+    for module in model.modules():
+        nests = isinstance(module, nn.TransformerEncoder) and getattr(module, "use_nested_tensor", False)
+        if nests and not lacked.isdisjoint(module.parameters()):
+            module.register_forward_pre_hook(_nest_without_autograd)
+            module.register_forward_hook(_nest_again, always_call=True)
+
+
+def _nest_without_autograd(encoder: nn.Module, *_: object) -> None:
+    vars(encoder)["use_nested_tensor"] = not torch.is_grad_enabled()
+
+
+def _nest_again(encoder: nn.Module, *_: object) -> None:
+    vars(encoder)["use_nested_tensor"] = True
 
 
 def check_freezing(slots: dict[str, Slot], run: RunBatch, stepped: Set[Tensor], lacked: Set[Tensor]) -> None:
@@ -30,7 +50,7 @@ def check_freezing(slots: dict[str, Slot], run: RunBatch, stepped: Set[Tensor], 
         weights = {name: slot.tensor for name, slot in slots.items() if slot.tensor in stepped}
         try:
             for name, (tensor, trainable) in built.items():
-                slots[name].put(tensor * (1 + NUDGE) if trainable and name in weights else tensor.clone())
+                slots[name].put(_moved(tensor) if trainable and name in weights else tensor.clone())
             before = {name: slots[name].fingerprint() for name in names}
             for weight in lacked:
                 weight.requires_grad_(thawed)
@@ -55,6 +75,13 @@ def check_freezing(slots: dict[str, Slot], run: RunBatch, stepped: Set[Tensor], 
                 f"{names[0]!r}, are frozen, as in a swarm: give checkpoint() use_reentrant=False, "
                 "and let no batch depend on their `requires_grad` or gradients"
             )
+
+
+def _moved(weight: Tensor) -> Tensor:
+    """A weight that starts at zero would hide the gradients of the layers before it."""
+    if weight.layout != torch.strided or weight.any():
+        return weight * (1 + NUDGE)
+    return _SOME_WEIGHT * torch.randn(weight.shape, generator=torch.Generator().manual_seed(0)).to(weight)
 
 
 def _differing(one: _Outcome | None, other: _Outcome | None) -> str | None:

@@ -29,7 +29,7 @@ from swarmgrad.tasks.exact.device_test import fingerprint
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.pytorch.curricula import check_examples, check_rows, check_sampler, parts_with_epochs
 from swarmgrad.tasks.pytorch.examples import values_in
-from swarmgrad.tasks.pytorch.lacked_weights import check_freezing
+from swarmgrad.tasks.pytorch.lacked_weights import check_freezing, keep_padded_positions
 from swarmgrad.tasks.pytorch.samplers import (
     ONE_PASS,
     always_lacks_rows,
@@ -51,11 +51,11 @@ from swarmgrad.tasks.pytorch.schedule_readings import (
     without_steps,
 )
 from swarmgrad.tasks.pytorch.script_optimizer import describe
-from swarmgrad.tasks.pytorch.script_probes import Probe
+from swarmgrad.tasks.pytorch.script_probes import Probe, has_own_evaluation
 from swarmgrad.tasks.pytorch.script_schedule import check_planned_length, check_recorded_length
 from swarmgrad.tasks.pytorch.torch_random import seeded
 from swarmgrad.tasks.pytorch.torch_roles import missed_shares
-from swarmgrad.tasks.pytorch.torch_task import Batch, TorchTask
+from swarmgrad.tasks.pytorch.torch_task import Batch, TorchTask, unfused_attention
 from swarmgrad.tasks.sources import count
 
 
@@ -95,6 +95,8 @@ class ScriptTask(TorchTask[nn.Module]):
         self._lacked = {weight for weight in set(model.parameters()) - stepped if weight.requires_grad}
         for weight in self._lacked:
             weight.requires_grad_(False)
+        if setup.revised:
+            keep_padded_positions(model, self._lacked)
         self._loss, self._loader, self._validation, self._metrics = loss, loader, validation, metrics
         self._optimizer, self._scheduler, self._settings = optimizer, scheduler, Settings(optimizer)
         self._stepped = frozenset(stepped)
@@ -136,10 +138,13 @@ class ScriptTask(TorchTask[nn.Module]):
                 probe.check_scheduler()
             probe.check_rounding(self._doubles)
             probe.check_epochs(self._loader.dataset, self._epochs - 1)
-        check_freezing(self._slots, self._trial_batch, self._stepped, self._lacked)
+        with unfused_attention():  # As in an exact run.
+            check_freezing(self._slots, self._trial_batch, self._stepped, self._lacked)
         return replace(spec, **self._extras)
 
     def refuse_changes_over_time(self) -> None:
+        if any(map(has_own_evaluation, self._model.modules())):
+            Probe(self._slots, self._trial_batch).check_evaluation(self._model)
         with seeded(b"sampler", self.device):
             check_sampler(self._loader, self._epochs)
         check_examples(self._loader.dataset, self._epochs, self.examples_digest)

@@ -1,9 +1,10 @@
 """Finds what a script's batches depend on in its own loop, and would silently lack in a swarm."""
 
 from collections.abc import Mapping
+from typing import Any
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
@@ -39,6 +40,24 @@ class Probe:
             part.set_epoch(last)
             if self._differs({}, SAME):
                 raise changes_examples(part)
+
+    def check_evaluation(self, model: nn.Module) -> None:
+        """The model has yet to be evaluated."""
+        if self._differs({}, SAME):
+            return  # Its first batches set something up.
+        run = self._run
+
+        def after_evaluation(*arguments: Any, **named: Any) -> Tensor:
+            with torch.no_grad():
+                model.eval()
+            return run(*arguments, **named)
+
+        self._run = after_evaluation
+        if self._differs({}, SAME):
+            raise UserError(
+                "the model trains otherwise once its eval() has been called, as peers do before each batch: "
+                "let train() undo whatever eval() or train(False) sets"
+            )
 
     def check_rounding(self, doubles: Mapping[str, Tensor]) -> None:
         """`doubles` are buffers as the script built them."""
@@ -76,6 +95,13 @@ class Probe:
                 weight.grad = None
             for name, tensor in built.items():
                 self._slots[name].put(tensor)
+
+
+def has_own_evaluation(module: nn.Module) -> bool:
+    return any(
+        name in vars(module) or getattr(type(module), name) is not getattr(nn.Module, name)
+        for name in ("train", "eval")
+    )
 
 
 def _apart(ones: list[Tensor | None], others: list[Tensor | None], share: float) -> bool:

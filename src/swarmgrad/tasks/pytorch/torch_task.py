@@ -385,7 +385,7 @@ class TorchTask(Task, Generic[Model]):
             with (
                 filled(followers) if self._views_follow else nullcontext(),
                 torch.no_grad(),
-                _unfused_attention() if self._exact else nullcontext(),
+                unfused_attention() if self._exact else nullcontext(),
             ):
                 self._model.eval()
                 yield self._model
@@ -519,7 +519,7 @@ def is_beside(one: Tensor, other: Tensor) -> bool:
 
 
 @contextmanager
-def _unfused_attention() -> Iterator[None]:
+def unfused_attention() -> Iterator[None]:
     """In evaluation mode PyTorch would take fused operators, which have no exact version."""
     before = torch.backends.mha.get_fastpath_enabled()
     torch.backends.mha.set_fastpath_enabled(False)
