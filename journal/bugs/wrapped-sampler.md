@@ -8,7 +8,7 @@
 
 **A regression.** That count printed each index, which is slow for a tensor. With a `SubsetRandomSampler` over a `randperm` of 50,000 rows, `init` took 39 s in place of 18. It now prints the number, and took 25 s.
 
-**A large data set (Z12)** got no count beyond 524,288 rows. Now it does, in a sorted array of hashes, except under torch's own `SubsetRandomSampler` and `DistributedSampler`, which leave rows out only when asked to. For a sampler over half of 5 million rows that costs `init` 10 s.
+**A large data set (Z12)** got no count beyond 524,288 rows. Now it does, in a sorted array of hashes, except under torch's own `SubsetRandomSampler` and `DistributedSampler`, which leave rows out only when asked to. For a sampler over half of 5 million rows that costs `init` 10 s. With an endless sampler over 600,000 rows, an independent test of the fixes took 137 s to found, train and export, in place of 51 s.
 
 **Limits of the fix.** It says nothing while later epochs still find new rows. A rank under an unknown name is reported and not mended: the run trains on the rows that the script reaches without a launcher.
 
