@@ -36,3 +36,8 @@ def test_a_volunteer_can_always_stop():
 def test_each_failure_has_words_of_its_own():
     stops = [Stop(Turn.GAVE_UP, 1, wait) for wait in PATIENCE] + [Stop(turn, 1) for turn in REJECTIONS]
     assert len(set(map(explain, stops)) - {""}) == len(stops)
+
+
+def test_a_member_without_a_pass_is_sent_for_a_later_line():
+    advice = explain(Stop(Turn.REFUSED, 0, reason="this run admits peers by invitation only"))
+    assert "caught up" in advice and "invite --renew" in advice

@@ -15,6 +15,7 @@ from swarmgrad.protocol.types.statements import Invitations
 MAX_MEMBERS = 100_000
 SPARE_WITHDRAWALS = 1000
 """The withdrawals allowed beyond the cap on invitations. Every peer keeps their keys for good."""
+UNINVITED = "this run admits peers by invitation only"
 DAY_IS_FULL = "today's sign-ups are used up, so this peer waits for the next day's"
 PASSING = DAY_IS_FULL, membership.NO_ROOM_ON_PROBATION
 """The objections to an applicant that end with time."""
@@ -31,7 +32,7 @@ def check_applicant(view: View, state: State, application: Application) -> None:
     if invitation:
         _check_invitation(view, state, invitation, view.domain.use(member))
     else:
-        require(view.run.rules.admission == "open", "this run admits peers by invitation only")
+        require(view.run.rules.admission == "open", UNINVITED)
         membership.check_room_on_probation(state)
     message = view.domain.application(member, application.height, application.nonce)
     require(verifier.verify(member.key, message, application.signature), "a forged application")
