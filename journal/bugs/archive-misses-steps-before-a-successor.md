@@ -8,6 +8,13 @@
 
 **Fix.** Once its owner has agreed to follow, an archive fetches the certified blocks and slices that it lacks, however many, and adds them to the earlier run before the swap. If no member in reach sends them, it names the steps that it will lack.
 
-**Cost.** An archive that is a little behind downloads those steps twice. It cannot get steps that the founder and the other contacts have pruned, or those of a successor that it has missed altogether, and it does not ask again after the swap.
+**Cost.** An archive that is a little behind downloads those steps twice. It cannot get steps that the founder and the other contacts have pruned, and waits a minute before it gives them up.
+
+**One refusal was final.** An independent test of the fix interrupted that `join` and ran it again. A member serves one blob to one peer three times a minute, so the founder refused, and the archive gave up all 62 steps.
+Now it stores what has come and asks again after a minute, for as long as that brings more.
+
+**Open.** It does not ask again after the swap, so steps that no member in reach sends during `join` stay missing. It names those.
+An archive that has missed a whole successor with steps gets neither that run's nor the last of its own, since a peer serves only those of the run just before. It names only the latter.
+Both need a running peer to fetch and serve the ledgers of earlier runs, which has not been tried. `test_so_does_one_that_has_missed_a_whole_successor` in `tests/cli/test_following_from_behind.py` is expected to fail.
 
 **Test.** `test_an_archive_stores_the_steps_that_it_has_missed` in `tests/cli/test_following_from_behind.py`.

@@ -105,26 +105,61 @@ def test_from_far_behind_it_goes_by_the_votes_of_those_who_had_the_say(collectiv
     assert "cannot check" not in member.output
 
 
-@pytest.mark.parametrize("far", [False, True])
-def test_an_archive_stores_the_steps_that_it_has_missed(collective, cli, far):
-    (collective.folder / "sitecustomize.py").write_text(FAR_BEHIND * far)
+def leave_an_archive_behind(collective):
+    """The organizer, which has stopped some steps after the archive, and those steps."""
     collective.found(min_peers=2, checkpoint_steps=4)
     organizer = collective.join("organizer")
     archive = collective.join("a", *collective.invite(), "--archive", "--steps", 2)
     assert archive.wait() == 0
     organizer.advances(8)
     organizer.leave()
+    return organizer, range(archive.step + 1, organizer.step + 1)
+
+
+def start_a_successor(collective, cli):
     (more := collective.folder / "more.toml").write_text("name='test'\nsteps=200000")
-    line = re.search(r"swarmgrad1-\S+", cli("init", more, "--from", organizer.home))[0]
-    missed = range(archive.step + 1, Home(organizer.home).run().start + 1)
-    collective.join("organizer").advances(1)
+    line = re.search(r"swarmgrad1-\S+", cli("init", more, "--from", collective.folder / "organizer"))[0]
+    (founder := collective.join("organizer")).advances(2)
+    return founder, line
+
+
+def check_archive(collective, cli, line, organizer, steps):
     (archive := collective.join("a", line)).advances(1)
     archive.leave()
     hashes = {event["step"]: event["state_hash"] for event in organizer.events("applied")}
-    for step in missed[0], missed[-2]:
+    for step in steps:
         file = collective.folder / f"{step}.safetensors"
         assert hashes[step][:12] in cli("export", archive.home, file, "--step", step)
     assert "No fault found" in cli("verify", archive.home)
+
+
+REFUSES_ONCE = """
+from swarmgrad.node.succession import last_steps
+last_steps.RETRY_SECONDS, asked = 0, []
+
+def serve(self, name, sound=last_steps.LastSteps.serve):
+    if (blob := sound(self, name)) and name.endswith(bytes(4)):
+        asked.append(name)
+    return None if len(asked) == 4 else blob
+
+last_steps.LastSteps.serve = serve
+"""
+
+
+@pytest.mark.parametrize("patch", ["", FAR_BEHIND, FAR_BEHIND + REFUSES_ONCE], ids=["near", "far", "refused"])
+def test_an_archive_stores_the_steps_that_it_has_missed(collective, cli, patch):
+    (collective.folder / "sitecustomize.py").write_text(patch)
+    organizer, missed = leave_an_archive_behind(collective)
+    _, line = start_a_successor(collective, cli)
+    check_archive(collective, cli, line, organizer, [missed[0], missed[-2]])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last run's steps are served")
+def test_so_does_one_that_has_missed_a_whole_successor(collective, cli):
+    organizer, missed = leave_an_archive_behind(collective)
+    start_a_successor(collective, cli)[0].leave()
+    _, line = start_a_successor(collective, cli)
+    check_archive(collective, cli, line, organizer, [missed[-2], missed[-1] + 1])
 
 
 def test_the_votes_of_a_founder_who_has_left_the_others_out_prove_nothing(collective, found_successor):

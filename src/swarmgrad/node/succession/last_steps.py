@@ -4,6 +4,7 @@ They are asked for like blobs. A name gives a height and a part: 0 for the block
 """
 
 import os
+import time
 from collections.abc import AsyncIterator
 from contextlib import closing, suppress
 from functools import cached_property, partial
@@ -32,6 +33,8 @@ from swarmgrad.terminal import say
 
 MOST_STEPS, SMALL_BYTES = 1024, 256 << 20
 """A member downloads the model instead if it lacks more steps, or if they outweigh both it and this."""
+RETRY_SECONDS = 65
+"""A member limits what one peer may fetch in a minute, so its refusal is not final before then."""
 _TAG, _SLICE_TAG = derive("earlier step")[:20], derive("earlier slice")[:12]
 
 
@@ -119,6 +122,19 @@ async def _replay(caller: Caller, reader: Reader, view: View, model: Model, last
 
 def complete_archive(home: Home, old: Home, settings: Settings, successor: Run, run_id: bytes) -> None:
     """Store the steps that `old` has missed, since no peer fetches an earlier run's. Hold the locks."""
+    attempt, before = partial(_store_missed, home, old, settings, successor, run_id), None
+    while lacking := attempt():
+        steps = f"steps {lacking[0]:,} to {lacking[-1]:,}"
+        if before and len(lacking) >= len(before):
+            say(f"This archive will lack {steps}, since no member in reach sends them.")
+            return
+        say(f"No member has sent {steps}. Asking again in a minute.")
+        time.sleep(RETRY_SECONDS)
+        before = lacking
+
+
+def _store_missed(home: Home, old: Home, settings: Settings, successor: Run, run_id: bytes) -> range:
+    """Returns the steps that have not come."""
     records: list[bytes] = []
     step = last = 0
 
@@ -146,8 +162,7 @@ def complete_archive(home: Home, old: Home, settings: Settings, successor: Run, 
     if records:
         with closing(Records(old.path / DATABASE, readonly=False)) as stored:
             stored.append_many(view.height, records)
-    if step < last:
-        say(f"This archive will lack steps {step + 1:,} to {last:,}, since no member in reach sends them.")
+    return range(step + 1, last + 1)
 
 
 async def _missed(
