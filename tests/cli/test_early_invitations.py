@@ -6,7 +6,7 @@ No peer is started, and nothing is dialled.
 import re
 import time
 from argparse import ArgumentParser
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -66,6 +66,16 @@ def test_the_command_with_which_a_lost_folder_came_back_resumes_it(invite, lost)
     enrol(lost, line := invite("--renew", "--code", code_in_refusal(lost, invite("--renew"))))
     Store(lost.path).close()  # As its peer does.
     enrol(lost, line)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty ledger is not counted as lost")
+def test_the_first_invitation_does_not_replace_that_line_before_a_block_has_come(invite, lost):
+    code = code_in_refusal(lost, first := invite())
+    enrol(lost, replace(invite("--renew", "--code", code), anchor=(anchor := (25, bytes(32)))))
+    Store(lost.path).close()
+    with suppress(UserError):
+        enrol(lost, first)
+    assert lost.settings().anchor == anchor
 
 
 def test_a_line_that_claims_a_swarm_of_seven_needs_the_code_too(invite, lost):
