@@ -11,6 +11,8 @@ The old folder had the same blind spot. It checks each new successor against tho
 
 **Fix.** If the check ends at a successor without a step, whose earlier ledger the folder lacks or cannot read, a member founds or follows the next one only with `--at-step`. A retired folder founds one only with `--at-step` too.
 
+An independent test of that fix flipped one bit in the earlier run's last step. The check then read the ledger up to the damage, and took its owner for a member that had stopped early. Such a ledger now counts as unreadable.
+
 We did not follow the path in `founded_from` instead. That folder may have moved, trained on or been founded from a third, so the refusal would be needed anyway.
 
 **Cost.** Both are asked even if nobody is ahead. So is an `init --from` with another `--home` that is run again after it had retired the old folder.

@@ -1,6 +1,7 @@
 """A step that a stopped peer has voted for may be committed elsewhere. Only its owner can give it up."""
 
 import shutil
+import sqlite3
 import time
 from contextlib import closing
 
@@ -151,7 +152,16 @@ def test_a_successor_without_a_step_settles_nothing(handed_over, cli, tmp_path, 
         check_last_vote(last, stored_view(last), replace(run, origin=origin), None)
 
 
-@pytest.mark.parametrize("ancestor", ["in another folder", "deleted", "garbled"])
+def damage_the_last_step(folder):
+    with closing(Reader(folder)) as reader:
+        height = reader.history.height_of(step := reader.saved_step())
+    with closing(sqlite3.connect(folder.path / DATABASE)) as database, database:
+        database.execute("UPDATE ledger SET value = x'00' WHERE height = ?", (height,))
+        database.execute("DELETE FROM named")
+    assert stored_view(folder).state.training.step < step
+
+
+@pytest.mark.parametrize("ancestor", ["in another folder", "deleted", "garbled", "cut short"])
 def test_nor_does_one_whose_ancestor_is_out_of_sight(handed_over, cli, tmp_path, ancestor):
     collective, step = handed_over
     old = Home(shutil.copytree(collective.folder / "c", tmp_path / "c"))
@@ -162,6 +172,8 @@ def test_nor_does_one_whose_ancestor_is_out_of_sight(handed_over, cli, tmp_path,
         shutil.rmtree(home.path / EARLIER)
     elif ancestor == "garbled":
         (earlier(home, home.run().origin.run_id).path / DATABASE).write_bytes(b"junk" * 4096)
+    elif ancestor == "cut short":
+        damage_the_last_step(earlier(home, home.run().origin.run_id))
     first = home.run()
     assert f"--at-step {step}" in cli(*init, home.path, "--without", 0, fails=True)
     ancestors = tuple(first.origin.lineage.items())

@@ -173,7 +173,7 @@ def test_founding_again_from_the_same_key_or_backup_gives_another_id(collective)
     ids = [Home(home).run_blob().digest]
     backup = shutil.copytree(home, collective.folder / "backup")
     for _ in range(2):
-        collective.succeed("init", file, "--from", home)
+        collective.succeed("init", file, "--from", home, "--at-step", 0)
         ids.append(Home(home).run_blob().digest)
         shutil.rmtree(home)
         shutil.copytree(backup, home)
@@ -199,6 +199,32 @@ def test_a_folder_that_is_known_to_be_old_founds_only_on_its_owners_word(collect
     init = "init", collective.folder / "run.toml", "--from", organizer.home
     assert f"--at-step {step}" in cli(*init, fails=True)
     cli(*init, "--at-step", step)
+
+
+def found_and_restore(collective, cli, place):
+    """The command that founds a second successor from a backup of just before the first."""
+    collective.found(min_peers=1)
+    organizer = collective.join("organizer", "--steps", 2)
+    assert organizer.wait() == 0
+    backup = shutil.copytree(organizer.home, collective.folder / "backup")
+    init = "init", collective.folder / "run.toml", "--from", organizer.home
+    cli(*init, "--home", collective.folder / place)
+    restore_in_place(backup, organizer.home)
+    return init, organizer
+
+
+@pytest.mark.parametrize("place", ["organizer", "elsewhere"])
+def test_so_does_a_backup_from_just_before_a_successor(collective, cli, place):
+    init, organizer = found_and_restore(collective, cli, place)
+    assert f"--at-step {organizer.step}" in cli(*init, fails=True)
+    cli(*init, "--at-step", organizer.step)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the outer mark shows a restore")
+def test_so_does_one_that_is_restored_at_a_reboot(collective, cli):
+    init, organizer = found_and_restore(collective, cli, "organizer")
+    reboot(organizer.home)
+    cli(*init, fails=True)
 
 
 def test_a_successor_and_its_undoing_do_not_bless_a_copy(collective):

@@ -119,7 +119,8 @@ def check_not_superseded(home: Home, step: int, at_step: int | None) -> None:
             f"{home.path} is retired, and its peer may have trained on in another folder: "
             f"continue that one, or compare `swarmgrad status`. {_advice(step)}"
         )
-    if _record(home).doubt == ANY_HEIGHT or Marks(home, home.run_blob().digest).is_behind:
+    marks = Marks(home, home.run_blob().digest)
+    if _record(home).doubt == ANY_HEIGHT or marks.is_behind or marks.was_left:
         raise UserError(
             f"the ledger in {home.path} was lost or is an old copy, so others may have later steps: "
             f"compare `swarmgrad status`, and let a member who is ahead found the successor. {_advice(step)}"
@@ -137,7 +138,7 @@ def check_last_vote(
     key, folders, line = home.identity().key, [home, *held_ancestors(home)], [successor]
     _check_undone(home, folders, successor, at_step)
     for folder in folders[folders.index(old or home) :]:
-        if not (last := view if len(line) == 1 else stored_view(folder)):
+        if not (last := view if len(line) == 1 else _whole_view(folder)):
             if format_of(bytes(folder.run_blob().data)) != FORMAT:
                 return  # Its migration has checks of its own.
             break
@@ -146,6 +147,13 @@ def check_last_vote(
             return
         line.append(last.run)
     _check_unseen_ancestor(line[-1], successor, at_step, key)
+
+
+def _whole_view(folder: Home) -> View | None:
+    """None if damage hides the last blocks, since an earlier view would pass for an early leaver's."""
+    with suppress(Invalid, UserError, OSError), closing(Reader(folder)) as reader:
+        return reader.view()
+    return None
 
 
 def _check_unseen_ancestor(stepless: Run, successor: Run, at_step: int | None, key: bytes) -> None:
