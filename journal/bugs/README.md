@@ -7,6 +7,9 @@ A limit has an argument that no fix is possible.
 ## Open
 
 - [Members who left in turn could take their heir's steps again in a successor](successor-outvotes-the-heirs.md)
+- [An old copy founded a successor unasked, and after a reboot still does](old-copy-founds-unasked.md)
+- [A lost folder trusts its first invitation again before it has a block](first-invitation-replaces-the-code.md)
+- [An archive can lack steps from before a successor](archive-misses-steps-before-a-successor.md)
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
 - [A successor stopped counting the invited, and a migration still does at first](successor-uncounts-the-invited.md)
 - [With spare invitations, an upgrade or a successor seats members who have gone](upgrade-seats-the-departed.md)
