@@ -2,6 +2,10 @@
 
 **Status: superseded** by [today's results](../docs/results.md#speed). Up to 0.2.0, single steps were checked only by samples.
 
+## Version 0.4.0 in the making
+
+In turns with 0.3.0 on `home-attacked`, with 16 steps and seed 51, afec9cfe made 10.22, 10.23 and 9.58 gradients a second against 11.54, 11.66 and 10.90.
+
 ## Version 0.3.0 against 0.2.0
 
 `home-attacked` on an idle machine of 32 cores, with seed 51. The two versions took turns, for three runs of 60 steps each.

@@ -8,6 +8,8 @@
 
 **Fix.** It names the file, and `status` adds that to the peer's state while the wait lasts. The peer still waits, since it goes on once the file is put back.
 
+That put the file's name on the public dashboard, as an independent test of the fix found. It is cut off there (`test_a_spectator_sees_no_path_in_a_stall`).
+
 **Cost.** The sentence no longer lists the holders. The log does.
 
 **Tests.** `test_a_lone_organizer_names_the_shard_that_it_lacks` in `tests/protocol/test_streaming.py`, and `test_the_condition_names_the_data_that_the_peer_still_waits_for` in `tests/monitoring/test_overview.py`.

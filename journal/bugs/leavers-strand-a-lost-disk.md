@@ -15,6 +15,6 @@ The leavers wait for a member that has called since the ledger last heard of it.
 
 **That caused a stall,** which an independent test of the fix showed on real peers. A lost disk that still had its seat counted it among those that the others must fill. So it asked to keep it, and with four members one Ctrl-C stopped the run until its model was loaded. It now reckons as if it were away.
 
-**Cost.** If several such members ask at once, the new quorum may have to wait for a load. An honest download of over an hour loses its leavers.
+**Cost.** If several such members ask at once, the new quorum may have to wait for a load, and a leaver that comes back has no seat and cannot end that wait. An honest download of over an hour loses its leavers.
 
 **Tests.** In `tests/faults/test_old_disks.py`: `test_a_swarm_goes_on_although_a_lost_disk_has_lost_its_seat_before_others_leave`, `test_leavers_wait_for_lost_disks_that_may_need_their_copies`, `test_a_lost_disk_that_still_loads_keeps_no_seat_that_the_others_can_do_without` and `test_a_liar_that_never_stops_fetching_holds_no_leaver_for_ever`.

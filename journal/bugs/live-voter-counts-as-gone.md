@@ -11,6 +11,8 @@ A voter answers by its vote, and a certificate closes at a quorum. So a live one
 
 The same four seeds as before still give up an exchange. In three, the liars are half of a committee, so no step could be audited without a new layout. The fourth is a redraw in a height's third round, which we did not trace.
 
+**That caused a stall in the simulator,** found by an independent test of the fix. Three of ten voters had lost their disks and were still loading, so the coming layout could not get its answers. Nobody hurried, and one leaver took the quorum, in 9 of 9 seeds. Real peers did not show it. Voters are now spared only if the layout can begin without their answers. The figures of seeds here are from before that.
+
 **Cost.** A voter that dies just as a layout is dealt may be counted a few seconds later. With a silent relief every 10, 7 and 5 s among 17 peers, the quorum held in 12, 11 and 0 of 12 seeds, both before and after.
 
-**Test.** `test_a_live_voter_that_two_certificates_leave_out_ends_no_exchange` in `tests/faults/test_slow_lines.py`.
+**Test.** `test_a_live_voter_that_two_certificates_leave_out_ends_no_exchange` in `tests/faults/test_slow_lines.py`, and `test_a_leaver_strands_no_swarm_in_which_lost_disks_hold_seats_and_still_load` in `tests/faults/test_old_disks.py`.

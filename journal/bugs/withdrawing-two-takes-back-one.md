@@ -8,6 +8,8 @@
 
 **Fix.** The command refuses words that name more than one id, line or key, and withdraws nothing.
 
+An independent test of the fix found that a repeated `init --without` kept only the last too. It now takes all (`test_a_repeated_without_names_all_of_its_members`).
+
 **Cost.** None.
 
 **Test.** `test_two_things_to_withdraw_are_refused_since_one_would_stay` in `tests/cli/test_sign_up.py`.

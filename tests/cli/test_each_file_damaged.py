@@ -76,7 +76,7 @@ class Commands:
     def __init__(self, folder, shim):
         self.log = folder / f"{id(self)}.log"
         environment = os.environ | {"LD_PRELOAD": str(shim), "HOME": str(folder), "PYTHONHASHSEED": "0"}
-        line = [sys.executable, HERE / "quick_commands.py", folder / "memory"]
+        line = [sys.executable, "-u", HERE / "quick_commands.py", folder / "memory"]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
         self._server, self._child = subprocess.Popen(line, env=environment, **pipes), None
 

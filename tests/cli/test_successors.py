@@ -1,11 +1,13 @@
 """A run is continued with other settings, and its members follow."""
 
 import re
+from argparse import ArgumentParser
 from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
 
+from swarmgrad.cli.init import configure
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
@@ -148,3 +150,8 @@ def test_a_successor_that_the_members_have_outrun_can_be_undone(collective):
     collective.join("a", link).advances()
     organizer.leave()
     assert "would lose" in collective.command("init", "--undo", "--home", folder / "organizer").stderr
+
+
+def test_a_repeated_without_names_all_of_its_members():
+    configure(parser := ArgumentParser())
+    assert list(parser.parse_args(["--without", "1", "--without", "2", "3"]).without) == [1, 2, 3]

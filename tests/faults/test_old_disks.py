@@ -446,6 +446,21 @@ def test_a_lost_disk_that_still_loads_keeps_no_seat_that_the_others_can_do_witho
         swarm.advance(2, staying, 70)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_leaver_strands_no_swarm_in_which_lost_disks_hold_seats_and_still_load(seed):
+    swarm = WatchedSwarm(10, seed=seed)
+    staying, leaver, lost = swarm.hosts[:6], swarm.hosts[6], swarm.hosts[7:]
+    swarm.advance(3, swarm.hosts)
+    swarm.restart(lost, wipe=True)
+    with slow_to_load(lost[0]), slow_to_load(lost[1]), slow_to_load(lost[2]):
+        swarm.advance(2)
+        for host in swarm.hosts:
+            host.profile.gradient_seconds = 0.3
+        swarm.advance(2)
+        swarm.leave([leaver], 90)
+        swarm.advance(2, staying, 70)
+
+
 @pytest.mark.parametrize("leaving", [2, 3])
 def test_a_swarm_goes_on_although_a_lost_disk_has_lost_its_seat_before_others_leave(leaving):
     swarm, awake, _ = left_while_a_lost_disk_loads(leaving, slow_steps=2)

@@ -61,6 +61,11 @@ def test_a_spectator_can_tell_the_hosts_break_from_the_swarms_pause(seen):
     assert "may be going on" in resting.reason and "too few voters" in stalled.reason
 
 
+def test_a_spectator_sees_no_path_in_a_stall(seen):
+    stall = "no block has been committed for 20 seconds"
+    assert published(replace(seen, condition="paused", reason=f"{stall}; shards/00 is gone")).reason == stall
+
+
 def test_a_restart_forgets_no_past_work(home, seen):
     with closing(EventLog(home.events_file)) as log:
         log.write("started", {})

@@ -54,7 +54,7 @@ def configure(parser: ArgumentParser) -> None:
         help="continue that peer's run, with its model, members and bans; in place, unless --home is given",
     )  # fmt: skip
     parser.add_argument(
-        "--without", type=between(0, 1 << 30), nargs="+", default=(), metavar="PEER",
+        "--without", type=between(0, 1 << 30), nargs="+", action="extend", default=[], metavar="PEER",
         help="with --from: members to take off the roll, so that the run does not wait for them",
     )  # fmt: skip
     parser.add_argument(

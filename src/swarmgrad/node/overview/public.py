@@ -35,7 +35,7 @@ def published(seen: Overview) -> Overview:
 
 def _cause_of_pause(seen: Overview) -> str:
     if seen.reason == PAUSED or seen.reason.startswith(STALLED):
-        return seen.reason.partition(",")[0]
+        return seen.reason.partition(";")[0].partition(",")[0]
     if seen.missing:
         return "the peer behind this page reaches too few voters"
     return "the peer behind this page is not following the run, which may be going on"

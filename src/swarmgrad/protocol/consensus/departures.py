@@ -261,7 +261,9 @@ class Departures:
         view, state, gone = self._ctx.view, self._ctx.view.state, self.gone()
         if state.height >= state.membership.next_layout_at:
             # A certificate closes at a quorum, so some live voters have always yet to answer.
-            gone |= state.membership.unanswered - view.grid.voters
+            # Only if the layout cannot begin without them is that silence a sign.
+            spared = view.grid.voters if membership.layout_is_ready(view) else frozenset()
+            gone |= state.membership.unanswered - spared
         for seats in (
             view.grid.voters,
             state.membership.next_layout.seats if state.membership.next_layout else (),
