@@ -794,3 +794,6 @@ Both refused changes were ours. The first is undone, and its bug [is fixed](bugs
 | Marks of expected failure in test_old_disks.py and test_large_swarms.py, and that of an emptied ledger (fffb923d, 1aeefa64, 3e4a2f9f) | Removed | Accepted. The loads and limits are the same or stricter |
 | The test of a view of a mapped weight (96dd1b04) | It expects a refusal, and no longer that the view follows training | Accepted as being as strict against a wrong model. No test now asks that such a script trains |
 | The tests of a sampler's and a data set's later epochs (a84f6ea1, 2c523e0a) | They raise founding's bound from 3 s to 1,000 s | Looser than the product, so that a busy machine cannot fail them. The reader saw the real `init` refuse both scripts |
+| `test_founding_again_from_the_same_key_or_backup_gives_another_id` (e85a8b17), and the test of an archive's missed steps (e599bd76) | The first adds `--at-step 0`. The second has helpers, and its founder takes two steps | Accepted. The assertions are the same, and the old form of the second passes too |
+| test_each_file_damaged.py (fe32413a) | Its Python is unbuffered | Accepted. Its forked commands lost their output |
+| The test of a distant helper's damaged file (77fa582d) | One case is an expected failure again | Weaker on purpose, since its fix was undone. The bug is listed as open |

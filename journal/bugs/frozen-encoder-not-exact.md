@@ -14,4 +14,6 @@ The same test of the fixes found that a cached output of such a layer got honest
 
 **An encoder that the optimizer lacks,** found by an independent test of the fixes. The fast path gives zeros at padded positions, and the ordinary one does not. PyTorch takes the ordinary one for such an encoder, but a swarm freezes it. With a mean over all positions, a plain run had a loss of 0.790 for PyTorch's 0.765, as in 0.3.0, and [the trial of freezing](freezing-changes-the-training.md) then refused the script in every arithmetic. That trial now runs without the fast path. In a new run, such an encoder zeroes those positions only without autograd, as in its script. `test_an_encoders_padded_positions_are_as_in_pytorch` in `tests/tasks/test_script_side_effects.py` shows both.
 
+An independent test of that fix found it too wide. PyTorch decides by the first layer alone, so a frozen encoder whose last norm was lacked trained another model than in 0.3.0. Only the first layer counts now (`test_only_an_encoders_first_layer_decides_that`).
+
 **Open.** Where the script itself takes the fast path, with a frozen encoder or without autograd, an exact run does not. A model that reads the padded positions then trains on other values: its loss was 0.793 for 0.799. To zero them in exact runs would mean copying PyTorch's dozen conditions for that path, and was not tried. By reading, a plain run still differs if the encoder is frozen and only the layers before it are left out of the optimizer. Masking those positions avoids all this. The case `frozen-exact` of that test is a strict expected failure.

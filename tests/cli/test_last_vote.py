@@ -161,6 +161,16 @@ def damage_the_last_step(folder):
     assert stored_view(folder).state.training.step < step
 
 
+def test_a_follower_whose_last_blocks_are_damaged_is_asked(handed_over, cli, tmp_path):
+    collective, step = handed_over
+    run, last = successor_of_the_first_leaver(collective, cli, tmp_path)
+    damage_the_last_step(last)
+    with pytest.raises(UserError, match=f"damage hides.*--at-step {step}"):
+        follow(last, run.encode(), print)
+    follow(last, run.encode(), print, at_step=step)
+    assert last.run().start == step
+
+
 @pytest.mark.parametrize("ancestor", ["in another folder", "deleted", "garbled", "cut short"])
 def test_nor_does_one_whose_ancestor_is_out_of_sight(handed_over, cli, tmp_path, ancestor):
     collective, step = handed_over

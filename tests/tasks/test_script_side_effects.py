@@ -305,6 +305,20 @@ def test_an_encoders_padded_positions_are_as_in_pytorch(founder, spec_of, model,
     assert is_like_pytorch(founder, spec, thawed=model == ENCODER)
 
 
+@NESTED
+def test_only_an_encoders_first_layer_decides_that():
+    from swarmgrad.tasks.pytorch.lacked_weights import keep_padded_positions
+
+    nn = torch.nn
+    layer = nn.TransformerEncoderLayer(4, 2, 4, dropout=0, batch_first=True)
+    encoder = nn.TransformerEncoder(layer, 2).eval().requires_grad_(False)
+    x, padding = torch.eye(4)[None], torch.arange(4)[None] > 1
+    norm = encoder.norm = nn.LayerNorm(4)
+    expected = encoder(x, src_key_padding_mask=padding)
+    keep_padded_positions(encoder, set(norm.requires_grad_(False).parameters()))
+    assert torch.equal(encoder(x, src_key_padding_mask=padding), expected)
+
+
 def same_training(one, other):
     for task in one, other:
         task.metrics(task.initial())

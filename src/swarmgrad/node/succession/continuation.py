@@ -33,6 +33,7 @@ from swarmgrad.node.succession.endorsement import is_endorsed, roll_has_expired
 from swarmgrad.node.succession.last_steps import catch_up, complete_archive
 from swarmgrad.node.succession.last_vote import (
     check_given_up,
+    check_hidden_blocks,
     check_last_vote,
     check_not_superseded,
     first_view,
@@ -244,7 +245,7 @@ def follow(
     rescue_if_damaged((old := predecessor(home, run)).path / DATABASE)
     with closing(Reader(old, home.shards)) as reader:
         saved = max(reader.saved_step(), last_logged_step(reader.home))
-        kept = saved
+        kept, height = saved, reader.store.height()
         left_at = run.origin.lineage[reader.run_id] if run.origin else 0
         if left_at < kept and at_step != left_at:
             latest = reader.latest().model
@@ -289,6 +290,8 @@ def follow(
                 f"nobody has proved that run's model of step {run.start:,} to this peer: try again once "
                 "more members train in it, or if you trust its founder with it, add --trust-founder"
             )
+    if left_at <= saved:
+        check_hidden_blocks(view, height, run, at_step)
     check_last_vote(home, view, run, at_step, old)
     for folder in takewhile(lambda each: each != old, (home, *held_ancestors(home))):
         if folder.run().start == run.start:

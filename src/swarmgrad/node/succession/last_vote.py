@@ -149,6 +149,18 @@ def check_last_vote(
     _check_unseen_ancestor(line[-1], successor, at_step, key)
 
 
+def check_hidden_blocks(view: View, height: int, successor: Run, at_step: int | None) -> None:
+    """Damage may end `view` before `height`. Blocks that the founder lacks may have handed the run over."""
+    if not (origin := successor.origin) or origin.height is msgspec.UNSET:
+        return
+    left_at = origin.lineage[view.domain.run_id]
+    if height > max(origin.height, view.state.height) and view.state.training.step < left_at != at_step:
+        raise UserError(
+            "damage hides this peer's last blocks, which the founder lacks, so others may have trained on: "
+            f"compare `swarmgrad status`. {_advice(left_at)}"
+        )
+
+
 def _whole_view(folder: Home) -> View | None:
     """None if damage hides the last blocks, since an earlier view would pass for an early leaver's."""
     with suppress(Invalid, UserError, OSError), closing(Reader(folder)) as reader:

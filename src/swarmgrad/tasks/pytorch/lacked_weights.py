@@ -27,8 +27,9 @@ class _Outcome(NamedTuple):
 def keep_padded_positions(model: nn.Module, lacked: Set[Tensor]) -> None:
     """Once it is frozen, an encoder in evaluation mode would zero those under autograd too."""
     for module in model.modules():
-        nests = isinstance(module, nn.TransformerEncoder) and getattr(module, "use_nested_tensor", False)
-        if nests and not lacked.isdisjoint(module.parameters()):
+        if not (isinstance(module, nn.TransformerEncoder) and getattr(module, "use_nested_tensor", False)):
+            continue
+        if not lacked.isdisjoint(module.layers[:1].parameters()):  # PyTorch looks at no other layer.
             module.register_forward_pre_hook(_nest_without_autograd)
             module.register_forward_hook(_nest_again, always_call=True)
 
