@@ -65,7 +65,7 @@ MUTANTS = {
         [Edit("node/storage/packs.py", "sync(descriptor)", "pass")], trials.power_cuts, {"on-disk"}
     ),
     "majority_for_quorum": Mutant(
-        [Edit("protocol/rules/parts/grid.py", "2 * count // 3 + 1", "count // 2 + 1")],
+        [Edit("protocol/quorums.py", "2 * count // 3 + 1", "count // 2 + 1")],
         trials.narrow_partition,
         {"two-thirds"},
     ),

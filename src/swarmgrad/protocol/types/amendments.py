@@ -9,7 +9,7 @@ from msgspec.structs import asdict, replace
 
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.specs import Amount, Fraction, Group, OptimizerSpec, Points
-from swarmgrad.protocol.types.blocks import Count, Digest, Record, parse, require
+from swarmgrad.protocol.types.records import Count, Digest, Record, parse, require
 from swarmgrad.protocol.types.run import MAX_SHARD_BYTES, Dataset, Run, TaskSpec
 
 MAX_CHANGE_BYTES = 1 << 17

@@ -1,97 +1,47 @@
-"""What the ledger stores. Encodings are not canonical, so blocks and statements are hashed as received."""
+"""The blocks of format 6, and the entries that only its step needs."""
 
 from enum import IntEnum
 from functools import lru_cache
-from typing import Annotated, Any, TypeVar
+from typing import Annotated
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Meta
 
-from swarmgrad.crypto.hashing import digest
-from swarmgrad.errors import Invalid
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.run import Member, MemberId, PeerId
-
-T = TypeVar("T")
+from swarmgrad.protocol.types.commits import Certificate, Commit, Phase, Seal, decode_commit
+from swarmgrad.protocol.types.joining import Application, Delegation, Invitation
+from swarmgrad.protocol.types.records import (
+    DIGEST_BYTES,
+    MAX_BLOCK_BYTES,
+    MAX_COUNT,
+    MAX_ENTRIES,
+    Bitmap,
+    BlockBytes,
+    BlsSignature,
+    Count,
+    Digest,
+    Length,
+    Record,
+    Signature,
+    Signed,
+    encode,
+    parse,
+    require,
+)
+from swarmgrad.protocol.types.run import MemberId, PeerId
 
 MAX_COLUMNS = 1024
-MAX_ENTRIES = 128
 MAX_BEAT_ENTRIES = 2048
 """No step waits for a beat to be checked, so it has room for a crowd."""
 MAX_REFUTED = 512
 MAX_AUTHORS = 1 << 13
-MAX_BLOCK_BYTES = 1 << 20
-DIGEST_BYTES = 32
 
-MAX_COUNT = 1 << 48
-Count = Annotated[int, Meta(ge=0, le=MAX_COUNT)]
-Length = Annotated[float, Meta(ge=0, le=1e300)]
 Lengths = Annotated[bytes, Meta(max_length=8 * MAX_COLUMNS)]
 """Packed by `radius.pack_lengths`."""
 Timings = Annotated[bytes, Meta(max_length=1 << 18)]
 """Packed by `speeds.pack`."""
-Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Root = Annotated[bytes, Meta(max_length=DIGEST_BYTES)]
 """The name of a packed gradient or round, from `rules.training.roots`. Empty if its batch has none."""
-Bitmap = Annotated[bytes, Meta(max_length=1 << 14)]
-Signature = Annotated[bytes, Meta(min_length=64, max_length=64)]
-BlsSignature = Annotated[bytes, Meta(min_length=48, max_length=48)]
-BlockBytes = Annotated[bytes, Meta(max_length=MAX_BLOCK_BYTES)]
-
-encode = msgspec.msgpack.encode
-
-
-def parse(decoder: msgspec.msgpack.Decoder[T], data: bytes) -> T:
-    try:
-        return decoder.decode(data)
-    except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
-        raise Invalid(f"malformed: {error}") from error
-
-
-def require(condition: Any, reason: str) -> None:
-    if not condition:
-        raise Invalid(reason)
-
-
-class Record(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
-    pass
-
-
-class Signed(Record, tag="signed", frozen=True):
-    """A member's statement. The signature also covers the run's id."""
-
-    signer: MemberId
-    nonce: Annotated[bytes, Meta(min_length=8, max_length=8)]
-    """Drawn at start-up. A peer restored from an old disk may contradict itself, but under another nonce."""
-    body: bytes
-    signature: Signature
-
-    @property
-    def digest(self) -> bytes:
-        return digest(b"statement" + self.signer.to_bytes(8) + self.nonce + self.body)
-
-
-class Phase(IntEnum):
-    AUDITED = 0
-    """A prevote for a new step: I hold the aggregate on disk, and I recomputed my column's slice."""
-    REPEATED = 1
-    """A prevote for a step that is proposed again: I hold the aggregate on disk."""
-    EMPTY = 2
-    """A prevote for a block without a step."""
-    PRECOMMIT = 3
-    TIMEOUT = 4
-    """I would like to leave this round. It binds the signer to nothing."""
-
-
-class Certificate(Record, frozen=True):
-    round: Count
-    signers: Bitmap
-    signature: BlsSignature
-
-    def __post_init__(self) -> None:
-        """No signature covers the bitmap's length, and the ledger would keep any padding for good."""
-        if self.signers.endswith(b"\0"):
-            raise ValueError("a padded list of signers")
 
 
 class Outcome(Record, frozen=True):
@@ -206,54 +156,8 @@ class Refuted(Record, tag="refuted", frozen=True):
     accusations: Annotated[tuple[Signed, ...], Meta(min_length=1, max_length=MAX_REFUTED)]
 
 
-class Delegation(Record, frozen=True):
-    """The inviter's word that a sign-up key may sign invitations, and how many the ledger takes."""
-
-    key: Digest
-    per_day: Count
-    uses: Count
-    issued: Count
-    """As in an invitation, so that it can be withdrawn although its key is forgotten."""
-    grant: Signature
-
-
-class Invitation(Record, frozen=True):
-    """A one-time key that the run's inviter has signed, and that key's signature on the newcomer's."""
-
-    key: Digest
-    grant: Signature
-    use: Signature
-    issued: Count = 0
-    """How many invitations the inviter had issued with this one."""
-    delegation: Delegation | None = None
-    """If a sign-up key has signed in the inviter's place."""
-    watching: bool = False
-    """It lets any number of guests read, and admits none."""
-
-
-class Application(Record, tag="application", frozen=True):
-    member: Member
-    signature: Signature
-    invitation: Invitation | None
-    height: Count = 0
-    """At which its author was ready for a seat. No ledger takes one of height 0, which guests show."""
-    nonce: Annotated[bytes, Meta(max_length=8)] = b""
-    """As in `Signed`. The block that holds it shows an earlier key that it has never voted."""
-
-
 Entry = Signed | Verdict | Equivocation | Lapse | Refuted | Application
 """A signed entry is an accusation, a presence, an effort or news of invitations."""
-
-
-class Seal(Record, frozen=True):
-    """What follows from a block by the rules. `node.inspect.sealed` reads a ledger by this alone."""
-
-    voters: Bitmap
-    """Of the next block."""
-    banned: Bitmap
-    state: Digest
-    keys: Digest | None
-    """Of the members up to the last voter, if the block may have changed the voters."""
 
 
 class Block(Record, frozen=True):
@@ -289,23 +193,10 @@ class Block(Record, frozen=True):
         return self.step - (self.work is not None)
 
 
-class Commit(Record, frozen=True):
-    """A block with its proofs: one record of the ledger."""
-
-    block: BlockBytes
-    audit: Certificate | None
-    certificate: Certificate
-
-
 _BLOCK = msgspec.msgpack.Decoder(Block)
-_COMMIT = msgspec.msgpack.Decoder(Commit)
 
 
 @lru_cache(maxsize=2)
 def decode_block(data: bytes) -> Block:
     """A block is read as a proposal, by the ledger and as a commit. All of them share one copy."""
     return parse(_BLOCK, data)
-
-
-def decode_commit(data: bytes) -> Commit:
-    return parse(_COMMIT, data)

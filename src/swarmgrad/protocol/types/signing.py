@@ -4,17 +4,10 @@ from dataclasses import dataclass
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.protocol.types.blocks import (
-    Application,
-    Delegation,
-    Finding,
-    Invitation,
-    Phase,
-    Signed,
-    encode,
-)
+from swarmgrad.protocol.types.commits import Phase
+from swarmgrad.protocol.types.joining import Application, Delegation, Invitation
+from swarmgrad.protocol.types.records import Signed, Statement, encode
 from swarmgrad.protocol.types.run import Member, PeerId
-from swarmgrad.protocol.types.statements import Statement
 
 NO_SUBJECT = bytes(32)
 
@@ -38,7 +31,7 @@ class Domain:
     def coin(self, height: int) -> bytes:
         return derive("coin", self.run_id, height)
 
-    def ballot(self, case: bytes, finding: Finding) -> bytes:
+    def ballot(self, case: bytes, finding: int) -> bytes:
         return derive("ballot", self.run_id, case, finding)
 
     def presence(self, height: int) -> bytes:

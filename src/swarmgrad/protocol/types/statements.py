@@ -1,4 +1,4 @@
-"""What members sign. Each statement names its purpose and height, and stands on its own as evidence."""
+"""What members sign in the step of format 6. Each statement stands on its own as evidence."""
 
 from enum import IntEnum
 from typing import Annotated, TypeVar
@@ -11,31 +11,33 @@ from swarmgrad.errors import Invalid
 from swarmgrad.numeric import pieces
 from swarmgrad.protocol.types.amendments import Motion
 from swarmgrad.protocol.types.blocks import (
-    DIGEST_BYTES,
     MAX_AUTHORS,
     MAX_COLUMNS,
-    MAX_ENTRIES,
-    Bitmap,
-    BlockBytes,
-    BlsSignature,
-    Certificate,
-    Count,
-    Digest,
     Entry,
     Finding,
-    Length,
     Outcome,
-    Phase,
-    Record,
     Root,
     Roots,
-    Signed,
     SliceResult,
     Timings,
+)
+from swarmgrad.protocol.types.commits import Certified, Proposal, Vote
+from swarmgrad.protocol.types.joining import Invitations, Presence
+from swarmgrad.protocol.types.records import (
+    DIGEST_BYTES,
+    MAX_ENTRIES,
+    Bitmap,
+    BlsSignature,
+    Count,
+    Digest,
+    Length,
+    Record,
+    Signed,
+    Statement,
     encode,
     parse,
 )
-from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, Address, MemberId, Name, PeerId
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, MemberId
 
 Columns = Annotated[int, Meta(ge=1, le=MAX_COLUMNS)]
 Eighths = Annotated[int, Meta(ge=1, le=FULL_EFFORT)]
@@ -60,27 +62,6 @@ Full digests bind the result, in `Recipe`.
 """
 
 
-class Certified(Record, tag="certified", frozen=True):
-    """A quorum's votes."""
-
-    height: Count
-    phase: Phase
-    subject: Digest
-    certificate: Certificate
-    audit: Certificate | None
-    """The AUDITED certificate of the same block, if it is a step and the phase is a later one."""
-    origin: Annotated[PeerId, Meta(ge=-1, le=1 << 20)]
-    """Who made it. Only a hint for relays."""
-
-    @property
-    def round(self) -> int:
-        return self.certificate.round
-
-    @property
-    def proof_of_audit(self) -> Certificate | None:
-        return self.certificate if self.phase is Phase.AUDITED else self.audit
-
-
 class Recipe(Record, frozen=True):
     """Everything that decides a slice."""
 
@@ -103,16 +84,6 @@ class Recipe(Record, frozen=True):
     @property
     def digest(self) -> bytes:
         return digest(encode(self))
-
-
-class Statement(Record, tag=True, frozen=True):
-    height: Count
-    """The work of an exchange names the height at which that was opened, and so outlasts interludes."""
-
-    @property
-    def slot(self) -> tuple[int | bytes, ...] | None:
-        """An honest process signs at most one statement of a type for each height and slot."""
-        return None
 
 
 class Input(Statement, frozen=True):
@@ -308,32 +279,6 @@ class NewRound(Statement, frozen=True):
     """What ended the round or the height before. It reaches those whom the last leader has left out."""
 
 
-class Proposal(Statement, frozen=True):
-    round: Count
-    block: BlockBytes
-    justification: Certified | None
-
-    @property
-    def slot(self) -> tuple[int, ...]:
-        return (self.round,)
-
-
-class Vote(Statement, frozen=True):
-    round: Count
-    phase: Phase
-    subject: Digest
-    signature: BlsSignature
-    lock: Certified | None = None
-    """Sent with a timeout vote, so that the next leader learns of it."""
-    summed: Bitmap = b""
-    """If it names any voters, this is a collector's sum of their votes, and not the signer's own."""
-
-    @property
-    def slot(self) -> tuple[int, ...] | None:
-        repeatable = self.summed or self.phase is Phase.TIMEOUT
-        return None if repeatable else (self.round, self.phase is Phase.PRECOMMIT)
-
-
 class Charge(IntEnum):
     GRADIENT = 0
     TILE = 1
@@ -353,29 +298,6 @@ class Accusation(Statement, frozen=True):
     """I have only read a line's reports. It belongs in a `Refuted`, and can cost me nothing."""
     root: Root = b""
     """The true one, if I know it. A juror that gets the same need not compute the gradient again."""
-
-
-class Presence(Statement, frozen=True):
-    address: Address
-    leaving: bool = False
-    for_good: bool = False
-    """I leave the roll, and not only my seat."""
-    offering: bool = False
-    """I offer to own tiles, even without an address."""
-    name: Name = ""
-    """What the leaderboard calls me."""
-    team: Name = ""
-
-
-class Invitations(Statement, frozen=True):
-    """From the organizer: how many invitations I have issued in all, and keys of some that I take back."""
-
-    issued: Count
-    withdrawn: Annotated[tuple[Digest, ...], Meta(max_length=MAX_ENTRIES)]
-    void_below: Count = 0
-    """I also take back all with a lower number, whose keys I have lost."""
-    revoked: Annotated[tuple[Digest, ...], Meta(max_length=MAX_ENTRIES)] = ()
-    """And these, which `issued` never counted: sign-up keys, their invitations, and watchers' passes."""
 
 
 class Effort(Statement, frozen=True):

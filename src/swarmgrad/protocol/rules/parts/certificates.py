@@ -4,17 +4,13 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 
 from swarmgrad.crypto.keys import Verifier
-from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.parts.grid import Grid, majority, quorum
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Certificate, Phase, require
+from swarmgrad.protocol.types.records import Forged
 from swarmgrad.protocol.types.run import Member, PeerId
 from swarmgrad.protocol.types.signing import NO_SUBJECT, Domain
 from swarmgrad.protocol.types.statements import Certified
-
-
-class Forged(Invalid):
-    """Found false by a costly check. Honest peers pass on nothing that they have not put to it."""
 
 
 @dataclass(eq=False)

@@ -15,7 +15,15 @@ from msgspec import Struct
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.protocol.types.run import HOSTILE_PERCENT, PeerId
+from swarmgrad.protocol.quorums import (
+    fewest_voters,
+    fewest_witnesses,
+    majority,
+    most_hostile,
+    quorum,
+    tolerated,
+)
+from swarmgrad.protocol.types.run import PeerId
 
 CAPTURE_ODDS = Fraction(1, 10_000)
 """No layout takes more. Each has its share of the whole run's odds."""
@@ -30,36 +38,6 @@ TILE_GRADIENTS = 2
 """A tile costs its owner about so many times the upload of its own gradient."""
 BUNDLE_GRADIENTS = 3
 """Links have room for a tile's carry, and for its inputs up to the size of this many whole gradients."""
-
-
-def majority(count: int) -> int:
-    return count // 2 + 1
-
-
-def quorum(count: int) -> int:
-    return 2 * count // 3 + 1
-
-
-def most_hostile(count: int, percent: int = HOSTILE_PERCENT) -> int:
-    return count * percent // 100
-
-
-def tolerated(hostile: int) -> int:
-    """The faulty voters to allow for: the hostile, and a sixth as many with a bad chip or an old disk."""
-    return hostile + (hostile + 5) // 6
-
-
-def fewest_witnesses(voters: int, faulty: int) -> int:
-    """So many include an honest holder of any saved step, and an honest member of any quorum.
-
-    A ban leaves fewer voters but also fewer faulty ones, so a quorum is always enough.
-    """
-    return min(quorum(voters), voters + 1 - min(majority(voters - faulty), quorum(voters) - faulty))
-
-
-def fewest_voters(hostile: int) -> int:
-    """The floor of seats, among which the faulty are under a third."""
-    return 3 * tolerated(hostile) + 1
 
 
 def hostile_odds(peers: int, drawn: int, needed: int, hostile: int | None = None) -> Fraction:
