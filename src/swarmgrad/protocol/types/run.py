@@ -137,6 +137,12 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """Whether it was founded at revision 2, whose smaller batches, averages and experts differ."""
     sorts_listings: bool | UnsetType = UNSET
     """Whether its code finds a folder's files in the order of their names. A successor inherits this."""
+    strict: bool | UnsetType = UNSET
+    """Whether a custom task follows the rules of new runs, which docs/scripts.md lists.
+
+    Every view of a weight then follows training. A script is also tested against its loop, loses the use of
+    its optimizer, and has its rows dealt. A run that keeps its code keeps this value.
+    """
 
     @property
     def has_rounds(self) -> bool:
