@@ -1,0 +1,1 @@
+"""Frozen readers of the folders that earlier releases wrote. They import nothing from the protocol."""
