@@ -9,8 +9,8 @@ To join is to agree to the data that the run has then. The peer notes that amend
 
 **Cost.** New data waits for people. Those who sleep through the question sit out until they answer, so a run can pause at night. So do members that upgrade while new data is scheduled, although their peers had consented: among four real peers, the organizer then trained on alone.
 
-**Open.** Rates and the run's length still pass by default, unless a third of the voters use `--ask`. So one key can still spoil the model or end the run, although a bad rate shows in the loss and plants nothing, and the best step is kept. To ask for a large change of rate was not tried.
-`test_a_peer_does_not_consent_by_itself_to_a_ruinous_rate` in `tests/node/test_consent.py` is a strict expected failure.
+**The same key could also spoil the model by its settings.** A peer agreed by itself to any rate, weight decay or momentum. It now agrees only to [a short list of mild changes](../mild-amendments.md), and asks its owner about the rest.
+`test_a_peer_does_not_consent_by_itself_to_a_ruinous_rate` and the tests after it in `tests/node/test_consent.py` show this.
 
 **What remains besides.** The organizer can still invite itself past 15%: no peer can tell its keys from strangers'.
 A newcomer agrees to the data at its admission, which can be hours after its `join`. The question says only that the data is new, and not which it is.

@@ -182,6 +182,22 @@ def test_a_peer_that_asks_consents_only_by_its_owner_and_sits_out_without_that(c
     agree(peers)
 
 
+def test_a_higher_rate_waits_for_the_owners_who_have_not_agreed_in_advance(collective):
+    collective.found(min_peers=4)
+    peers = organizer, _, b, c = gather(collective, ("--any-rates",), (), ("--any-data",))
+    assert "each volunteer's word" in amend(
+        collective, edited(collective, tail="[optimizer]\nlearning_rate = 0.06")
+    )
+    b.until(lambda: [notice["lacking"] for notice in status(collective, "b")["amendments"]] == [1])
+    organizer.advances(20)
+    assert not organizer.events("amended") and "higher rate" in status(collective, "b")["objection"]
+    assert "swarmgrad amend --accept" in b.output
+    amend(collective, "--accept", name="b")
+    c.until(lambda: "Taking a break: amendment 1 is in effect, and a higher rate" in c.output)
+    b.advances()
+    agree(peers)
+
+
 def test_a_member_computes_nothing_under_an_amendment_that_it_has_refused(collective):
     collective.found(min_peers=4)
     peers = organizer, _, _, c = gather(collective, (), ("--ask",), ("--ask",))

@@ -6,7 +6,8 @@ No peer is started, and nothing is dialled.
 import re
 import time
 from argparse import ArgumentParser
-from contextlib import closing, suppress
+from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -68,14 +69,36 @@ def test_the_command_with_which_a_lost_folder_came_back_resumes_it(invite, lost)
     enrol(lost, line)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty ledger is not counted as lost")
 def test_the_first_invitation_does_not_replace_that_line_before_a_block_has_come(invite, lost):
     code = code_in_refusal(lost, first := invite())
     enrol(lost, replace(invite("--renew", "--code", code), anchor=(anchor := (25, bytes(32)))))
     Store(lost.path).close()
-    with suppress(UserError):
-        enrol(lost, first)
-    assert lost.settings().anchor == anchor
+    saved = lost.settings()
+    for line in first, replace(first, anchor=(99, bytes(32)), made_at=first.made_at + 3600, trust=None):
+        enrol(lost, line)
+        kept = lost.settings()
+        assert (kept.anchor, kept.trust, kept.invited_at) == (anchor, saved.trust, saved.invited_at)
+
+
+def test_a_line_for_a_new_code_replaces_a_block_that_nobody_has(invite, lost, cli, capsys):
+    code = code_in_refusal(lost, first := invite())
+    enrol(lost, replace(invite("--renew", "--code", code), anchor=(25, bytes(32))))
+    Store(lost.path).close()
+    enrol(lost, replace(first, anchor=(7, bytes(32)), code=code))
+    new_code = re.findall(r"--code (\w+)", capsys.readouterr().out)[-1]
+    assert new_code != code and lost.settings().anchor[0] == 25
+    enrol(lost, replace(first, anchor=(8, bytes(32)), code=new_code))
+    enrol(lost, first)
+    assert lost.settings().anchor[0] == 8
+
+
+def test_a_folder_that_has_reached_that_block_takes_any_line_again(invite, lost, monkeypatch):
+    code = code_in_refusal(lost, first := invite())
+    enrol(lost, replace(invite("--renew", "--code", code), anchor=(25, bytes(32))))
+    Store(lost.path).close()
+    monkeypatch.setattr(enrolment, "stored_view", lambda _: SimpleNamespace(state=SimpleNamespace(height=25)))
+    enrol(lost, replace(first, anchor=(99, bytes(32))))
+    assert lost.settings().anchor[0] == 99 and not lost.code_file.exists()
 
 
 def test_a_line_that_claims_a_swarm_of_seven_needs_the_code_too(invite, lost):

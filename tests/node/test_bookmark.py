@@ -59,6 +59,17 @@ def test_a_bookmark_from_the_future_counts_only_by_its_height(tmp_path, invited_
     assert Bookmark(home, b"run").latest(0).trust.height == max(33, invited_height)
 
 
+@pytest.mark.parametrize("invited_height", [9, 99])
+def test_a_postdated_invitation_counts_only_by_its_height(tmp_path, invited_height):
+    view, home = WatchedSwarm(2).checker.view, SimpleNamespace(path=tmp_path)
+    view.state.height, home.settings = 33, lambda: Settings(invited_at=5)
+    (running := Bookmark(home, b"run")).resumed()
+    running.note(view.run.rules, view.state)
+    trust = replace(running.latest(0).trust, height=invited_height)
+    home.settings = lambda: Settings(trust=trust, invited_at=1 << 40)
+    assert Bookmark(home, b"run").latest(0).trust.height == max(33, invited_height)
+
+
 def test_a_bookmark_without_a_block_goes_once_the_roll_has_room_for_a_liar(tmp_path):
     small, large = (WatchedSwarm(peers).checker.view for peers in (2, 7))
     (running := Bookmark(home := SimpleNamespace(path=tmp_path), b"run")).resumed()

@@ -15,6 +15,8 @@ from swarmgrad.node.amending.counsel import Counsel
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import least_disk, with_disk_limit
+from swarmgrad.numeric.rates import stretched
+from swarmgrad.numeric.specs import Group, OptimizerSpec
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.amendments import Change, Data, Edition, Rates, with_edition
 from swarmgrad.protocol.types.blocks import encode
@@ -92,7 +94,6 @@ def test_data_that_a_member_had_under_the_last_release_needs_no_new_word(tmp_pat
     assert bool(reason_to_sit_out(home, settings, key, view)) == asked
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any rate passes by default")
 def test_a_peer_does_not_consent_by_itself_to_a_ruinous_rate(tmp_path):
     swarm, home = WatchedSwarm(4), Home(tmp_path)
     rates = Rates(*(getattr(swarm.run.optimizer, name) for name in Rates.__struct_fields__))
@@ -103,8 +104,107 @@ def test_a_peer_does_not_consent_by_itself_to_a_ruinous_rate(tmp_path):
 
 
 def test_a_watcher_is_not_asked_for_data_on_which_it_never_trains():
-    assert reason_to_ask(Settings(), new_data=True)
-    assert not reason_to_ask(Settings(watching=True), new_data=True)
+    data = Data(0, (), replace(DATASET, batches=999), 2_048_000, 0, 0, 1.0)
+    new = changed(founded(dataset=DATASET, data_bytes=2_048_000), data=data)
+    assert reason_to_ask(Settings(), new)
+    assert not reason_to_ask(Settings(watching=True), new)
+
+
+HEAD = Group(("head.*",), learning_rate=0.001)
+USUAL = OptimizerSpec(
+    learning_rate=0.01, warmup_steps=10, decay_steps=100, decay_vectors=False, groups=(HEAD,)
+)
+SCRIPTED = replace(USUAL, schedule=((0.0, 0.1), (10.0, 1.0), (100.0, 0.0)))
+
+
+def amend_rates(run, after, kind="optimizer", **settings):
+    old = run.optimizer if kind == "optimizer" else run.task.local_optimizer
+    change = Change(**{kind: replace(Rates.of(old), **settings)})
+    return with_edition(run, Edition(len(run.versions), after, encode(change)))
+
+
+def asks(optimizer, after, **settings):
+    return bool(
+        reason_to_ask(Settings(), amend_rates(replace(founded(), optimizer=optimizer), after, **settings))
+    )
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"learning_rate": 0.0101},
+        {"weight_decay": 100.0},
+        {"momentum": 0.9999},
+        {"momentum_schedule": ((0.0, 0.9), (60.0, 0.9999))},
+        {"muon_gain": 1e6},
+        {"muon_gain": 1e-6},
+        {"warmup_steps": 0},
+        {"learning_rate": 0.001, "schedule": ((0.0, 1.0), (70.0, 1.0), (70.5, 1e6), (71.0, 1.0))},
+        {"schedule": ((0.0, 1e6), (1.0, 0.5))},
+        {"groups": (replace(HEAD, learning_rate=0.01),)},
+        {"groups": (replace(HEAD, learning_rate=None),)},
+        {"groups": (replace(HEAD, weight_decay=100.0),)},
+        {"groups": (replace(HEAD, weight_decay=USUAL.weight_decay),)},
+        {"groups": (replace(HEAD, schedule=((0.0, 2.0),)),)},
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize("optimizer", [USUAL, SCRIPTED], ids=["usual", "scripted"])
+def test_settings_that_are_not_known_to_be_mild_need_the_owner(optimizer, settings):
+    assert asks(optimizer, 50, **settings)
+
+
+@pytest.mark.parametrize(
+    ("optimizer", "after", "settings"),
+    [
+        (USUAL, 2, {"learning_rate": 0.002}),
+        (USUAL, 2, {"decay_steps": 400}),
+        (USUAL, 50, {"schedule": "wsd", "cooldown_steps": 20, "final_rate_share": 0.0}),
+        (USUAL, 50, {"groups": (replace(HEAD, learning_rate=0.0),)}),
+        (SCRIPTED, 2, {"learning_rate": 0.002}),
+        (SCRIPTED, 50, {"schedule": stretched(SCRIPTED, 400).schedule, "decay_steps": 400}),
+    ],
+)
+def test_a_lower_rate_and_a_schedule_for_another_length_need_nobody(optimizer, after, settings):
+    assert not asks(optimizer, after, **settings)
+
+
+@pytest.mark.parametrize("optimizer", [USUAL, SCRIPTED], ids=["usual", "scripted"])
+def test_no_series_of_amendments_skips_the_warm_up(optimizer):
+    assert asks(optimizer, 2, schedule=((0.0, 1.0),))
+    assert asks(optimizer, 2, schedule=((10.0, 0.0), (11.0, 1.0)))
+    idle = amend_rates(replace(founded(), optimizer=optimizer), 2, learning_rate=1e-9)
+    assert not reason_to_ask(Settings(), idle)
+    assert reason_to_ask(Settings(), amend_rates(idle, 10, learning_rate=optimizer.learning_rate))
+
+
+def test_both_optimizers_of_a_run_with_rounds_are_guarded():
+    outer = OptimizerSpec("sgd", learning_rate=0.7, weight_decay=0.0, nesterov=True)
+    run = replace(founded(local_optimizer=USUAL, local_steps=4), optimizer=outer)
+    assert reason_to_ask(Settings(), amend_rates(run, 50, learning_rate=7.0))
+    assert reason_to_ask(Settings(), amend_rates(run, 50, "local_optimizer", learning_rate=0.1))
+    assert not reason_to_ask(Settings(), amend_rates(run, 50, "local_optimizer", learning_rate=1e-9))
+    decaying = replace(run, optimizer=replace(outer, weight_decay=0.01))
+    assert reason_to_ask(Settings(), amend_rates(decaying, 50, "local_optimizer", learning_rate=1e-9))
+
+
+def test_only_the_option_for_rates_agrees_to_a_higher_one_in_advance():
+    higher = amend_rates(founded(), 5, learning_rate=100.0)
+    assert reason_to_ask(Settings(any_data=True), higher)
+    assert not reason_to_ask(Settings(any_rates=True), higher)
+
+
+def test_a_rate_from_before_an_upgrade_needs_no_word_but_a_later_one_does(tmp_path):
+    old, home, settings = WatchedSwarm(4).checker.view, Home(tmp_path), Settings(archive=True)
+    (tmp_path / ANSWERS).write_text(json.dumps({"run_id": old.domain.run_id.hex(), "joined_after": 0}))
+    run, key = founded(), old.state.membership.members[1].key
+    for number, shunned in (1, set()), (2, {2}):
+        run, state = amend_rates(run, 5 * number, learning_rate=10.0**number), old.state.draft()
+        state.amendments.editions = tuple(each.edition for each in run.versions[-2::-1])
+        state.amendments.enacted = number
+        view = View(run, old.domain, old.verifier, state)
+        assert Counsel(home, settings, key).news(view).shuns == shunned
+        assert bool(reason_to_sit_out(home, settings, key, view)) == bool(shunned)
 
 
 def test_a_refusal_outlasts_a_stay_in_a_successor(tmp_path):

@@ -12,11 +12,13 @@ from swarmgrad.cli.options import add_home
 from swarmgrad.cli.signals import exit_on_sigterm
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.amending.answers import offering, read_answers, save_answers
+from swarmgrad.node.amending.consent import reason_to_ask
 from swarmgrad.node.amending.drafting import drafts, read_change
 from swarmgrad.node.amending.notices import notices
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.overview.watcher import find_process
+from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.storage.files import lock_directory
 from swarmgrad.node.succession.changes import changes_by
@@ -168,8 +170,8 @@ def _confirm(view: View, motion: Motion, *, withdrawing: bool) -> None:
     say("The amendment:")
     for change in changes_by(view, motion):
         say(f"  {change}")
-    if not amending.proposed(view, motion).task.has_data_of(view.run.task):
-        say("New data needs each volunteer's word: ask them to run `swarmgrad amend --accept`.")
+    if reason_to_ask(Settings(), amending.proposed(view, motion)):
+        say("This needs each volunteer's word: ask them to run `swarmgrad amend --accept`.")
     if view.state.amendments.pending:
         say(f"It replaces what is pending. {notices(view)[-1]}.")
     if not confirm("Propose it?"):

@@ -27,10 +27,13 @@ from swarmgrad.node.setup.first_call import vouched_contacts
 from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.setup.invitations import (
     Invite,
+    bears_code,
     check_admission,
     check_guides_a_lost_folder,
+    draw_code,
     read_invite,
     terms,
+    with_saved_block,
 )
 from swarmgrad.node.storage.rescue import is_lost
 from swarmgrad.node.storage.store import DATABASE
@@ -128,6 +131,10 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
         raise UserError("there is nothing to leave: this folder only watches the run")
     settings = replace(_with_options(settings, arguments), invitation=settings.invitation or earlier_pass)
     resuming = invite and not new and invite.run_id == home.run_blob().digest
+    coded = invite is not None and bears_code(home, invite)
+    awaiting = not new and _awaits_coded_block(home, settings)
+    if invite and resuming and awaiting and not coded:
+        invite = with_saved_block(home, invite, settings)
     if invite:
         keeps_pass = resuming or settings.watching or _view_from_outside(home)
         settings = replace(
@@ -180,13 +187,24 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
     home.save_settings(settings)  # First, since a key that is found alone counts as a member's.
     if new:
         home.create_identity()
+    if coded:
+        draw_code(home)  # Each code is good for one line.
+    elif following or not awaiting:
+        home.code_file.unlink(missing_ok=True)
     if lost:
         # This key may have voted from a disk that is gone. Left without a ledger, the peer allows for that.
-        home.code_file.unlink(missing_ok=True)
         mark_joined(home)
         home.save_run(data)
     elif new:
         settle(home, data, fresh=True)
+
+
+def _awaits_coded_block(home: Home, settings: Settings) -> bool:
+    """Whether the folder was lost, and has yet to reach the block that the line for its code named."""
+    if not (settings.anchor and home.code_file.exists()):
+        return False
+    view = stored_view(home)
+    return view is None or view.state.height < settings.anchor[0]
 
 
 def _has_bearings(home: Home) -> bool:
@@ -220,7 +238,7 @@ def _follow(home: Home, data: bytes, run: Run, settings: Settings, arguments: Na
 def _with_options(settings: Settings, arguments: Namespace) -> Settings:
     given: dict[str, Any] = {
         name: getattr(arguments, name)
-        for name in ("threads", "device", "archive", "ask", "any_data", "name", "team")
+        for name in ("threads", "device", "archive", "ask", "any_data", "any_rates", "name", "team")
     }
     changes = {name: value for name, value in given.items() if value is not None}
     if arguments.upload_mbit is not None:

@@ -49,6 +49,7 @@ def configure(parser: ArgumentParser) -> None:
     add("--team", metavar="NAME", help="add your credit to that team's on the leaderboard")
     add("--ask", action=BooleanOptionalAction, help="consent to no amendment until you `amend --accept` it")
     add("--any-data", action=BooleanOptionalAction, help="consent in advance to the organizer's new data")
+    add("--any-rates", action=BooleanOptionalAction, help="consent in advance to any rate, decay or momentum")
     add("--archive", action=BooleanOptionalAction, help="keep all data, steps and evidence, without a limit")
     add("--steps", type=between(1, 1 << 40), metavar="K", help="leave once step K is committed")
     add("--repair", action="store_true", help="first drop the stored files that `verify` finds damaged")

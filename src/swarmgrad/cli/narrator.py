@@ -133,9 +133,8 @@ class Narrator:
         if name in ("paused", "unreachable") and ctx.me != NOBODY and not ctx.links:
             return f"{_SENTENCES[name].format_map(event)} {IF_ENDED}"
         if name == "proposed" and (pending := ctx.view.state.amendments.pending):
-            same = amending.proposed(ctx.view, pending.motion).task.has_data_of(ctx.view.run.task)
             return f"{notices(ctx.view)[-1]}." + " To agree, run `swarmgrad amend --accept`." * bool(
-                reason_to_ask(self._settings, new_data=not same)
+                reason_to_ask(self._settings, amending.proposed(ctx.view, pending.motion))
                 and not amending.is_organizer(ctx.view, ctx.me)
             )
         if name in ("amended", "resumed") and ctx.view.state.amendments.paused_at:

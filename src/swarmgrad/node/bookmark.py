@@ -51,10 +51,13 @@ class Bookmark:
         """My invitation's, unless my own are later and my ledger of this height has lost their block."""
         settings = self._home.settings()
         made_at = settings.invited_at or self._home.run_file.stat().st_mtime
-        if (own := self._own).made_at > time.time() and settings.trust:
-            # My clock was wrong then or is wrong now, so only the heights tell which is later.
-            height = max(height, settings.trust.height)
-        if own.made_at > made_at and own.trust and own.trust.height > height:
+        own = self._own
+        if max(own.made_at, made_at) > time.time() and settings.trust:
+            # A clock is wrong or the invitation is postdated, so only the heights tell which is later.
+            height, may_be_later = max(height, settings.trust.height), True
+        else:
+            may_be_later = own.made_at > made_at
+        if may_be_later and own.trust and own.trust.height > height:
             return own
         return Bearings(made_at, settings.anchor, settings.trust)
 

@@ -66,7 +66,7 @@ class Home:
 
     @property
     def code_file(self) -> Path:
-        """Random bytes, while a key that has lost its folder waits for a new line."""
+        """Random bytes, while a key that has lost its folder waits for a new line or for its block."""
         return self.path / "code"
 
     @property

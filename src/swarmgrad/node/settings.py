@@ -84,6 +84,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """The peer consents to no amendment by itself."""
     any_data: bool | UnsetType = UNSET
     """Its owner has agreed in advance to whatever data the organizer proposes."""
+    any_rates: bool | UnsetType = UNSET
+    """The same for the optimizer's settings, even if they are not known to be mild."""
     evaluate: bool = True
     stop_at: Annotated[int, Meta(ge=1)] | None = None
     """By default, the run's last step."""

@@ -76,7 +76,7 @@ def _cosine(angle: float) -> float:
 
 def for_tensor(spec: OptimizerSpec, tensor: TensorSpec) -> OptimizerSpec:
     """The settings that apply to one trained tensor."""
-    return _for_group(spec, *_kind(spec, tensor))
+    return for_group(spec, *_kind(spec, tensor))
 
 
 def with_spans(spec: OptimizerSpec, table: Sequence[TensorSpec]) -> OptimizerSpec:
@@ -102,7 +102,7 @@ def with_spans(spec: OptimizerSpec, table: Sequence[TensorSpec]) -> OptimizerSpe
 def span_rates(spec: OptimizerSpec, trainable: int, step: int) -> tuple[tuple[int, float, float], ...]:
     """For each stretch of the trained floats: where it stops, its rate and its weight decay."""
     spans = spec.spans or (Span(trainable),)
-    own = {kind: _for_group(spec, *kind) for kind in {(span.group, span.decays) for span in spans}}
+    own = {kind: for_group(spec, *kind) for kind in {(span.group, span.decays) for span in spans}}
     rates = {kind: (learning_rate(settings, step), settings.weight_decay) for kind, settings in own.items()}
     return tuple((span.stop, *rates[span.group, span.decays]) for span in spans)
 
@@ -117,7 +117,8 @@ def _is_named(tensor: TensorSpec, patterns: Sequence[str]) -> bool:
     return any(fnmatchcase(name, pattern) for pattern in patterns for name in (tensor.name, *tensor.aliases))
 
 
-def _for_group(spec: OptimizerSpec, number: int | None, decays: bool) -> OptimizerSpec:
+def for_group(spec: OptimizerSpec, number: int | None, decays: bool) -> OptimizerSpec:
+    """The settings that apply to a group's tensors. None stands for the tensors that no group names."""
     group = Group(()) if number is None else spec.groups[number]
     return replace(
         spec,

@@ -120,6 +120,7 @@ class Swarm:
             data_bytes=budget.data_bytes(self.run),
             archive=archive,
             any_data=True,
+            any_rates=True,
             stop_at=self.plan.steps,
         )
         with ThreadPoolExecutor(DISK_THREADS) as pool:

@@ -29,6 +29,8 @@ class Answers(Struct, frozen=True):
     """The block that began a pause which should end."""
     joined_after: int | None = None
     """The run had this one's data when the owner joined it. None until the peer has seen itself admitted."""
+    rates_after: int | None = None
+    """The same for the rates. It is later in a folder from a release that agreed to any rate."""
     others: tuple["Answers", ...] = ()
     """For the folder's other runs, to which an undo can lead."""
 
@@ -44,7 +46,8 @@ def read_answers(home: Home, run_id: bytes) -> Answers:
         stored, new = _stored(home), True
     except (OSError, msgspec.DecodeError) as error:
         stored, new = [], isinstance(error, FileNotFoundError)
-    blank = Answers(run_id.hex(), joined_after=None if new and not (home.path / JOINED).exists() else 0)
+    agreed = None if new and not (home.path / JOINED).exists() else 0
+    blank = Answers(run_id.hex(), joined_after=agreed, rates_after=agreed)
     return next((answers for answers in stored if answers.run_id == run_id.hex()), blank)
 
 

@@ -2,8 +2,11 @@
 
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from swarmgrad.errors import UserError
 from swarmgrad.node.amending.answers import Answers, read_answers
+from swarmgrad.node.amending.mildness import is_mild
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
@@ -26,11 +29,18 @@ def excess(settings: Settings, old: Run, new: Run) -> str:
     return ""
 
 
-def reason_to_ask(settings: Settings, *, new_data: bool) -> str:
-    """Data can poison a model unseen, where a bad rate shows in the loss."""
+def reason_to_ask(settings: Settings, new: Amended) -> str:
+    """Why the last amendment of `new` needs the owner's word, even if it fits this machine."""
+    old = new.before
     if settings.ask:
         return "you joined with --ask"
-    return "new data needs your word" * (new_data and not (settings.any_data or settings.watching))
+    if settings.watching:
+        return ""
+    if not (settings.any_data or new.task.has_data_of(old.task)):
+        return "new data needs your word"
+    if not (settings.any_rates or is_mild(old, new, new.edition.after)):
+        return "a higher rate or another change of the optimizer needs your word"
+    return ""
 
 
 def objection(home: Home, settings: Settings, answers: Answers, view: View) -> str:
@@ -41,11 +51,19 @@ def objection(home: Home, settings: Settings, answers: Answers, view: View) -> s
     if answers.refused == pending.motion.number:
         return "you have refused it"
     old, new = view.run, amending.proposed(view, pending.motion)
-    new_data = not new.task.has_data_of(old.task)
-    added = new.task.disk_bytes * new_data
+    added = 0 if new.task.has_data_of(old.task) else new.task.disk_bytes
     if settings.archive and added > capacity.free_disk(home.path):
         return f"its data takes {capacity.amount(added)}, and less is free"
-    return excess(settings, old, new) or reason_to_ask(settings, new_data=new_data)
+    return excess(settings, old, new) or reason_to_ask(settings, new)
+
+
+def _as_agreed(settings: Settings, answers: Answers, number: int) -> Settings:
+    """To join a run is to agree to the data and the rates that its earlier amendments have given it."""
+    if answers.joined_after is None or number <= answers.joined_after:
+        settings = replace(settings, any_data=True)
+    if answers.rates_after is None or number <= answers.rates_after:
+        settings = replace(settings, any_rates=True)
+    return settings
 
 
 def unaccepted(settings: Settings, answers: Answers, run: Run) -> dict[int, str]:
@@ -58,9 +76,8 @@ def unaccepted(settings: Settings, answers: Answers, run: Run) -> dict[int, str]
         if number in (answers.refused, *answers.refused_before) and new.edition.after < new.steps:
             found[number] = "you have refused it"
         elif (new.task, new.optimizer) != (old.task, old.optimizer) or new.steps > old.steps:
-            since = answers.joined_after is not None and number > answers.joined_after
-            new_data = since and not new.task.has_data_of(old.task)
-            found[number] = excess(settings, old, new) or reason_to_ask(settings, new_data=new_data)
+            agreed = _as_agreed(settings, answers, number)
+            found[number] = excess(settings, old, new) or reason_to_ask(agreed, new)
     return {number: reason for number, reason in found.items() if reason}
 
 

@@ -22,24 +22,25 @@ class Counsel:
         self._home, self._settings, self._key = home, settings, key
         self._known: object = None
         self._shuns = frozenset[int]()
-        self._joined_after: int | None = 0 if settings.watching else None
+        self._agreed_after: int | None = 0 if settings.watching else None
 
     def is_needed(self, view: View) -> bool:
         """Whether the owner may have anything to say."""
         record, organizes = view.state.amendments, self._key == view.run.inviter
         return bool(
-            record.pending or record.paused_at or self._shuns or organizes or self._joined_after is None
+            record.pending or record.paused_at or self._shuns or organizes or self._agreed_after is None
         )
 
     def _answers(self, view: View) -> Answers:
-        """To join is to agree to the data that the run has then."""
+        """To join is to agree to the data and the rates that the run has then."""
         answers = read_answers(self._home, view.domain.run_id)
-        if answers.joined_after is not None:
-            self._joined_after = answers.joined_after
+        if answers.rates_after is not None:
+            self._agreed_after = answers.rates_after
         elif any(member.key == self._key for member in view.state.membership.members):
-            if self._joined_after is None:
-                self._joined_after = view.state.amendments.enacted
-            answers = replace(answers, joined_after=self._joined_after)
+            if self._agreed_after is None:
+                self._agreed_after = view.state.amendments.enacted
+            joined_after = self._agreed_after if answers.joined_after is None else answers.joined_after
+            answers = replace(answers, joined_after=joined_after, rates_after=self._agreed_after)
             with suppress(DiskError):
                 save_answers(self._home, answers)
         return answers

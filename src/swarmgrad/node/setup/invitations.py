@@ -31,6 +31,7 @@ from swarmgrad.protocol.types.blocks import Count, Delegation, Digest, Invitatio
 from swarmgrad.protocol.types.messages import Trust
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import Domain
+from swarmgrad.terminal import say
 
 FORMAT = 1
 SIGN_UP_PREFIX = "swarmgrad-secret"
@@ -139,6 +140,23 @@ def new_sign_up_key(inviter: Identity, blank: Invite, per_day: int, uses: int, i
     return SignUpKey(seed, replace(terms, grant=inviter.sign(Domain(blank.run_id).delegation(terms))), blank)
 
 
+def draw_code(home: Home) -> None:
+    write_durably(home.code_file, secrets.token_bytes(32))
+
+
+def _code(home: Home) -> str:
+    return derive("code", home.code_file.read_bytes()).hex()[:CODE_DIGITS]
+
+
+def bears_code(home: Home, invite: Invite) -> bool:
+    return home.code_file.exists() and invite.code == _code(home)
+
+
+def _how_to_renew(home: Home) -> str:
+    command = f"swarmgrad invite --renew --code {_code(home)}"
+    return f"ask a member whom you trust to run `{command}`, and join with that line"
+
+
 def check_guides_a_lost_folder(home: Home, invite: Invite | None, run: Run) -> None:
     """Its block is all that such a peer knows. If one liar had the say there, it can sign any sequel.
 
@@ -147,14 +165,23 @@ def check_guides_a_lost_folder(home: Home, invite: Invite | None, run: Run) -> N
     if not run.rules.hostile_percent:
         return
     if not home.code_file.exists():
-        write_durably(home.code_file, secrets.token_bytes(32))
-    code = derive("code", home.code_file.read_bytes()).hex()[:CODE_DIGITS]
-    if not invite or invite.code != code:
+        draw_code(home)
+    if not (invite and bears_code(home, invite)):
         raise UserError(
             "this key may have voted before, and an old invitation could lead it to a second "
-            f"ledger: ask a member whom you trust to run `swarmgrad invite --renew --code {code}`, "
-            "and join with that line. If the key has never joined, they put your invitation after --renew"
+            f"ledger: {_how_to_renew(home)}. If the key has never joined, they put your invitation "
+            "after --renew"
         )
+
+
+def with_saved_block(home: Home, invite: Invite, saved: Settings) -> Invite:
+    """The line, but with the block and the roll that the line for this folder's code named."""
+    if invite.anchor != saved.anchor:
+        say(
+            "This folder lost its ledger, so it goes on waiting for the block that the line for its code "
+            f"named. If no member has that block, {_how_to_renew(home)}."
+        )
+    return replace(invite, anchor=saved.anchor, trust=saved.trust, made_at=saved.invited_at)
 
 
 def check_admission(invite: Invite, run: Run) -> None:

@@ -11,6 +11,7 @@ from swarmgrad.protocol.rules.state.state import Amendments, Pending, State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.amendments import (
     NO_CHANGE,
+    Amended,
     Change,
     Edition,
     Motion,
@@ -42,7 +43,7 @@ def stage_of(record: Amendments) -> tuple[int, ...]:
     return record.count, record.enacted, record.pending is None, record.paused_at
 
 
-def proposed(view: View, motion: Motion) -> Run:
+def proposed(view: View, motion: Motion) -> Amended:
     """The run as it would be."""
     after = view.state.training.step if motion.at is None else motion.at
     return with_edition(view.run, Edition(motion.number, after, motion.change))
