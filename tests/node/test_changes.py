@@ -41,14 +41,14 @@ SHOWN = {
     "task.local_optimizer.": OPTIMIZER,
     "task.": """
         name options shards code_digest local_steps validation_steps tensors fixed_shards portable_initial
-        lenient arithmetic dataset keeps_modes configuration decides_in_float32 revised sorts_listings
+        lenient arithmetic dataset keeps_modes configuration decides_in_float32 revised sorts_listings epochs
     """,
     "calibration.": "floats trainable radius radius_floor radius_cap initial_loss",
     "precision.": "input_bits tile_bits slice_bits",
     "rules.": """
         admission min_peers planned_peers max_invitations hostile_percent expiry_days trainers few_train
         aggregation aggregation_digest layout_blocks absence_blocks checkpoint_steps mesh_peers
-        shuffle_batches sources
+        shuffle_batches sources max_left_out
     """,
     "origin.": "data_since",
 }

@@ -143,6 +143,8 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     Every view of a weight then follows training. A script is also tested against its loop, loses the use of
     its optimizer, and has its rows dealt. A run that keeps its code keeps this value.
     """
+    epochs: Annotated[float, Meta(gt=0, le=1e6)] | UnsetType = UNSET
+    """The passes over the dataset that the run file asked for. No rule of the ledger reads this."""
 
     @property
     def has_rounds(self) -> bool:
@@ -231,6 +233,8 @@ class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     """Each batch is drawn from so many of its member's. More take more disk, and are harder to foresee."""
     sources: Annotated[tuple[PeerId, ...], Meta(min_length=1, max_length=MAX_SOURCES)] = (PeerId(0),)
     """The founders that hold all the data, and never drop any."""
+    max_left_out: Annotated[int, Meta(ge=0)] | UnsetType = UNSET
+    """A run that leaves out more batches than this ends with an error. Unset means none."""
 
 
 class Passes(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
