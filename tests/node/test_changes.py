@@ -42,6 +42,7 @@ SHOWN = {
     "task.": """
         name options shards code_digest local_steps validation_steps tensors fixed_shards portable_initial
         lenient arithmetic dataset keeps_modes configuration decides_in_float32 revised sorts_listings epochs
+        strict
     """,
     "calibration.": "floats trainable radius radius_floor radius_cap initial_loss",
     "precision.": "input_bits tile_bits slice_bits",
