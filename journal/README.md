@@ -119,6 +119,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Exact arithmetic](exact-arithmetic.md) | How can strangers get the same gradient bytes, without paying much for it? | current |
 | [Tasks](tasks.md) | How can a stranger repeat a gradient? | changed in part |
 | [Exports and doctor](exports-and-doctor.md) | How are checkpoints published on a schedule, and a machine tested before it joins? | current |
+| [Exports of a fine-tune](exports.md) | How does every loader get the model that was trained? | current |
 | [Parity](parity.md) | Does a calm swarm export the model that PyTorch would, whatever the task? | review or measurement |
 | [Spectral norm](spectral-norm.md) | Why did such a model end below PyTorch's loss? | review or measurement |
 | [Recipes](recipes.md) | How does somebody else's optimizer, data folder or chat template get into a run? | changed in part |

@@ -6,9 +6,9 @@
 
 **Cause.** The base's path is cut down to its last part, which the adapter then names.
 
-**Fix.** Unless the base has a full name on the hub, the adapter names none, and the export holds the base's weights and configuration. transformers then loads it from there.
+**Fix.** Unless the base has a full name on the hub, the adapter names none, and the export holds [the merged model](../exports.md).
 That also mends the exports of earlier runs.
 
-**Cost.** Such an export is as large as the model, and takes a second copy of it in memory. `AutoPeftModelForCausalLM` cannot load it.
+**Cost.** Such an export is as large as the model, and takes a second copy of it in memory.
 
 **Test.** `test_an_adapter_loads_on_the_model_that_it_was_trained_on` in `tests/tasks/test_hf_recipes.py`.

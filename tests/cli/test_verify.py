@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 from safetensors import safe_open
+from safetensors.numpy import save_file
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
@@ -318,16 +319,27 @@ def test_an_export_says_when_it_is_behind_the_ledger(home, cli, tmp_path):
 
 def test_an_export_overwrites_nothing_of_the_peers(home, cli, tmp_path):
     key = (home / "key").read_bytes()
-    assert "belongs to the peer" in cli("export", home, home / "key", fails=True)
+    assert "belongs to the peer" in cli("export", home, home / "key", "--force", fails=True)
+    assert "no adapter" in cli("export", home, tmp_path / "m", "--merge", fails=True)
     assert "no folder" in cli("export", home, tmp_path / "absent" / "m.safetensors", fails=True)
     assert "not a peer's folder" in cli("export", tmp_path, tmp_path / "m.safetensors", fails=True)
     assert (home / "key").read_bytes() == key
 
 
-def test_an_export_replaces_an_earlier_export_but_no_other_file(home, cli, tmp_path):
-    (tmp_path / "notes.txt").write_text("the only copy")
-    assert "holds something other" in cli("export", home, tmp_path / "notes.txt", fails=True)
-    assert (tmp_path / "notes.txt").read_text() == "the only copy"
+@pytest.mark.parametrize("name", ["notes.txt", "other.safetensors"])
+@pytest.mark.parametrize("facts", ["text", None, {"run": "ab" * 32, "step": "1"}])
+def test_an_export_replaces_an_unrelated_file_only_if_forced(home, cli, tmp_path, name, facts):
+    (target := tmp_path / name).write_text("the only copy")
+    if facts != "text":
+        save_file({"weight": np.ones(3)}, target, facts)
+    before = target.read_bytes()
+    assert "add --force" in cli("export", home, target, fails=True)
+    assert target.read_bytes() == before
+    cli("export", home, target, "--force")
+    assert exported(target)[1]["step"] == str(STEPS)
+
+
+def test_an_export_replaces_an_earlier_export_of_its_run(home, cli, tmp_path):
     (tmp_path / "model").touch()
     for _ in range(2):
         cli("export", home, tmp_path / "model")

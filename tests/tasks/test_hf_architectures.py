@@ -211,7 +211,7 @@ def test_lora_takes_the_usual_names_for_fused_experts(founder, story, tmp_path):
     trained, tokens = task.initial() + np.float32(0.05), torch.arange(8)[None]
     task.export(trained, tmp_path / "out")
     with task.model_at(trained) as ours:
-        theirs = peft.PeftModel.from_pretrained(load(folder), tmp_path / "out")
+        theirs = peft.PeftModel.from_pretrained(load(folder), tmp_path / "out/adapter")
         torch.testing.assert_close(ours(tokens).logits, theirs(tokens).logits)
     with pytest.raises(UserError, match="'query', which ends no name"):
         founder.task("hf", story, **options, lora={"targets": [*targets, "query"]})

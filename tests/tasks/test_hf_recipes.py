@@ -226,7 +226,7 @@ def test_lora_trains_only_an_adapter_which_peft_loads(founder, base, story, trai
     model = transformers.AutoModelForCausalLM.from_pretrained(base)
     tokens = torch.arange(16)[None]
     with task.model_at(trained) as ours:
-        theirs = peft.PeftModel.from_pretrained(model, tmp_path / "out")
+        theirs = peft.PeftModel.from_pretrained(model, tmp_path / "out/adapter")
         torch.testing.assert_close(ours(tokens).logits, theirs(tokens).logits)
 
 
@@ -308,7 +308,7 @@ def test_the_shards_do_not_depend_on_whether_the_hub_is_offline(founder, base, s
 
 def test_an_adapters_targets_are_exported_in_one_order(founder, base, story, tmp_path):
     folder = exported(founder.task("hf", story, model=base, context=16, lora={}), tmp_path / "out")
-    targets = json.loads((folder / "adapter_config.json").read_text())["target_modules"]
+    targets = json.loads((folder / "adapter/adapter_config.json").read_text())["target_modules"]
     assert len(targets) > 6 and targets == sorted(targets)
 
 
@@ -317,7 +317,7 @@ def test_an_adapter_loads_on_the_model_that_it_was_trained_on(founder, base, sto
     trained = task.initial() + np.random.default_rng(0).normal(0, 0.1, len(task.initial())).astype("f4")
     task.export(trained, folder := tmp_path / "out")
     shutil.rmtree(base)
-    assert not json.loads((folder / "adapter_config.json").read_text())["base_model_name_or_path"]
+    assert not json.loads((folder / "adapter/adapter_config.json").read_text())["base_model_name_or_path"]
     theirs, tokens = transformers.AutoModelForCausalLM.from_pretrained(folder), torch.arange(16)[None]
     with task.model_at(trained) as ours:
         torch.testing.assert_close(ours(tokens).logits, theirs(tokens).logits)

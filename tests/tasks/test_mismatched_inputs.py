@@ -110,14 +110,14 @@ def test_an_empty_name_is_not_the_run_files_folder(tmp_path, story, line):
 
 
 def test_an_adapter_as_the_model_is_refused_with_advice_that_works(founder, tmp_path, base, story):
-    peft = pytest.importorskip("peft")
+    pytest.importorskip("peft")
     task = founder.task("hf", story, model=base, lora={}, context=32)
     task.export(task.initial(), out := tmp_path / "out")
-    with pytest.raises(UserError, match="merge_and_unload"):
-        founder.prepare("hf", story, model=str(out), context=32)
-    adapted = peft.PeftModel.from_pretrained(transformers.AutoModelForCausalLM.from_pretrained(base), out)
-    adapted.merge_and_unload().save_pretrained(merged := tmp_path / "merged")
-    founder.prepare("hf", story, model=str(merged), tokenizer=str(out), context=32)
+    founder.prepare("hf", story, model=str(out), context=32)
+    config = json.loads((path := out / "adapter/adapter_config.json").read_text())
+    path.write_text(json.dumps(config | {"base_model_name_or_path": base}))
+    with pytest.raises(UserError, match="export --merge"):
+        founder.prepare("hf", story, model=str(path.parent), context=32)
 
 
 def test_flushed_denormals_are_not_blamed_on_the_hardware():

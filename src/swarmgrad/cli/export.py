@@ -16,8 +16,9 @@ from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.migration.last_good import last_good_model, model_of_step
-from swarmgrad.node.storage.drafts import atomically
+from swarmgrad.node.storage.drafts import atomically, is_vacant
 from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.node.succession.checks import lineage_of
 from swarmgrad.numeric.model import Model
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.registry import BUILT_IN
@@ -42,17 +43,28 @@ def configure(parser: ArgumentParser) -> None:
     parser.add_argument(
         "--last", action="store_true", help="the last step's own parameters, in a run with a moving average"
     )
+    parser.add_argument(
+        "--merge", action="store_true", help="write a whole model, with the LoRA adapter added to its base"
+    )
+    parser.add_argument(
+        "--force", action="store_true", help="replace FILE even if it is not an earlier export of this run"
+    )
 
 
 def run(arguments: Namespace) -> None:
     target: Path = arguments.file.resolve()
     # The model is checked against its hash, so a damaged page of other blocks does no harm.
     with closing(Reader(Home(arguments.home), every_page=False)) as reader:
+        _check_target(target, reader, force=arguments.force)  # Before the task, which is slow to load.
         task = _task(reader)
         as_folder = target.suffix != ".safetensors" and task is not None and task.exports_folder
-        _check_target(target, reader.home, as_folder=as_folder)
+        if target.exists() and target.is_dir() != as_folder:
+            kind = "folder" if as_folder else "file"
+            raise UserError(f"{target} is not a {kind}, and this export is one: choose another name")
+        if arguments.merge:
+            (task or reader.task).merge_adapter()
         if arguments.step is None:
-            run_id, model, remarks = _latest(reader, task, target)
+            run_id, model, remarks = _latest(reader, task, None if arguments.force else target)
         else:
             (run_id, model), remarks = model_of_step(reader, arguments.step), []
     state_hash = model.state_hash().hex()
@@ -60,7 +72,7 @@ def run(arguments: Namespace) -> None:
     parameters = model.averaged() if averages else model.parameters
     with suppress(UserError):  # The held-out data may be gone.
         parameters = to_export(reader.run, model, task)[0] if averages and task else parameters
-    with atomically(target) as draft:
+    with atomically(target, last=("config.json", "adapter_config.json")) as draft:
         if task and as_folder:
             draft.mkdir()
             task.export(parameters, draft)
@@ -81,11 +93,23 @@ def run(arguments: Namespace) -> None:
         say("It holds the moving average of the parameters. --last writes those of the step itself.")
     elif averages:
         say("It holds the step's own parameters, since their moving average is worse than the run's start.")
+    if reader.run.task.name == "hf" and reader.run.task.options.get("lora"):
+        say(_about_adapter(arguments.file, merged=arguments.merge))
     for remark in remarks:
         say(remark)
 
 
-def _latest(reader: Reader, task: Task | None, target: Path) -> tuple[bytes, Model, list[str]]:
+def _about_adapter(export: Path, *, merged: bool) -> str:
+    if (adapter := export / "adapter").is_dir():
+        return f"It is the whole model, with its adapter merged in. The adapter alone is in {adapter}."
+    if merged:
+        return "It is the whole model, with its adapter merged in."
+    if export.is_dir():
+        return "It is an adapter, which needs peft and its base from the hub. --merge writes the whole model."
+    return "It holds the base and the adapter apart, under peft's names. --merge adds them into one model."
+
+
+def _latest(reader: Reader, task: Task | None, target: Path | None) -> tuple[bytes, Model, list[str]]:
     """The last good model, the id of its run, and what the user should know of it."""
     _, latest, saved_step = reader.latest()
     _check_not_worse(target, reader, latest.step, saved_step)
@@ -106,14 +130,14 @@ def _latest(reader: Reader, task: Task | None, target: Path) -> tuple[bytes, Mod
     return run_id, model, remarks
 
 
-def _check_not_worse(target: Path, reader: Reader, step: int, saved_step: int) -> None:
+def _check_not_worse(target: Path | None, reader: Reader, step: int, saved_step: int) -> None:
     """A folder that is behind must not pass off an untrained model, or replace a later export."""
     advice = "let the peer catch up, or export from another member's folder"
     if step == 0 < saved_step:
         raise UserError(
             f"{reader.home.path} holds none of the run's {saved_step} steps in its ledger and packs: {advice}"
         )
-    if target.is_file():
+    if target and target.is_file():
         facts = facts_of(target)
         held = facts.get("step", "")
         if facts.get("run") == reader.run_id.hex() and held.isdecimal() and int(held) > step:
@@ -140,20 +164,23 @@ def _task(reader: Reader) -> Task | None:
         return None
 
 
-def _check_target(target: Path, home: Home, *, as_folder: bool) -> None:
+def _check_target(target: Path, reader: Reader, *, force: bool) -> None:
+    """Only an export of this run, or of one that it continues, is replaced unasked. A folder never is."""
     if not target.parent.is_dir():
         raise UserError(f"there is no folder {target.parent}: make it first")
-    if target.exists() and target.suffix != ".safetensors" and target.is_relative_to(home.path.resolve()):
+    inside = target.is_relative_to(reader.home.path.resolve())
+    if inside and target.exists() and target.suffix != ".safetensors":
         raise UserError(f"{target} belongs to the peer: choose another name")
-    if as_folder and target.exists() and (not target.is_dir() or any(target.iterdir())):
-        raise UserError(f"{target} exists: remove it, or choose another name")
-    if not as_folder and target.exists() and not target.is_file():
-        raise UserError(f"{target} is not a file, and this export is one: choose another name")
-    if target.is_file() and target.suffix != ".safetensors" and target.stat().st_size:
-        try:
-            safe_open(target, "numpy")
-        except SafetensorError:
-            raise UserError(f"{target} holds something other than a model: choose another name") from None
+    if target.is_dir():
+        if not is_vacant(target):
+            raise UserError(f"{target} exists: remove it, or choose another name")
+    elif target.exists() and not target.is_file():
+        raise UserError(f"{target} is not an ordinary file: choose another name")
+    elif target.exists() and target.stat().st_size and not force:
+        run = facts_of(target).get("run")
+        if run != reader.run_id.hex() and run not in [name.hex() for name in lineage_of(reader.home)]:
+            held = "the export of another run" if run else "something other than an export"
+            raise UserError(f"{target} holds {held}: choose another name, or add --force to replace it")
 
 
 def _write(tensors: dict[str, Vector], facts: dict[str, str], path: Path) -> None:

@@ -203,6 +203,10 @@ class Task(ABC):
         """Something to show a person, such as generated text."""
         return None
 
+    def merge_adapter(self) -> None:
+        """From now on, `tensors` and `export` give a whole model, with any adapter added to its weights."""
+        raise UserError("this task has no adapter that swarmgrad can merge: leave out --merge")
+
     @property
     def exports_folder(self) -> bool:
         return type(self).export is not Task.export

@@ -91,7 +91,7 @@ def _prepare(given: dict[str, Any], data: Source, seed: int) -> tuple[Struct, It
     prompts = not chats and _has_prompts(data, options.field)
     from swarmgrad.tasks.builtin.hf_source import Pretrained
 
-    source = Pretrained(options, seed)
+    source = Pretrained(options, seed, read_passages(Source(data.files, data.named), options.field))
 
     def tokens(files: Source) -> Iterable[bytes]:
         passages = read_passages(files, options.field)
@@ -101,10 +101,13 @@ def _prepare(given: dict[str, Any], data: Source, seed: int) -> tuple[Struct, It
 
     held_out = tokens(data.validation) if data.validation else None
     token_type = CONVERSATIONS if chats or prompts else source.token_type
-    corpus = cut_corpus(tokens(data), token_type, window, options.batch, data, held_out)
+    corpus = cut_corpus(
+        source.learnable(tokens(data), token_type), token_type, window, options.batch, data, held_out
+    )
     settled = structs.replace(
         options,
         model=_label(options.model),
+        revision=source.revision,
         tokenizer=_label(options.tokenizer),
         config=None if options.model else source.outline,
         micro_batch=options.micro_batch or micro_batch(options.batch, options.context),

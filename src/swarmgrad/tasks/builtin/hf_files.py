@@ -14,7 +14,7 @@ from swarmgrad.errors import UserError
 Files = dict[str, bytes]
 """Contents by relative path."""
 
-CONFIG, TOKENIZER = "config.json", "tokenizer.json"
+CONFIG, GENERATION, TOKENIZER = "config.json", "generation_config.json", "tokenizer.json"
 CODE_KEYS = (
     "auto_map",
     "custom_pipelines",
@@ -22,7 +22,7 @@ CODE_KEYS = (
     "transformers_weights",
     "trust_remote_code",
 )
-_SETTINGS = (CONFIG, "generation_config.json", "tokenizer_config.json")
+_SETTINGS = (CONFIG, GENERATION, "tokenizer_config.json")
 _DATA = re.compile(
     r"(tokenizer|added_tokens|special_tokens_map|vocab)\.json|\w[\w.-]*\.(txt|model)"
     r"|chat_template\.jinja|additional_chat_templates/\w[\w .-]*\.jinja"
@@ -48,6 +48,15 @@ def write_files(files: Files, folder: Path) -> None:
             )
         (folder / name).parent.mkdir(parents=True, exist_ok=True)
         (folder / name).write_bytes(_made_safe(name, content))
+
+
+def untied(config: bytes) -> bytes:
+    """The configuration for a head that differs from the embedding, which some loaders would else drop."""
+
+    def untie(settings: dict[str, Any]) -> dict[str, Any]:
+        return settings | {"tie_word_embeddings": False} if "tie_word_embeddings" in settings else settings
+
+    return json.dumps(json.loads(config, object_hook=untie)).encode()
 
 
 def without_code(setting: Any) -> Any:

@@ -1,6 +1,5 @@
 """Every peer's side of the `hf` task: from shards to a model, without the hub."""
 
-import copy
 import json
 import tempfile
 import warnings
@@ -16,7 +15,6 @@ import torch
 import transformers
 from huggingface_hub.errors import StrictDataclassError
 from msgspec import Struct
-from safetensors.torch import save_file
 from tokenizers import Tokenizer
 from torch import Tensor, nn
 from transformers import AutoConfig, AutoModelForCausalLM, PreTrainedModel
@@ -25,7 +23,8 @@ from transformers.utils import logging
 
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.base import Vector
-from swarmgrad.tasks.builtin.hf_files import CONFIG, TOKENIZER, Files, write_files
+from swarmgrad.tasks.builtin.hf_adapter import merge_into, save_adapter
+from swarmgrad.tasks.builtin.hf_files import CONFIG, GENERATION, TOKENIZER, Files, untied, write_files
 from swarmgrad.tasks.builtin.hf_options import HfOptions, Lora
 from swarmgrad.tasks.builtin.language_model import (
     LanguageModelTask,
@@ -39,6 +38,8 @@ from swarmgrad.tasks.shards import MAX_SHARD_BYTES, decode_shard
 from swarmgrad.terminal import make_inert
 
 SAMPLE_TOKENS = 48
+ROUNDING_ERROR = 1e-4
+ADAPTER_FOLDER = "adapter"
 
 
 class Manifest(Struct, frozen=True):
@@ -123,20 +124,6 @@ def _routers(model: PreTrainedModel) -> list[str]:
     return sorted(found)
 
 
-def save_adapter(model: Any, folder: Path) -> None:
-    """As peft would, but without asking the hub about the base, whose name the organizer chose."""
-    from peft import get_peft_model_state_dict
-
-    weights = get_peft_model_state_dict(model, save_embedding_layers=False)
-    named = {f"base_model.model.{name}": tensor.contiguous() for name, tensor in weights.items()}
-    save_file(named, folder / "adapter_model.safetensors", {"format": "pt"})
-    config = copy.copy(model.peft_config["default"])
-    for setting in "target_modules", "target_parameters", "exclude_modules":
-        if isinstance(names := getattr(config, setting), set):
-            setattr(config, setting, sorted(names))
-    config.save_pretrained(folder)
-
-
 def forbid_downloaded_code() -> None:
     """Some models fetch and import a GPU kernel if they can, and use plain PyTorch if not."""
 
@@ -184,10 +171,27 @@ def forward(model: PreTrainedModel, tokens: Tensor, mask: Tensor | None = None, 
     return model(input_ids=tokens, attention_mask=mask, use_cache=False, return_dict=True, **options)
 
 
+@torch.no_grad()
+def trial_scores(model: PreTrainedModel) -> Tensor:
+    """The model's scores on two short rows that begin alike."""
+    scores: Tensor = forward(model, torch.tensor([[3, 4], [3, 5]], device=model.device)).logits
+    return scores.cpu()
+
+
+def differ(one: Tensor, other: Tensor) -> bool:
+    return bool((one - other).norm() > ROUNDING_ERROR * one.norm())
+
+
+def as_list(tokens: int | list[int] | None) -> list[int]:
+    """A configuration may give no end token, one, or several."""
+    return tokens if isinstance(tokens, list) else [] if tokens is None else [tokens]
+
+
 class HfTask(LanguageModelTask[PreTrainedModel]):
     def __init__(self, setup: Setup, options: HfOptions) -> None:
         self._setup = setup
         self._options = options
+        self._merges = False
         if not setup.shards:
             raise UserError("the run file lists no shards for its model: get it again")
         self._manifest = decode_shard(setup.shard(0), Manifest)
@@ -255,19 +259,54 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         tokens = self.continue_held_out(parameters, SAMPLE_TOKENS)
         return printable(Tokenizer.from_buffer(self._files[TOKENIZER]).decode(tokens))
 
+    def merge_adapter(self) -> None:
+        self._merges = True
+
+    def tensors(self, parameters: Vector) -> dict[str, Vector]:
+        if not (self._options.lora and self._merges):
+            return super().tensors(parameters)
+        with self.model_at(parameters) as model:
+            return {name: x.contiguous().numpy() for name, x in self._merged(model).state_dict().items()}
+
     def export(self, parameters: Vector, folder: Path) -> None:
+        """The folder never holds the base's own weights, which a loader could take for the trained model."""
         logging.disable_progress_bar()  # type: ignore[no-untyped-call]
+        files, revision = dict(self._files), self._options.revision or None
         try:
             folder.mkdir(parents=True, exist_ok=True)
             with self.model_at(parameters) as model:
-                (save_adapter if self._options.lora else PreTrainedModel.save_pretrained)(model, folder)
-            if self._options.lora and not self._base_name:
-                self._base().save_pretrained(folder)
-            # Beside an adapter, a configuration makes transformers look here for the base's weights.
-            omitted = CONFIG if self._options.lora and self._base_name else None
-            write_files({name: data for name, data in self._files.items() if name != omitted}, folder)
+                if self._options.lora and not self._merges and self._hub_has_the_rest:
+                    save_adapter(model, folder, revision)
+                    del files[CONFIG]  # It would make transformers look here for the base's weights.
+                else:
+                    if self._options.lora:
+                        save_adapter(model, folder / ADAPTER_FOLDER, revision)
+                    whole = self._merged(model) if self._options.lora else model
+                    whole.save_pretrained(folder)
+                    if _has_own_head(whole):
+                        files[CONFIG] = untied(files[CONFIG])
+            write_files(files, folder)
         except OSError as error:
             raise UserError(f"cannot write the model ({error}): choose another folder") from error
+
+    @property
+    def _hub_has_the_rest(self) -> bool:
+        """Whether the adapter alone is enough. Loaders take all else from its base, even where to stop."""
+        if not self._base_name or self._options.tokenizer not in ("", self._base_name):
+            return False
+        # The first stop is the one that the data teaches.
+        taught = as_list(json.loads(self._files.get(GENERATION, "{}")).get("eos_token_id"))[:1]
+        usual = getattr(self._model.config.get_text_config(), "eos_token_id", None)
+        return set(taught) <= set(as_list(usual))
+
+    def _merged(self, adapted: PreTrainedModel) -> PreTrainedModel:
+        (merged := merge_into(self._base(), adapted)).train(False)
+        if differ(trial_scores(adapted), trial_scores(merged)):
+            raise UserError(
+                "merged with its adapter, this model would give other scores than it was trained to: "
+                "export to a .safetensors file without --merge, which keeps the two apart"
+            )
+        return merged
 
     def _ships(self, name: str) -> bool:
         return name.replace(".base_layer.", ".") not in self._manifest.tensor_bytes
@@ -311,6 +350,11 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
                 unfilled[:count] = source[:count]
                 unfilled, source = unfilled[count:], source[count:]
             target.copy_(stored)
+
+
+def _has_own_head(model: Any) -> bool:
+    head = model.get_output_embeddings()
+    return head is not None and head.weight.data_ptr() != model.get_input_embeddings().weight.data_ptr()
 
 
 def _shard_count(size: int) -> int:

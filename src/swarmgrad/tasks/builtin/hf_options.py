@@ -2,7 +2,7 @@
 
 from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from swarmgrad.tasks.data.corpus import HELD_OUT_BATCHES
 
@@ -35,6 +35,8 @@ class HfOptions(Struct, frozen=True):
     """Of exact arithmetic. Founding makes them quick for random weights, and otherwise they are fine."""
     weight_scale: Annotated[int, Meta(ge=1, le=1000)] | None = None
     """How many times larger than usual the pretrained weights are. Founding measures it."""
+    revision: str | UnsetType = UNSET
+    """The branch, tag or commit of a `model` on the hub. For an adapter, founding records the commit."""
 
 
 PLACES = "model", "config", "tokenizer"

@@ -1,5 +1,7 @@
 """The founder's side of the `hf` task: from a name or folder to shards."""
 
+import copy
+import json
 import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -9,26 +11,34 @@ from typing import Any
 
 import msgspec
 import torch
+from huggingface_hub.errors import StrictDataclassError
+from msgspec import UNSET, UnsetType
 from torch import Tensor
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, PreTrainedModel
+from transformers.pytorch_utils import Conv1D
 from transformers.utils import logging
+from transformers.utils.hub import resolve_revision
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
-from swarmgrad.tasks.builtin.hf_files import CONFIG, Files, read_files, write_files
+from swarmgrad.tasks.builtin.hf_adapter import adapts_head, save_adapter
+from swarmgrad.tasks.builtin.hf_files import CONFIG, GENERATION, Files, read_files, write_files
 from swarmgrad.tasks.builtin.hf_model import (
     Manifest,
     adapt,
+    as_list,
     build_model,
+    differ,
     distinct_tensors,
     forbid_downloaded_code,
     forward,
     freeze,
     keep_weights_still,
     longest_context,
-    save_adapter,
+    trial_scores,
 )
 from swarmgrad.tasks.builtin.hf_options import HfOptions, Lora
+from swarmgrad.tasks.builtin.hf_tokens import end_of_turn, indistinct_tokens, refusing_tokens
 from swarmgrad.tasks.data.chat import ChatEncoder
 from swarmgrad.tasks.data.corpus import TokenType
 from swarmgrad.tasks.data.documents import Passage
@@ -37,7 +47,6 @@ from swarmgrad.tasks.generators import seeded_generators
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, even_pieces
 from swarmgrad.tasks.sources import Source
 
-ROUNDING_ERROR = 1e-4
 USUAL_WEIGHT = 0.025
 """The root mean square of a matrix, in a transformer whose training has kept its weights small."""
 RENAMED_SHARE = 0.02
@@ -50,7 +59,8 @@ _OLDER_KEYS = "rope_theta", "torch_dtype"
 
 
 class Pretrained:
-    def __init__(self, options: HfOptions, seed: int = 0) -> None:
+    def __init__(self, options: HfOptions, seed: int = 0, sample: Iterable[Passage] = ()) -> None:
+        """`sample` is the beginning of the data, which shows whether the model will learn to end a turn."""
         logging.disable_progress_bar()  # type: ignore[no-untyped-call]
         # What it would warn of is either refused below or harmless.
         logging.set_verbosity_error()  # type: ignore[no-untyped-call]
@@ -58,10 +68,13 @@ class Pretrained:
         label = options.model or (
             options.config if isinstance(options.config, str) else "the task's `config`"
         )
+        self._options, self.revision, wanted = options, _commit_to_record(options), options.revision or None
         with seeded_generators(derive("weights", seed)):
             if options.config is None:
-                self._model = _load_weights(options.model)
-            self._tokenizer = _load_tokenizer(options.tokenizer or label)
+                self._model = _load_weights(options.model, wanted)
+            self._tokenizer = _load_tokenizer(
+                options.tokenizer or label, None if options.tokenizer else wanted
+            )
             if options.config is not None:
                 self._model = _with_random_weights(options.config, self._tokenizer, options)
             elif options.tokenizer and _numbers_alike(options.model, self._tokenizer) is False:
@@ -71,12 +84,22 @@ class Pretrained:
                 )
         self._files = self._save_files()
         keep_weights_still(self._model)
-        if _reads_ahead(self._model):
+        try:
+            reads_ahead = _reads_ahead(self._model)
+        except Exception as error:  # A model's code may fail in any way on settings that it does not expect.
+            raise UserError(
+                f"transformers cannot run {label!r} with this tokenizer ({_reason(error)}): "
+                "check the configuration, and whether it needs a padding token that the tokenizer lacks"
+            ) from error
+        if reads_ahead:
             raise UserError(f"{label!r} reads ahead, so it would learn to copy its input: {_ADVICE}")
         encoder = getattr(self._tokenizer, "backend_tokenizer", None)
         if encoder is None or len(self._tokenizer) <= len(self._tokenizer.all_special_tokens):
             raise UserError(f"{label!r} has no tokenizer.json: save its tokenizer beside it")
         self._check_tokenizer(lora=bool(options.lora))
+        self._turn = end_of_turn(self._tokenizer, sample)
+        if self._turn is not None and self._turn not in self._stops:
+            self._stop_at(self._turn)
         if options.context > (limit := longest_context(self._model) or options.context):
             raise UserError(f"{label!r} reads at most {limit} tokens: lower the task's `context`")
         freeze(self._model, options.freeze)
@@ -90,7 +113,10 @@ class Pretrained:
                 "choose another model"
             ) from error
         if options.lora:
-            _check_adapter(options.model, options.lora)
+            self._trains_head = _check_adapter(options.model, wanted, options.lora)
+        else:
+            head = self._model.get_output_embeddings()
+            self._trains_head = head is None or head.weight.requires_grad or options.config is not None
         self.token_type: TokenType = "<u2" if self._vocabulary <= 1 << 16 else "<u4"
 
     @property
@@ -119,11 +145,38 @@ class Pretrained:
     @property
     def _stops(self) -> list[int]:
         """The tokens that end a text: first the tokenizer's, and then the model's."""
-        named = self._model.generation_config.eos_token_id
-        stops = dict.fromkeys(
-            [self._tokenizer.eos_token_id, *(named if isinstance(named, list) else [named])]
+        named = as_list(self._model.generation_config.eos_token_id)
+        return list(dict.fromkeys([*as_list(self._tokenizer.eos_token_id), *named]))
+
+    def _stop_at(self, turn: int) -> None:
+        """Make the export stop at this token too, or it would write on beyond the end of its turn."""
+        stops = [turn, *self._stops]
+        self._model.generation_config.eos_token_id = [*self._stops, turn]
+        settings = json.loads(self._files[GENERATION]) | {"eos_token_id": stops}
+        self._files[GENERATION] = json.dumps(settings, indent=2).encode()
+
+    def learnable(self, passages: Iterable[bytes], token_type: TokenType) -> Iterable[bytes]:
+        """Pass on the encoded passages, unless they teach a token that a frozen head cannot write."""
+        if self._trains_head:
+            return passages
+        options, head = self._options, self._model.get_output_embeddings().weight
+        added = {
+            token: text for text, token in self._tokenizer.get_added_vocab().items() if token < len(head)
+        }
+        untrained = set(indistinct_tokens(head, added))
+        if options.tokenizer and (own := _own_tokenizer(options.model)):
+            untrained |= added.keys() - own.get_vocab().values()
+        # The tokens that only separate documents are there whether or not the data's author wants them.
+        untrained -= {self._tokenizer.bos_token_id, *self._stops} - {self._turn}
+        if not untrained:
+            return passages
+        advice = "leave that layer out of `freeze`"
+        if options.lora:
+            targets = json.dumps(_targets_with_head(self._model, options.lora))
+            advice = f"set `lora.targets` to {targets}, or start from a model that knows the token"
+        return refusing_tokens(
+            passages, token_type, {token: added[token] for token in sorted(untrained)}, advice
         )
-        return [token for token in stops if token is not None]
 
     def shards(self) -> Iterator[bytes]:
         """The manifest, then the files as one stream, and the tensors as another."""
@@ -172,7 +225,7 @@ class Pretrained:
             self._model.config.to_json_file(Path(folder, CONFIG))
             if stops := self._stops:
                 self._model.generation_config.eos_token_id = stops if len(stops) > 1 else stops[0]
-            self._model.generation_config.to_json_file(Path(folder, "generation_config.json"))
+            self._model.generation_config.to_json_file(Path(folder, GENERATION))
             return read_files(Path(folder))
 
     def _check_tokenizer(self, *, lora: bool) -> None:
@@ -200,29 +253,39 @@ class Pretrained:
         rebuilt = build_model(self._files, self._tensor_bytes).train(False)
         for name, tensor in distinct_tensors(rebuilt).items():
             tensor.copy_(self._tensors[name])
-        if _differ(_scores(self._model), _scores(rebuilt)):
+        if differ(trial_scores(self._model), trial_scores(rebuilt)):
             raise ValueError("it gives other scores")
 
 
-def _check_adapter(name: str, lora: Lora) -> None:
-    """An adapter that has learned something must do the same once transformers has loaded its export."""
+def _targets_with_head(model: Any, lora: Lora) -> list[str]:
+    linear = (name for name, layer in model.named_modules() if isinstance(layer, torch.nn.Linear | Conv1D))
+    head = next(name for name, layer in model.named_modules() if layer is model.get_output_embeddings())
+    return list(dict.fromkeys(name.rpartition(".")[2] for name in (*(lora.targets or linear), head)))
+
+
+def _check_adapter(name: str, revision: str | None, lora: Lora) -> bool:
+    """An adapter that has learned something must do the same once transformers has loaded its export.
+
+    Returns whether it adapts the model's head.
+    """
     refusal = f"transformers cannot use such an adapter on {name!r}"
     with tempfile.TemporaryDirectory() as folder, seeded_generators(derive("trial adapter")):
-        keep_weights_still(model := _load_weights(name))
+        keep_weights_still(model := _load_weights(name, revision))
         adapt(model, lora, name)
         for weight in model.parameters():
             if weight.requires_grad:
                 weight.detach().normal_(std=USUAL_WEIGHT)
         try:
-            trained = _scores(model.eval())
+            trained = trial_scores(model.eval())
             save_adapter(model, Path(folder))
             del model
-            (model := _load_weights(name)).load_adapter(folder)
-            loaded = _scores(model.eval())
+            (model := _load_weights(name, revision)).load_adapter(folder)
+            loaded = trial_scores(model.eval())
         except Exception as error:  # A model's code may fail in any way on a layer that peft has replaced.
             raise UserError(f"{refusal} ({_reason(error)}): name other `lora.targets`") from error
-    if _differ(trained, loaded):
+    if differ(trained, loaded):
         raise UserError(f"{refusal}, as its export gives other scores: name other `lora.targets`")
+    return adapts_head(model)
 
 
 @contextmanager
@@ -237,10 +300,24 @@ def _loading(name: str, advice: str) -> Iterator[str]:
         ) from error
 
 
-def _load_weights(name: str) -> Any:
+def _commit_to_record(options: HfOptions) -> str | UnsetType:
+    """The commit that the hub has for the model now. An adapter fits no other."""
+    if not options.model or Path(options.model).expanduser().exists():
+        if options.revision:
+            raise UserError("only a `model` on the hub has a `revision`: remove it")
+        return UNSET
+    if not (options.lora or options.revision):
+        return UNSET
+    # If the hub does not know the model, loading it says why.
+    found = resolve_revision(options.model, options.revision or None)
+    return getattr(found, "resolved", found) or UNSET
+
+
+def _load_weights(name: str, revision: str | None) -> Any:
     with _loading(name, f"{_ADVICE} that has safetensors weights and no code of its own") as place:
         loaded: Any = AutoModelForCausalLM.from_pretrained(
             place,
+            revision=revision or "main",
             dtype=torch.float32,
             attn_implementation="eager",
             use_safetensors=True,
@@ -250,27 +327,33 @@ def _load_weights(name: str) -> Any:
     model, loading = loaded
     if getattr(model, "peft_config", None):
         raise UserError(
-            f"{name!r} is an adapter: merge it into its base with peft's `merge_and_unload`, "
-            "save the result with the tokenizer, and name that folder"
+            f"{name!r} is an adapter: name a whole model, such as `swarmgrad export --merge` writes. "
+            "To merge another program's adapter, use peft's `merge_and_unload`"
         )
     if missing := loading["missing_keys"]:  # transformers has filled these with random numbers.
         raise UserError(f"{name!r} has no weights for {min(missing)!r}: {_ADVICE}")
     return model
 
 
-def _load_tokenizer(name: str) -> Any:
+def _load_tokenizer(name: str, revision: str | None = None) -> Any:
     with _loading(name, "set the task's `tokenizer` to a model or folder that has one") as place:
-        return AutoTokenizer.from_pretrained(place, trust_remote_code=False)
+        return AutoTokenizer.from_pretrained(place, revision=revision, trust_remote_code=False)
 
 
-def _numbers_alike(name: str, tokenizer: Any) -> bool | None:
-    """Whether the ordinary tokens of a model's own tokenizer keep their numbers. None if it has none."""
+def _own_tokenizer(name: str) -> Any:
+    """The tokenizer that comes with a model or a configuration, or None if it has none."""
     try:
         own = _load_tokenizer(name)
     except UserError:
         return None
-    if not (ordinary := own.get_vocab().items() - own.get_added_vocab().items()):
+    return own if own.get_vocab().keys() - own.get_added_vocab().keys() else None
+
+
+def _numbers_alike(name: str, tokenizer: Any) -> bool | None:
+    """Whether the ordinary tokens of a model's own tokenizer keep their numbers. None if it has none."""
+    if not (own := _own_tokenizer(name)):
         return None
+    ordinary = own.get_vocab().items() - own.get_added_vocab().items()
     return len(ordinary - tokenizer.get_vocab().items()) <= RENAMED_SHARE * len(ordinary)
 
 
@@ -278,6 +361,8 @@ def _with_random_weights(given: dict[str, Any] | str, tokenizer: Any, options: H
     with _loading(given if isinstance(given, str) else "config", f"{_ADVICE}'s configuration") as place:
         if isinstance(given, str):
             config = AutoConfig.from_pretrained(place, trust_remote_code=False)
+            text = config.get_text_config()
+            text.vocab_size = max(text.vocab_size, len(tokenizer))
             if options.tokenizer and not _numbers_alike(given, tokenizer):
                 _renumber(config, tokenizer)
         else:
@@ -297,8 +382,22 @@ def _renumber(config: Any, tokenizer: Any) -> None:
     # The embedding of the padding token gets no gradient.
     padding = None if tokenizer.pad_token_id in ends.values() else tokenizer.pad_token_id
     for part in config, text:
-        part.update(ends | {"pad_token_id": padding})
-    text.vocab_size = max(text.vocab_size, len(tokenizer))
+        part.update(_acceptable(part, ends | {"pad_token_id": padding}, text.vocab_size))
+    text.vocab_size = max(text.vocab_size, (text.pad_token_id or 0) + 1)
+
+
+def _acceptable(config: Any, numbers: dict[str, Any], vocabulary: int) -> dict[str, Any]:
+    """Some architectures demand a start or padding token that the tokenizer lacks.
+
+    The end token then stands for the start token, and a spare row after the vocabulary for the padding token.
+    """
+    numbers = dict(numbers)
+    for key, stand_in in ("bos_token_id", numbers["eos_token_id"]), ("pad_token_id", vocabulary):
+        try:
+            copy.copy(config).update({key: numbers[key]})
+        except StrictDataclassError:
+            numbers[key] = stand_in
+    return numbers
 
 
 def _ends_of(tokenizer: Any) -> dict[str, Any]:
@@ -314,8 +413,9 @@ def _config_from_table(table: dict[str, Any], tokenizer: Any, context: int) -> A
     usual = AutoConfig.for_model(table["model_type"])
     if unknown := [key for key in table if not hasattr(usual, key) and key not in _OLDER_KEYS]:
         raise UserError(f"a {table['model_type']!r} model has no setting {unknown[0]!r}: check the `config`")
-    fitted = _ends_of(tokenizer)
-    fitted |= {"vocab_size": len(tokenizer), "pad_token_id": None, "max_position_embeddings": context}
+    fitted = _acceptable(usual, _ends_of(tokenizer) | {"pad_token_id": None}, len(tokenizer))
+    rows = len(tokenizer) + (fitted["pad_token_id"] is not None)
+    fitted |= {"vocab_size": rows, "max_position_embeddings": context}
     named = {usual.attribute_map.get(key, key): value for key, value in (fitted | table).items()}
     return AutoConfig.for_model(**named)
 
@@ -326,18 +426,7 @@ def _reads_ahead(model: PreTrainedModel) -> bool:
     rows = torch.tensor([[3, 4, 5, 6, 7, 8, 9, 10], [3, 4, 5, 6, 10, 9, 8, 7]])[
         :, : longest_context(model) or None
     ]
-    return _differ(*_scores(model)[:, 0]) or _differ(*forward(model, rows).logits[:, :4])
-
-
-@torch.no_grad()
-def _scores(model: PreTrainedModel) -> Tensor:
-    """On two rows that begin alike."""
-    scores: Tensor = forward(model, torch.tensor([[3, 4], [3, 5]])).logits
-    return scores
-
-
-def _differ(one: Tensor, other: Tensor) -> bool:
-    return bool((one - other).norm() > ROUNDING_ERROR * one.norm())
+    return differ(*trial_scores(model)[:, 0]) or differ(*forward(model, rows).logits[:, :4])
 
 
 def _reason(error: Exception) -> str:

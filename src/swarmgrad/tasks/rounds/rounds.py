@@ -157,6 +157,9 @@ class Rounds(Task):
     def sample(self, parameters: Vector) -> str | None:
         return self.inner.sample(parameters)
 
+    def merge_adapter(self) -> None:
+        self.inner.merge_adapter()
+
     @property
     def exports_folder(self) -> bool:
         return self.inner.exports_folder
