@@ -1,0 +1,111 @@
+"""Amendments and pauses. The organizer proposes, and a quorum of the voters must agree in their profiles.
+
+No vote on a block depends on that consent, so a refusal cannot halt the run. Settings change only between
+tries, when no job is under way.
+"""
+
+from msgspec.structs import replace
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.format7.rules import clock
+from swarmgrad.format7.rules.draft import Draft
+from swarmgrad.format7.rules.state import Pending, Queue, State
+from swarmgrad.format7.types.entries import Amendment, Proposal
+from swarmgrad.protocol.types.amendments import NO_CHANGE, Edition, decode_change, with_edition
+from swarmgrad.protocol.types.records import encode, require
+
+NOTICE_STEPS = 2
+"""The fewest steps between a quorum's consent, or a proposal that names its step, and the change."""
+MAX_EDITIONS, MAX_EDITIONS_BYTES = 1000, 1 << 21
+"""The state holds them all for good. A further amendment can still pause or end the run."""
+
+
+def enter(draft: Draft, entry: Amendment) -> None:
+    """A new amendment replaces any that is pending. One that changes nothing only withdraws that."""
+    state, record, proposal = draft.state, draft.state.amendments, entry.proposal
+    is_fresh = clock.is_recent(state, entry.height) and entry.height >= record.changed_at
+    require(is_fresh and proposal.motion.number == record.proposed + 1, "another amendment came in between")
+    draft.check_organizer(draft.domain.amendment(entry.height, proposal), entry.signature)
+    check(draft, proposal)
+
+    motion, as_it_is = proposal.motion, "pause" if record.paused_at else "train"
+    is_empty = (motion.change, motion.then, proposal.workload) == (NO_CHANGE, as_it_is, None)
+    name = derive("proposal", draft.domain.run_id, encode(proposal))
+    record.pending = None if is_empty else Pending(proposal, name, motion.at)
+    record.proposed, record.changed_at = motion.number, state.height
+
+
+def check(draft: Draft, proposal: Proposal) -> None:
+    """The reasons are for the organizer to read."""
+    record, training, motion = draft.state.amendments, draft.state.training, proposal.motion
+    require(not training.ending, f"the run has ended at step {training.step:,}")
+    require(encode(decode_change(motion.change)) == motion.change, "a change in an unusual encoding")
+    sizes = [len(motion.change), *(len(edition.change) for edition in record.editions)]
+    fits = len(sizes) <= MAX_EDITIONS and sum(sizes) <= MAX_EDITIONS_BYTES
+    require(fits or motion.change == NO_CHANGE, "the ledger has no room for more amendments")
+    with_edition(draft.run, Edition(motion.number, training.step, motion.change))
+    if motion.at is not None and record.paused_at:
+        require(motion.at == training.step, f"the run is paused at step {training.step:,}")
+    elif motion.at is not None:
+        first = training.step + NOTICE_STEPS
+        require(
+            motion.at >= first, f"the run is at step {training.step:,}, and {first:,} is the first to choose"
+        )
+
+
+def count_consent(draft: Draft) -> None:
+    state, record = draft.state, draft.state.amendments
+    if (pending := record.pending) and not pending.passed:
+        profiles = state.roll.profiles
+        if draft.is_quorum(
+            [voter for voter in state.seats.voters if profiles[voter].consent == pending.name]
+        ):
+            soon = state.training.step + NOTICE_STEPS
+            record.pending = replace(pending, at=soon if pending.at is None else pending.at, passed=True)
+
+
+def between_tries(draft: Draft, *, is_last_step: bool, has_stepped: bool) -> None:
+    """Enact or drop an amendment whose time has come, and end a pause that a quorum wants to end.
+
+    An amendment that names no step gives notice only while steps come. A run that is paused, has stalled or
+    is about to end takes it at once.
+    """
+    state, record, step = draft.state, draft.state.amendments, draft.state.training.step
+    if pending := record.pending:
+        cannot_wait = pending.proposal.motion.at is None and (is_last_step or not has_stepped)
+        is_due = pending.at is not None and pending.at <= step
+        if pending.passed and (is_due or cannot_wait):
+            _enact(draft, pending.proposal)
+        elif is_due and not record.paused_at:
+            record.pending = None
+    if record.paused_at:
+        profiles = state.roll.profiles
+        if draft.is_quorum(
+            [voter for voter in state.seats.voters if profiles[voter].resume == record.paused_at]
+        ):
+            _resume(state)
+
+
+def _enact(draft: Draft, proposal: Proposal) -> None:
+    state, record, training = draft.state, draft.state.amendments, draft.state.training
+    motion, task = proposal.motion, draft.run.task
+    if motion.change != NO_CHANGE:
+        record.editions += (Edition(motion.number, training.step, motion.change),)
+        draft.run = with_edition(draft.run, record.editions[-1])
+    if not draft.run.task.has_batches_of(task):
+        training.queue = Queue()
+    training.workload = proposal.workload or training.workload
+    record.enacted, record.pending, record.changed_at = motion.number, None, state.height
+    if motion.then == "pause":
+        record.paused_at = record.paused_at or state.height
+    elif record.paused_at:
+        _resume(state)
+    if motion.then == "end":
+        training.ending = "finished"
+
+
+def _resume(state: State) -> None:
+    """An amendment that was drafted for the paused run is dropped, since it could pause the run again."""
+    record = state.amendments
+    record.paused_at, record.pending = 0, None
+    record.resumed_at, record.changed_at = state.clock, state.height

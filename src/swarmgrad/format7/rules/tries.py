@@ -1,0 +1,88 @@
+"""The course of a try. Its crews compute their jobs, a plan is fixed, and the exchange makes the step."""
+
+from msgspec.structs import replace
+
+from swarmgrad.format7.rules import closing, queue, tallies, workers
+from swarmgrad.format7.rules.draft import Draft
+from swarmgrad.format7.rules.state import State, Try, Work
+from swarmgrad.format7.types.jobs import Plan, Update
+from swarmgrad.numeric.pieces import Shape
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.run import PeerId
+
+
+def plan_of(draft: Draft, attempt: Try) -> Plan:
+    """The plan that the updates which are certified by now would give."""
+    updates = tuple(
+        Update(work.job, work.certified.value)
+        for work in attempt.works
+        if work.certified and work.certified.kind == "root" and not work.is_trial
+    )
+    columns = min(len(attempt.crews), Shape.of(draft.run.calibration.floats, 1).pieces)
+    return Plan(updates, columns, draft.state.training.workload.step_batches)
+
+
+def fix_plan_if_complete(draft: Draft) -> None:
+    """This follows each tally, so that one block can hold both the last tallies and the step."""
+    attempt = draft.state.training.current
+    if attempt and attempt.phase == "jobs" and all(work.certified for work in attempt.works):
+        _fix_plan(draft, attempt)
+
+
+def _fix_plan(draft: Draft, attempt: Try) -> None:
+    attempt.plan, attempt.closing = plan_of(draft, attempt), None
+    attempt.phase = "exchange" if attempt.plan.updates else "failed"
+
+
+def conclude(draft: Draft) -> bool:
+    """Call this after a block's entries. Returns whether the present try is over."""
+    training, attempt = draft.state.training, draft.state.training.current
+    if attempt is None:
+        return True
+    if attempt.phase == "jobs" and closing.closes(draft, attempt):
+        _give_misses(draft.state, attempt)
+        _fix_plan(draft, attempt)
+    elif attempt.phase == "exchange" and closing.closes(draft, attempt):
+        attempt.phase = "failed"
+    if attempt.phase in ("jobs", "exchange"):
+        return False
+    _return_batches(draft, attempt)
+    if attempt.phase == "stepped":
+        training.setbacks = 0
+    elif not all(
+        work.is_trial or (work.certified and work.certified.kind == "failed") for work in attempt.works
+    ):
+        # Larger crews and longer deadlines would not help if the task itself has failed on every job.
+        training.setbacks += 1
+    training.previous, training.current = attempt, None
+    return True
+
+
+def _give_misses(state: State, attempt: Try) -> None:
+    for at, work in enumerate(attempt.works):
+        if work.certified is None:
+            missed = frozenset(work.crew) - _largest_party(work)
+            workers.add_to_scores(state, missed, 1)
+            workers.stand_down(state, missed - tallies.has_signed(work))
+            attempt.works[at] = replace(work, missed=missed)
+
+
+def _largest_party(work: Work) -> frozenset[PeerId]:
+    """The signers of the crew's most signed result. In a tie there is none."""
+    parties = sorted((claim.signers for claim in work.claims), key=len, reverse=True)
+    is_clear = len(parties) == 1 or (len(parties) > 1 and len(parties[0]) > len(parties[1]))
+    return parties[0] if is_clear else frozenset()
+
+
+def _return_batches(draft: Draft, attempt: Try) -> None:
+    """Batches that a certificate names as being at fault are postponed. Other unused ones come first."""
+    counted = set(attempt.plan.batches if attempt.plan and attempt.phase == "stepped" else ())
+    unused = []
+    for work in attempt.works:
+        result = work.certified
+        for place, batch in enumerate(() if work.is_trial else work.job.batches):
+            if result and result.kind != "root" and bitmap.contains(result.value, place):
+                queue.postpone(draft, batch, failed=result.kind == "failed")
+            elif batch not in counted:
+                unused.append(batch)
+    queue.give_back(draft.state.training, sorted(unused))

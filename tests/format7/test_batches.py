@@ -1,0 +1,80 @@
+"""Every batch counts once, or the ledger names it."""
+
+import pytest
+
+from swarmgrad.format7.rules import queue
+from swarmgrad.format7.rules.events import LeftOut
+from swarmgrad.format7.types.entries import Result
+from swarmgrad.format7.types.run import Workload
+from swarmgrad.protocol.types import bitmap
+
+from .attacks import Everything
+from .bench import true_result
+from .swarm import Swarm
+
+
+class Troubled(Swarm):
+    """Its task fails on some batches, and others cannot be fetched."""
+
+    failing = missing = ()
+
+    def honest_result(self, work):
+        for kind, batches in ("missing", self.missing), ("failed", self.failing):
+            if places := [at for at, batch in enumerate(work.job.batches) if batch in batches]:
+                return Result(kind, bitmap.pack(places))
+        return true_result(work.name)
+
+
+def left_out(swarm):
+    return sorted(event.batch for event in swarm.events if isinstance(event, LeftOut))
+
+
+@pytest.mark.parametrize(
+    ("members", "attack"), [(1, None), (4, None), (20, Everything()), (60, Everything())]
+)
+def test_a_run_ends_when_its_data_is_used_however_few_take_part(members, attack):
+    swarm = Swarm(members, attack, steps=3, workload=Workload(40, 8, total_batches=225))
+    swarm.run(steps=1000, seconds=5000)
+    assert swarm.training.ending == "finished" and sorted(swarm.counted) == list(range(225))
+
+
+@pytest.mark.parametrize("members", [1, 20])
+def test_only_the_batches_that_keep_failing_are_left_out(members):
+    swarm = Troubled(members, workload=Workload(20, 10, total_batches=300))
+    swarm.failing = [0, 7, 8, 150, 299]
+    swarm.run(steps=1000, seconds=5000)
+    assert swarm.training.ending == "finished" and swarm.training.setbacks == 0
+    assert left_out(swarm) == sorted(swarm.training.queue.first_left_out) == swarm.failing
+    assert len(swarm.counted) == 295 and not swarm.training.queue.delays
+
+
+def test_a_batch_that_fails_once_counts_later():
+    swarm = Troubled(7, workload=Workload(7, 7, total_batches=70))
+    swarm.failing = [3]
+    swarm.run(steps=1, seconds=100).failing = []
+    assert 3 not in swarm.counted
+    assert len(swarm.run(steps=100, seconds=1000).counted) == 70
+
+
+def test_an_outage_of_the_data_loses_no_batch_and_does_not_grow_the_state():
+    swarm = Troubled(7, workload=Workload(7, 7, total_batches=1000))
+    swarm.missing = range(1000)
+    swarm.run(steps=1, seconds=1500)
+    assert swarm.training.tries > 100 and swarm.training.ending is None
+    assert swarm.training.queue.next <= queue.backlog_limit(swarm.training) + 14
+    swarm.missing = ()
+    assert len(swarm.run(steps=1000, seconds=5000).counted) == 1000
+
+
+def test_one_lost_batch_holds_up_nothing_but_the_end():
+    swarm = Troubled(2, workload=Workload(4, 4, total_batches=200))
+    swarm.missing = [5]
+    swarm.run(steps=1000, seconds=1000)
+    assert (len(swarm.counted), swarm.training.ending, left_out(swarm)) == (199, None, [])
+
+
+def test_a_run_whose_task_always_fails_records_its_end():
+    swarm = Troubled(7).run(steps=2, seconds=100)
+    swarm.failing = range(10**6)
+    swarm.run(steps=1, seconds=1000)
+    assert (swarm.training.ending, swarm.training.step, swarm.current) == ("failed", 2, None)
