@@ -73,8 +73,8 @@ def test_a_withheld_seed_costs_its_odds_and_the_drawer_its_place():
 
 
 def test_a_few_gaps_bring_no_call_until_the_ring_is_old():
-    bench = Bench(300).begin()
-    resting = bench.current.ring.members[3::25]
+    bench = Bench(400).begin()
+    resting = bench.current.ring.members[3::20]
     bench.commit(*(bench.announcement(member) for member in resting))
     assert bench.state.workers.scores == dict.fromkeys(resting, 1)
     for _ in range(3):
