@@ -1,7 +1,6 @@
 """What hostile members can do within format 7's rules, apart from its network."""
 
 from swarmgrad.format7.types.entries import Announcement, Draw, Presence, Result, Step, Tally
-from swarmgrad.protocol.types import bitmap
 
 from .bench import true_result, wrong_result
 from .swarm import Attack
@@ -107,7 +106,7 @@ class Censor(Attack):
                 case Announcement(member=member) | Draw(drawer=member):
                     return member in swarm.honest
                 case Tally():
-                    return not swarm.hostile.issuperset(bitmap.unpack(entry.signed.signers))
+                    return not swarm.hostile.issuperset(entry.signed.signers)
             return isinstance(entry, Step | Presence)
 
         return [*(entry for entry in entries if not is_honest(entry)), swarm.presence(swarm.hostile)]

@@ -10,6 +10,7 @@ from swarmgrad.format7.types.entries import (
     Presence,
     Profile,
     Result,
+    Shares,
     Slice,
     Step,
     Sum,
@@ -79,6 +80,10 @@ class Bench:
         signatures = [self.identities[signer].bls_sign(message) for signer in signers]
         return Sum(bitmap.pack(signers), self.verifier.bls_combine(signatures))
 
+    def shares_of(self, signers, number, job, result):
+        signature = self.sum(signers, self.domain.share(number, job, result)).signature
+        return Shares(tuple(sorted(signers)), signature)
+
     def announcement(self, member, height=None, **fields):
         height, profile = self.state.height if height is None else height, Profile(**fields)
         signature = self.identities[member].sign(self.domain.announcement(member, height, profile))
@@ -89,7 +94,7 @@ class Bench:
 
     def tally(self, job, signers, result=None, number=None):
         result, number = result or true_result(job), number or self.current.number
-        return Tally(number, job, result, self.sum(signers, self.domain.share(number, job, result)))
+        return Tally(number, job, result, self.shares_of(signers, number, job, result))
 
     def draw(self, drawer):
         return Draw(drawer, self.identities[drawer].bls_sign(self.domain.draw(self.state.rings.call.height)))
@@ -110,7 +115,7 @@ class Bench:
         current, model, slices = self.current, model or self.model(), []
         for name, crew in zip(current.plan.slice_names(self.domain.run_id), current.crews, strict=False):
             result = result_of(name)
-            signed = self.sum(signers or crew, self.domain.share(current.number, name, result))
+            signed = self.shares_of(signers or crew, current.number, name, result)
             slices.append(Slice(result.value, signed))
         message = self.domain.stored(current.number, [each.root for each in slices], model)
         return Step(current.number, tuple(slices), model, self.sum(holders or self.view.voters, message))

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.format7.rules.events import Event
 from swarmgrad.format7.rules.state import State
-from swarmgrad.format7.types.entries import Result, Sum
+from swarmgrad.format7.types.entries import Result, Shares, Sum
 from swarmgrad.format7.types.run import Rules
 from swarmgrad.format7.types.signing import Domain
 from swarmgrad.protocol.quorums import quorum
@@ -30,8 +30,8 @@ class Draft:
     events: list[Event] = field(default_factory=list)
     tallied: set[tuple[int, bytes, Result]] = field(default_factory=set)
 
-    def signers_of(self, signed: Sum) -> frozenset[PeerId]:
-        signers = bitmap.unpack(signed.signers)
+    def signers_of(self, signed: Sum | Shares) -> frozenset[PeerId]:
+        signers = bitmap.unpack(signed.signers) if isinstance(signed, Sum) else signed.signers
         require(signers[-1] < len(self.state.roll.members), "a signer that is no member")
         return frozenset(signers)
 

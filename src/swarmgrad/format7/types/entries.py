@@ -1,5 +1,6 @@
 """What a block can hold. Each entry carries the signatures that make it valid."""
 
+from itertools import pairwise
 from typing import Annotated, Literal
 
 from msgspec import Meta
@@ -12,6 +13,7 @@ from swarmgrad.protocol.types.records import Bitmap, BlsSignature, Count, Digest
 from swarmgrad.protocol.types.run import Address, MemberId, Name
 
 MAX_BATCH_MS = 1 << 32
+MAX_SIGNERS = 1 << 17
 MAX_WITHDRAWALS = 128
 Keys = Annotated[tuple[Digest, ...], Meta(max_length=MAX_WITHDRAWALS)]
 
@@ -26,6 +28,17 @@ class Sum(Record, frozen=True):
         # No signature covers the bitmap's length, so the ledger would keep any padding for good.
         if not self.signers or self.signers.endswith(b"\0"):
             raise ValueError("an empty or padded list of signers")
+
+
+class Shares(Record, frozen=True):
+    """Like `Sum`, for the few members that sign one job. A list of them is shorter than a bitmap."""
+
+    signers: Annotated[tuple[MemberId, ...], Meta(min_length=1, max_length=MAX_SIGNERS)]
+    signature: BlsSignature
+
+    def __post_init__(self) -> None:
+        if any(earlier >= later for earlier, later in pairwise(self.signers)):
+            raise ValueError("signers out of order")
 
 
 class Profile(Record, frozen=True):
@@ -81,7 +94,7 @@ class Tally(Record, tag="tally", frozen=True):
     try_number: Count
     job: Digest
     result: Result
-    signed: Sum
+    signed: Shares
 
 
 class Draw(Record, tag="draw", frozen=True):
@@ -93,7 +106,7 @@ class Draw(Record, tag="draw", frozen=True):
 
 class Slice(Record, frozen=True):
     root: Digest
-    signed: Sum
+    signed: Shares
 
 
 class Model(Record, frozen=True):
