@@ -111,7 +111,8 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Rounding](rounding.md) | How can each value's error follow its own size, in about four bits? | changed in part |
 | [Radius](radius.md) | How can a radius let rare gradients through, and not follow liars? | current |
 | [Momentum](momentum.md) | Why did SGD diverge where PyTorch converges, and what stops that without helping liars? | current |
-| [Moments in rounds](moments-in-rounds.md) | How can a round with no past tell a slight row from a rare one? | current |
+| [Moments in rounds](moments-in-rounds.md) | How can a round with no past tell a slight row from a rare one? | changed in part |
+| [Rounds where measured](rounds-where-measured.md) | Which tasks may train in rounds, and why can no race decide that? | current |
 | [Native kernels](native-kernels.md) | What made the arithmetic fast, with the same bytes everywhere? | changed in part |
 | [Data path](data-path.md) | Where do the CPU and the memory go at 10M floats? | changed in part |
 | [Learning gap](learning-gap.md) | Why is a real swarm's loss a little higher? | review or measurement |

@@ -1,5 +1,7 @@
 # AdamW's second moments in a round
 
+**Changed in part.** New runs of custom tasks [get no rounds](rounds-where-measured.md), so founding no longer looks for unlike rows. Stored runs keep those that it found.
+
 A round has no past, so it must guess each value's usual size from a few gradients. Two kinds of row have small ones. If the loss gives a row little weight, Adam should move it as far as any other. If its class is rare, it should hardly move until the class comes. [Both went wrong](bugs/adam-in-rounds.md).
 
 These are held-out losses from a plain PyTorch copy of the rounds, without rounding or clipping: 640 steps at a rate of 0.01, one peer, rounds of 16 and one seed. The *slight* output has a thousandth of the weight. The classifiers have 500 classes, which are *even* or have a long *tail*. The tokens are 1,500.

@@ -103,6 +103,12 @@ def pytest_make_collect_report():
 
 
 @pytest.fixture
+def any_rounds(monkeypatch):
+    """`init` founds rounds of any task, as it did for the stored runs that still go on with them."""
+    monkeypatch.setattr("swarmgrad.node.setup.runfile.require_measured_rounds", lambda *_: None)
+
+
+@pytest.fixture
 def short_leads(monkeypatch):
     """Late lines keep revision 1's odds under today's other rules, so that a small swarm has them."""
     monkeypatch.setattr(Account, "narrowed", lambda account: account)

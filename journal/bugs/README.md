@@ -8,14 +8,12 @@ A limit has an argument that no fix is possible.
 
 - [Members who left in turn could take their heir's steps again in a successor](successor-outvotes-the-heirs.md)
 - [An old copy founded a successor unasked, and after a reboot still does](old-copy-founds-unasked.md)
-- [A lost folder trusts its first invitation again before it has a block](first-invitation-replaces-the-code.md)
 - [An archive can lack steps from before a successor](archive-misses-steps-before-a-successor.md)
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
 - [A successor stopped counting the invited, and a migration still does at first](successor-uncounts-the-invited.md)
 - [With spare invitations, an upgrade or a successor seats members who have gone](upgrade-seats-the-departed.md)
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
 - [At revision 1, an amendment from a pause can pause the run again](amendment-outlasts-a-lifted-pause.md)
-- [In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly](adam-in-rounds.md)
 - [A widened batch may compare data in the wrong type after a cast by `dtype`](single-times-lose-their-digits.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
@@ -53,7 +51,6 @@ A limit has an argument that no fix is possible.
 - [A volunteer with another version of a script's helper was admitted and then banned](helper-not-in-digest.md)
 - [A very long sampler still filled the memory](long-sampler.md)
 - [A script's batches could depend on what only its loop provides](loss-follows-the-loop.md)
-- [The organizer's key alone could swap the data (Z43)](organizer-swaps-the-data.md)
 - [Rare hidden state in a task escapes founding](rare-hidden-state.md)
 - [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
 - [A view of a weight kept its first values](stale-view-of-a-weight.md)

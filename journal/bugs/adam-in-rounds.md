@@ -1,4 +1,4 @@
-# In local rounds, Adam took steps of the wrong size, and still learns a long tail slowly
+# In local rounds, Adam took steps of the wrong size, and learnt a long tail slowly
 
 Found by an independent test of the clients. With `local_steps = 8`, three small scripts ended at 10 to 40 times PyTorch's loss, and every peer exited with 0.
 
@@ -25,6 +25,6 @@ For a while founding trained such a task both ways, and refused a loss that was 
 
 **What `init` chooses (Z11).** It chose rounds for custom tasks and fine-tunes too, by a forecast that was fitted on language models from scratch. It now chooses them only for those, and for `synthetic`. The others pay with more exchanges on slow links. A migration chooses nothing: it keeps the rounds that its run had.
 
-**Open.** Rounds that an organizer asks for still learn a long tail of classes more slowly than PyTorch, since a round cannot know how rare a row is. `test_a_long_tail_is_learnt_as_well_as_in_pytorch` ends at 0.19 for 0.10, and is expected to fail.
+**The last fix.** Rounds that an organizer asked for still learnt a long tail of classes more slowly than PyTorch, since a round cannot know how rare a row is. `init` and `local` now [refuse rounds](../rounds-where-measured.md) for scripts and custom tasks. A stored run goes on as it began, because its gradients must keep their bytes.
 
 **Tests.** `test_init_chooses_no_rounds_for_a_task_that_may_have_a_long_tail`, `tests/tasks/test_moments_in_rounds.py`, and `test_a_round_of_adam_goes_about_as_far_as_pytorchs` and `test_muons_other_tensors_soon_forget_their_start_whatever_beta2` in `tests/tasks/test_rounds.py`.

@@ -172,7 +172,7 @@ KINDS = {
 
 
 @pytest.mark.parametrize("kind", KINDS)
-def test_an_amendment_a_successor_and_a_fresh_run_agree(desk, kind):
+def test_an_amendment_a_successor_and_a_fresh_run_agree(desk, any_rounds, kind):
     desk.write_script(2000)
     if LLAMA in (text := KINDS[kind]):
         pytest.importorskip("tests.tasks.test_hf_architectures").save(desk.folder / "tokenizer", "llama")

@@ -29,6 +29,8 @@ class Pictures(Task):
 def make(setup):
     return Pictures(setup)
 
+make.tests_protocol = True
+
 @make.sharder
 def cut(files):
     with files[0].open("rb") as file:

@@ -61,3 +61,6 @@ class Bowl(Task):
 @task_factory
 def make(setup: Setup) -> Task:
     return Bowl(setup.options.get("floats", FLOATS), setup.options.get("exact", True))
+
+
+make.tests_protocol = True

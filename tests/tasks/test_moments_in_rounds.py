@@ -1,4 +1,4 @@
-"""Rounds of AdamW train rows of little weight as PyTorch does, and do not ruin the rows of rare classes."""
+"""A new run gets rounds only for a built-in task. Stored runs of other tasks go on as they began."""
 
 from itertools import product
 
@@ -7,14 +7,15 @@ import pytest
 import torch
 from msgspec.structs import replace
 
+from swarmgrad.cli.main import main
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.node.setup.founding import Charter, found
+from swarmgrad.errors import UserError
+from swarmgrad.node.setup.founding import found
+from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.numeric.specs import OptimizerSpec, TensorSpec
-from swarmgrad.protocol.types.run import decode_run
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks import Task
-from swarmgrad.tasks.founding.unlike_rows import unlike_rows
 from swarmgrad.tasks.rounds.rounds import Rounds, seed_of_step
 
 ADAM = OptimizerSpec("adamw", 0.02, beta2=0.999, weight_decay=0.0)
@@ -86,26 +87,56 @@ def in_pytorch(task):
     return weights.numpy()
 
 
-@pytest.mark.parametrize("name", ["adamw", "muon"])
-def test_an_output_with_a_thousandth_of_the_weight_is_learnt(founder, install, name):
+@pytest.fixture
+def found_run(founder, install, tmp_path):
     install("weighted.py", WEIGHTED)
-    spec = founder.prepare("weighted:make", local_steps=LENGTH)
-    charter = Charter("test", 1, len(SEEDS), spec, replace(ADAM, name=name))
-    run = decode_run(found(charter, founder.folder, [member_of(Identity(bytes(32)), "")])[0].encode())
-    rounds = founder.load(run.task)
+    install("scripted.py", WEIGHTED.replace("task_factory", "training_script"))
+
+    def make(task, optimizer="adamw", earlier=None):
+        settings = f'name = "{optimizer}"\nlearning_rate = 0.02\nbeta2 = 0.999\nweight_decay = 0\n'
+        settings += "warmup_steps = 0\ndecay_steps = 0"
+        (tmp_path / "run.toml").write_text(f'name = "n"\nsteps = 40\n[optimizer]\n{settings}\n{task}')
+        charter = RunFile(tmp_path / "run.toml").charter(founder.folder, earlier=earlier)
+        return found(charter, founder.folder, [member_of(Identity(bytes(32)), "")])[0]
+
+    return make
+
+
+@pytest.mark.parametrize("name", ["weighted:make", "scripted:make"])
+def test_init_refuses_rounds_for_a_custom_task_or_a_script(found_run, founder, name):
+    with pytest.raises(UserError, match="local_steps is only for the built-in tasks"):
+        found_run(f'[task]\nname = "{name}"\nlocal_steps = 8')
+    assert not founder.folder.exists()
+
+
+def test_a_successor_of_single_steps_gets_no_such_rounds(found_run):
+    earlier = found_run('[task]\nname = "weighted:make"\nlocal_steps = 1')
+    with pytest.raises(UserError, match="local_steps is only for the built-in tasks"):
+        found_run('[task]\nname = "weighted:make"\nlocal_steps = 8', earlier=earlier)
+
+
+def test_local_refuses_them_too(install, tmp_path, capsys):
+    install("weighted.py", WEIGHTED)
+    (scenario := tmp_path / "scenario.toml").write_text("[task]\nlocal_steps = 8")
+    words = f"local --peers 1 --steps 1 --task weighted:make --scenario {scenario} --dir {tmp_path / 'run'}"
+    assert main(words.split()) == 2
+    assert "local_steps is only for the built-in tasks" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("task", ["", '[task]\nname = "weighted:make"\nlocal_steps = 8'])
+@pytest.mark.parametrize("name", ["adamw", "muon"])
+def test_a_stored_runs_successor_still_learns_an_output_of_little_weight(found_run, founder, name, task):
+    single = found_run('[task]\nname = "weighted:make"', name)
+    local = replace(single.optimizer, unlike_rows=("head", "bias"))
+    stored = replace(single, task=replace(single.task, local_steps=LENGTH, local_optimizer=local))
+    successor = found_run(task, name, stored)
+    assert successor.task.local_optimizer.unlike_rows == ("head", "bias")
+    rounds = founder.load(successor.task)
     assert in_rounds(rounds) == pytest.approx(in_pytorch(rounds.inner), abs=0.12)
-    assert run.task.local_optimizer.unlike_rows == ("head", "bias")
 
 
 @pytest.mark.parametrize(("softmax", "bias"), [(True, 0), (False, 0), (False, -6)])
 def test_rare_classes_are_learnt(softmax, bias):
     task = Classes(softmax, bias)
-    assert not unlike_rows(task, 0)
     ours, theirs = task.loss(in_rounds(Rounds(task, LENGTH, ADAM))), task.loss(in_pytorch(task))
     assert ours < 2.4 * theirs  # Rounds still learn a long tail more slowly.
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a round cannot know how rare a row is")
-def test_a_long_tail_is_learnt_as_well_as_in_pytorch():
-    task = Classes(softmax=True)
-    assert task.loss(in_rounds(Rounds(task, LENGTH, ADAM))) < 1.2 * task.loss(in_pytorch(task))

@@ -333,13 +333,13 @@ def test_decay_of_a_weight_that_few_batches_reach_is_refused_with_advice_that_wo
     assert [decay(0), decay(1e-4), decay(0.01, "0 * model.rare.weight.sum()")] == [0, 1e-4, 0.01]
 
 
-def test_the_moving_average_spans_as_many_batches_with_local_steps(charter_of):
+def test_the_moving_average_spans_as_many_batches_with_local_steps(charter_of, any_rounds):
     charter = charter_of('extras["average_decay"] = 0.9', file="local_steps = 4")
     assert charter.swarms_optimizer.average_decay == pytest.approx(0.9**4)
 
 
 @pytest.mark.parametrize("nesterov", [False, True])
-def test_a_round_of_sgd_decays_as_pytorchs_does(task_of, nesterov):
+def test_a_round_of_sgd_decays_as_pytorchs_does(task_of, any_rounds, nesterov):
     options = {"lr": 0.1, "momentum": 0.9, "weight_decay": 0.05, "nesterov": nesterov}
     script = (
         f"optimizer = SGD(model.parameters(), **{options})",
@@ -484,12 +484,12 @@ def test_examples_are_compared_in_any_wrapping(task_of, batch):
 
 
 @pytest.mark.parametrize("optimizer", ["SGD(model.parameters(), 0.1)", "Adam(model.parameters())"])
-def test_a_scripts_rounds_get_no_momentum_but_its_own(charter_of, optimizer):
+def test_a_scripts_rounds_get_no_momentum_but_its_own(charter_of, any_rounds, optimizer):
     outer = charter_of(f"optimizer = {optimizer}", file="local_steps = 8").swarms_optimizer
     assert (outer.learning_rate, outer.momentum) == (1, 0)
 
 
-def test_a_scripts_sgd_with_momentum_gets_the_outer_step_that_keeps_its_rate(charter_of):
+def test_a_scripts_sgd_with_momentum_gets_the_outer_step_that_keeps_its_rate(charter_of, any_rounds):
     charter = charter_of("optimizer = SGD(model.parameters(), 0.1, 0.9)", file="local_steps = 8")
     outer = charter.swarms_optimizer
     covered = sum(1 - 0.9**step + 0.1 * 0.9**step / 1.9 for step in range(8)) / 8

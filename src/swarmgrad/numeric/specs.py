@@ -140,7 +140,7 @@ class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
     flags: tuple[tuple[Count, Count], ...] = ()
     """The start and stop of each buffer that holds only zeros and ones. Founding finds any."""
     unlike_rows: tuple[str, ...] = ()
-    """In rounds, the tensors whose values each keep their own second moment. Founding finds any."""
+    """In rounds, the tensors whose values each keep their own second moment. Only stored runs have any."""
     brakes: bool = False
     """For SGD: whether `braking` applies. Founding sets it, so only an earlier format lacks it."""
 

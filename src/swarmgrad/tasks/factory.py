@@ -71,6 +71,8 @@ class TaskFactory:
     def __init__(self, build: Callable[[Setup], Task]) -> None:
         self._build = build
         self.cut: Sharder = whole_files
+        self.tests_protocol = False
+        """Set this for a task that only tests the swarm and whose model nobody wants. It may have rounds."""
 
     def __call__(self, setup: Setup) -> Task:
         return self._build(setup)

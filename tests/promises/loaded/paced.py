@@ -16,3 +16,6 @@ class Paced(Bowl):
 @task_factory
 def make(setup: Setup) -> Task:
     return Paced(FLOATS)
+
+
+make.tests_protocol = True

@@ -176,7 +176,7 @@ def test_an_operator_that_one_batch_in_a_million_needs_is_named_and_stops_no_che
     assert calculator.gradient(task.initial(), SimpleNamespace(step=2)).any()
 
 
-def test_a_successor_does_not_inherit_exact_rounds_as_sampled_ones(tmp_path, install):
+def test_a_successor_does_not_inherit_exact_rounds_as_sampled_ones(tmp_path, install, any_rounds):
     install("line.py", TASK.replace("TARGET", "x"))
     install("curve.py", TASK.replace("TARGET", "x.atan()"))
     run = slow_swarm(tmp_path, "line:make", line="local_steps = 5")

@@ -36,6 +36,7 @@ from swarmgrad.numeric.rates import in_rounds
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.types.run import MAX_SOURCES, PeerId, Rules, Run, TaskSpec
 from swarmgrad.protocol.types.signing import Domain, member_of
+from swarmgrad.tasks.founding.measured_rounds import require_measured_rounds
 from swarmgrad.tasks.founding.stopwatch import Stopwatch
 from swarmgrad.tasks.registry import LOCAL_STEPS, default_optimizer, prepare_task, script_steps
 from swarmgrad.tasks.rounds.rounds import default_outer
@@ -188,6 +189,7 @@ def _make_home(home: Home, key_seed: bytes, run: bytes, initial: Sequence[Blob])
 def _charter(plan: Plan, given: argparse.Namespace, shards: Path) -> Charter:
     scenario = plan.scenario
     options = scenario.task | ({"floats": plan.floats} if plan.floats else {})
+    require_measured_rounds(plan.task, options)
     task = prepare_task(plan.task, options, given.data or (), shards, plan.seed, say)
     steps = given.steps or script_steps(task) or plan.steps
     own = msgspec.convert(scenario.optimizer, OptimizerSpec)
