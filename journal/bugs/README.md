@@ -37,7 +37,6 @@ A limit has an argument that no fix is possible.
 - [A newcomer may never catch up](newcomer-never-catches-up.md)
 - [Founding made a script delete its newest checkpoints, and its false clock can hang a gradient](false-date-deletes-files.md)
 - [A rare batch can stop a peer](rare-batch-stops-a-peer.md)
-- [One reboot during a handover stopped a run whose voters were all up](reboot-during-a-handover.md)
 - [A redraw forgave every debt](redraw-forgives-debts.md)
 - [With very few dialable members, each is linked to everybody](relays-link-to-everybody.md)
 - [Rot in a task's files can reach a signed gradient](rot-reaches-a-gradient.md)
@@ -52,7 +51,6 @@ A limit has an argument that no fix is possible.
 - [A very long sampler still filled the memory](long-sampler.md)
 - [A script's batches could depend on what only its loop provides](loss-follows-the-loop.md)
 - [Rare hidden state in a task escapes founding](rare-hidden-state.md)
-- [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
 - [A view of a weight kept its first values](stale-view-of-a-weight.md)
 - [A member on 0.3.0 is not told to upgrade for a new successor](old-member-gets-no-advice.md)
 - [`clip_norm` leaves out the gradients of what the optimizer lacks](norm-omits-lacked-weights.md)

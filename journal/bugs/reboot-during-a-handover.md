@@ -18,8 +18,17 @@
 | An heir after a reboot, where the others hold a lock on the handover | their last votes never reached it | they did, it trained on alone, and its disk was restored |
 | One of two voters without its ledger, whom the other shows block h | the run stands at h | the run has grown to seven, and the other is its one liar, which shows only the first h blocks |
 
-**Open.** The last row needs a peer that knows no later block. One with a fresh line or a bookmark knows more, so its wait could perhaps be narrowed where all other voters are proven and hold no lock. That was not built: it would let one member's answer stand for the owner's check.
-A second reader could not refute the first two rows. The third shows no impossibility for a lost folder: that now always has a fresh line, from a member whom its owner trusts, and an honest line differs between the two histories. It holds only where no such line is asked for, or the liar writes it.
-`test_one_of_two_voters_gets_over_a_lost_disk_with_a_line_that_names_the_last_block` in `tests/faults/test_old_disks.py` is a strict expected failure.
+A second reader could not refute the first two rows. They exist only because a run may shrink to one voter.
+
+**The last row is solved by a fresh line.** Among two or three voters, each has signed every block. So a peer without its ledger now resumes on their word, if three things hold.
+
+| Condition | What it rules out |
+|---|---|
+| Its line names exactly the block at which they stand | One liar of a later and larger roll shows only the early blocks, as in the last row |
+| Each of them has resumed | The other disk was restored at a reboot, and the two take saved steps again |
+| No handover is due, or none of them holds a lock | The lost disk committed the handover, and others went on from it |
+
+The other voter's word alone was the first idea, and each of these histories refutes it. The peer still votes only behind the usual fence. Without such a line it advises one first, and `--moved` second.
+`test_one_of_two_voters_gets_over_a_lost_disk_with_a_line_that_names_the_last_block` and the tests after it in `tests/faults/test_old_disks.py` show this.
 
 **Test.** In tests/faults/test_old_disks.py, `test_an_heir_that_reboots_before_anybody_has_locked_its_layout_resumes_unaided`, and for the limit `test_a_copy_of_an_heir_does_not_resume_where_the_others_only_locked_its_layout`.

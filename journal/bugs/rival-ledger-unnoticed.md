@@ -17,9 +17,12 @@ A copy that meets a far later vote of its own now stops 3 s later. That lets the
 
 **Limit.** The two sides must link, since a peer can learn of another ledger only from somebody who has it.
 
-**Open.** A member is not told of a rival that parted from its ledger at a block which it has pruned. In the simulator that holds whether the rival is far behind or level with it, since a report needs two certificates by the voters of one block.
-We had called this a limit: a member that slept and one on a dead branch both show a block of a height that the peer no longer has, and a pruned folder must not grow with the run's age. But that rules out only a record of every height. The digests of a few old blocks would fit, and the other side, which has stopped, could say why. Neither was tried.
-The other side stops if its own key has voted on the longer ledger, and reports a proved state that cannot follow from its own. It only refuses an unproved one, since any liar can sign that.
-`test_a_member_is_told_of_a_rival_ledger_that_parted_at_a_pruned_block` in `tests/faults/test_snapshots.py` is a strict expected failure.
+**Forks at pruned blocks stayed silent too.** A report needed two certificates by the voters of one block. After the point where two ledgers part their voters may differ, and a peer that has pruned that point can prove nothing. We had wrongly called this a limit.
 
-**Tests.** tests/faults/test_rival_ledgers.py and tests/monitoring/test_silent_trouble.py.
+A block that a member shows now also counts as its word. A peer reports a rival once more members than can be hostile have shown a block that is not on its ledger. A copy that stops because it has met its own later vote first shows its last block.
+To judge a block at a pruned height, the peer keeps two bytes of the digest of every block that it prunes (`node/compute/fingerprints.py`). That is 2 MB for a million blocks. A true block always matches, and a rival's is missed once in 65,000 times.
+
+We first planned to keep the whole digest of each checkpoint's block. But two ledgers have their checkpoints at different heights, and a short second ledger may have none after the fork. The failing test's copy had taken four steps.
+A peer has no fingerprints of blocks that it skipped with a snapshot, or that an earlier release pruned. It cannot judge a rival that ends among those.
+
+**Tests.** tests/faults/test_rival_ledgers.py and tests/monitoring/test_silent_trouble.py. For pruned blocks, `test_a_member_is_told_of_a_rival_ledger_that_parted_at_a_pruned_block` and the test after it in tests/faults/test_snapshots.py.

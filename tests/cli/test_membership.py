@@ -82,6 +82,22 @@ def test_an_organizer_restored_from_its_first_backup_waits_for_the_others_and_ca
     organizer.advances()
 
 
+def test_one_of_two_voters_gets_over_a_lost_folder_with_a_new_line_alone(collective):
+    collective.found(min_peers=2)
+    (first,) = collective.invite()
+    organizer, member = collective.join("organizer"), collective.join("member", first)
+    member.takes_part().advances()
+    member.process.kill()
+    member.wait()
+    organizer.until(lambda: organizer.events("paused"))
+    saved, gone = organizer.step, Home(member.home.rename(collective.folder / "gone"))
+    member.home.mkdir()
+    gone.key_file.rename(Home(member.home).key_file)
+    member = collective.join("member", collective.renewed("member", "organizer", first))
+    assert member.takes_part().events("resumed")[0]["step"] >= saved
+    member.advances()
+
+
 def test_stopping_keeps_a_member_on_the_roll_and_leave_takes_it_off(collective):
     collective.found()
     organizer = collective.join("organizer")

@@ -569,9 +569,6 @@ def test_a_member_without_a_seat_takes_no_slow_step_for_a_pause():
     assert not swarm.noted("paused", sleeper)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a fresh line does not stand for the owner's word"
-)
 def test_one_of_two_voters_gets_over_a_lost_disk_with_a_line_that_names_the_last_block():
     swarm = WatchedSwarm(2)
     other, lost = swarm.hosts
@@ -584,3 +581,65 @@ def test_one_of_two_voters_gets_over_a_lost_disk_with_a_line_that_names_the_last
     state = other.peer.ctx.view.state
     lost.peer.ctx.options = replace(lost.peer.ctx.options, anchor=(state.height, state.tip))
     assert not waits_for_its_owner(swarm, lost)
+
+
+def lose_a_disk_among_few(peers):
+    """The last voter loses its disk while no vote is under way."""
+    swarm = WatchedSwarm(peers)
+    swarm.advance(3, swarm.hosts)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 5
+    swarm.advance(2, swarm.hosts)
+    swarm.wait(1)
+    return swarm, swarm.hosts[0], swarm.hosts[-1]
+
+
+def come_back_with_a_line(swarm, lost, friend):
+    state = friend.peer.ctx.view.state
+    lost.anchor = state.height, state.tip
+    swarm.restart([lost], wipe=True)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+@pytest.mark.parametrize("peers", [2, 3])
+def test_the_word_of_all_other_voters_restores_a_lost_disk(peers, restarted):
+    swarm, other, lost = lose_a_disk_among_few(peers)
+    if restarted:
+        swarm.crash(lost)
+        swarm.restart([other])
+    come_back_with_a_line(swarm, lost, other)
+    swarm.advance(3, swarm.hosts)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_pair_keeps_one_ledger_whenever_one_of_them_loses_its_disk(seed):
+    swarm = WatchedSwarm(2, seed=seed)
+    swarm.advance(3, swarm.hosts)
+    swarm.wait(0.013 * seed)
+    lost, other = swarm.hosts[seed % 2], swarm.hosts[1 - seed % 2]
+    swarm.crash(lost)
+    swarm.wait(1)
+    come_back_with_a_line(swarm, lost, other)
+    swarm.advance(3, swarm.hosts)
+
+
+def test_the_word_of_a_voter_that_may_be_an_old_copy_restores_no_lost_disk():
+    swarm, other, lost = lose_a_disk_among_few(2)
+    backup = other.store.copy()
+    swarm.advance(2, swarm.hosts)
+    swarm.crash(lost)
+    swarm.crash(other)
+    other.store = backup
+    swarm.checker.rolled_back.add(other.number)
+    reboot(swarm, [other])
+    come_back_with_a_line(swarm, lost, other)
+    assert waits_for_its_owner(swarm, lost) and not lost.peer.recovery.done
+
+
+def test_a_line_that_names_an_earlier_block_restores_no_lost_disk():
+    swarm, other, lost = lose_a_disk_among_few(2)
+    lost.anchor = other.peer.ctx.view.state.height, other.peer.ctx.view.state.tip
+    swarm.advance(1, swarm.hosts)
+    swarm.wait(1)
+    swarm.restart([lost], wipe=True)
+    assert waits_for_its_owner(swarm, lost)

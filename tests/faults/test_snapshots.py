@@ -30,6 +30,7 @@ from swarmgrad.protocol.types.messages import (
     Base,
     Commits,
     Pruned,
+    Rival,
     Status,
     Want,
     WantBase,
@@ -331,7 +332,6 @@ def test_a_copy_stops_although_the_block_where_the_ledgers_parted_is_pruned(copy
     assert {who for who, _, reason in two_ledgers(90, copys_steps) if reason == VOTED_ELSEWHERE} == {0}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it keeps nothing of pruned heights")
 @pytest.mark.parametrize("copys_steps", [3, 90], ids=["far behind", "level"])
 def test_a_member_is_told_of_a_rival_ledger_that_parted_at_a_pruned_block(copys_steps):
     try:
@@ -339,6 +339,28 @@ def test_a_member_is_told_of_a_rival_ledger_that_parted_at_a_pruned_block(copys_
     except AssertionError:
         pytest.fail("there are no two ledgers")
     assert (1, "rival") in {(who, event) for who, event, _ in notes}
+
+
+@pytest.mark.parametrize("pruned", [True, False])
+def test_it_takes_more_members_than_can_be_hostile_to_have_an_unproved_rival_reported(pruned):
+    swarm = WatchedSwarm(7, rules=RULES)
+    swarm.advance(5, swarm.hosts)
+    host, height = swarm.hosts[0], 3
+    true = next(commits(host.store, height))
+    if pruned:
+        outrun(swarm, height)
+    false = structs.replace(true, block=encode(structs.replace(decode_block(true.block), parent=bytes(32))))
+
+    def reports_after(commit, *senders):
+        for sender in senders:
+            swarm.feed(host, fx.Received(sender, Rival(commit)))
+            swarm.wait(0.5)
+        return [note["peers"] for note in swarm.noted("rival", host)]
+
+    unsigned = structs.replace(false, certificate=structs.replace(true.certificate, signers=b""))
+    assert reports_after(true, 1, 2, 3) == []
+    assert reports_after(unsigned, 1, 1) == []
+    assert reports_after(unsigned, 2, 3) == [[1, 2]]
 
 
 def test_a_member_does_not_give_up_its_saved_steps_for_a_copys_longer_ledger(monkeypatch):

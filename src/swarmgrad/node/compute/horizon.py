@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from swarmgrad.errors import Invalid
-from swarmgrad.node.compute import bases
+from swarmgrad.node.compute import bases, fingerprints
 from swarmgrad.node.compute.history import History, commits, sound_blocks
 from swarmgrad.node.compute.lowest import Lowest
 from swarmgrad.node.compute.sentences import Sentence, sentences
@@ -61,6 +61,7 @@ class Horizon:
             return
         hops = self._hops(view, base)
         trials, exhibits = self._evidence(view)
+        fingerprints.keep(store, store.first(), first)
         store.prune(first, {*hops, *(hop + 1 for hop in hops), *trials, *self._island(lowest)})
         store.delete_packs(bases.KIND, base, hops)
         packs = (number for number, _ in store.packs("evidence"))

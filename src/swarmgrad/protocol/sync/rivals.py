@@ -1,7 +1,8 @@
 """Noticing that this run has another ledger, and whether my own key has voted on it.
 
-A peer reports every rival that is proved. Only its own vote there stops it, which a copy of it must have
-cast, since whoever was the only voter can sign a rival at any time.
+A peer reports every rival that is proved, or that more members name than can be hostile. Only its own vote
+there stops it, which a copy of it must have cast, since whoever was the only voter can sign a rival at any
+time.
 """
 
 from collections.abc import Callable
@@ -11,9 +12,9 @@ from functools import partial
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
-from swarmgrad.protocol.jobs import ReadCommits
+from swarmgrad.protocol.jobs import ReadCommits, ReadFingerprint
 from swarmgrad.protocol.lifecycle import Turn
-from swarmgrad.protocol.rules.state import trust
+from swarmgrad.protocol.rules.state import roll, trust
 from swarmgrad.protocol.sync.snapshots import voters_of
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Commit, Phase, decode_block
@@ -38,6 +39,9 @@ class Rivals:
     vote from a round that failed. The second has a parent that the other peer never had, and is early enough
     for that peer to know the keys of its voters. A block that either has pruned counts as common, so the
     search ends among those that both hold.
+
+    Where the ledgers parted at a pruned block, no later certificate proves anything, since the voters may
+    differ. So each block that a member shows also counts as its word on that height.
     """
 
     def __init__(self, ctx: Context, has_resumed: Callable[[], bool]) -> None:
@@ -50,6 +54,8 @@ class Rivals:
         """The members whose word that they are ahead I have yet to look into."""
         self._reported: set[bytes] = set()
         """The signers of each rival. A liar that signs many neither fills the log nor hides another."""
+        self._dissenters: set[PeerId] = set()
+        """The members who have shown a block that is not the one of my ledger."""
 
     def on_stray(self, peer: PeerId, commit: Commit) -> None:
         """`peer` has offered a next block that my ledger rejects."""
@@ -96,6 +102,7 @@ class Rivals:
         if ctx.serves(peer) or peer == self._stranger:
             if isinstance(message, Rival):
                 self._judge(peer, message.commit)
+                self._weigh(peer, message.commit.block)
             elif message.common + 1 != state.height or message.parted != state.height + 1:
                 self._compare(peer, message)
             elif message.block != state.tip:
@@ -140,9 +147,11 @@ class Rivals:
         lane = "odd" if block.height % 2 else "even"
         stop = partial(self._ctx.refused, VOTED_ELSEWHERE, Turn.VOTED_ELSEWHERE)
 
-        def judge_far(_: Commit) -> None:
+        def judge_far(own: Commit) -> None:
             if self._has_my_vote(commit):
-                self._ctx.forever.after(SEARCH_SECONDS, stop)  # Only our search can prove it to the other.
+                # The other peer learns of my ledger only from this block, or from our search.
+                self._ctx.send([peer], Rival(own))
+                self._ctx.forever.after(SEARCH_SECONDS, stop)
 
         def judge(parent: Commit | None = None) -> None:
             if parent and block.parent != digest(parent.block) and self._has_my_vote(commit):
@@ -155,6 +164,32 @@ class Rivals:
             self._read(peer, block.height - 1, judge, judge, lane)
         elif self._has_resumed():
             self._read(peer, view.state.height, judge_far, lane=lane)
+
+    def _weigh(self, peer: PeerId, shown: bytes) -> None:
+        """Count a member's block against my ledger where no certificate could prove it a rival."""
+        block = decode_block(shown)
+
+        def compare_parents(own: Commit) -> None:
+            if decode_block(own.block).parent != block.parent:
+                self._hear_dissent(peer, block.height)
+
+        def compare_fingerprint(mine: bytes) -> None:
+            if not digest(shown).startswith(mine):
+                self._hear_dissent(peer, block.height)
+
+        if peer >= 0 and peer not in self._dissenters:
+            pruned = partial(self._ctx.forever.run, ReadFingerprint(block.height), compare_fingerprint)
+            self._read(peer, block.height, compare_parents, pruned, lane=f"word {block.height % 2}")
+
+    def _hear_dissent(self, peer: PeerId, height: int) -> None:
+        ctx, view = self._ctx, self._ctx.view
+        hostile = max(view.hostile, roll.hostile(view.run.rules, view.state))
+        was_reported = len(self._dissenters) > hostile
+        self._dissenters.add(peer)
+        if len(self._dissenters) > hostile and not (was_reported or self._reported):
+            peers = sorted(self._dissenters)
+            reason = f"{name_peers(peers)} showed a second ledger, with another block {height:,}"
+            ctx.note("rival", height=height, peers=peers, reason=reason)
 
     def _has_my_vote(self, commit: Commit) -> bool:
         view, proof, signers = self._ctx.view, commit.certificate, bitmap.unpack(commit.certificate.signers)
