@@ -162,5 +162,6 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Reading run format 4](format-5.md) | How much of the old rules must a migration keep? | current |
 | [Reading run format 5](format-6.md) | Can one frozen reader serve two formats, and how do rounds become single steps? | current |
 | [Amendments and upgrades](amendments.md) | How do a run's settings and rules change while it trains, and how do members migrate without a common stop? | current |
+| [Mild amendments](mild-amendments.md) | Which changes of the optimizer may a peer accept without asking its owner? | current |
 | [The signed state](signed-state.md) | What must a block name, so that a ledger can be checked without its rules, pruned and amended? | changed in part |
 | [Joining from a snapshot](snapshots.md) | How does a peer know that a state is true, without the blocks before it? | current |

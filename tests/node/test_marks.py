@@ -1,6 +1,8 @@
 """Which folders count as current, unproven or lost."""
 
+import errno
 import os
+import re
 import shutil
 import sqlite3
 import time
@@ -10,6 +12,7 @@ from pathlib import Path
 import pytest
 from msgspec import structs
 
+from swarmgrad.errors import describe
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.node import marks
@@ -22,6 +25,7 @@ from swarmgrad.node.succession.swap import earlier, install, swap
 from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.run import Origin
+from swarmgrad.protocol.types.signing import member_of
 
 
 @pytest.fixture(scope="module")
@@ -240,8 +244,51 @@ def test_a_place_that_others_control_is_neither_trusted_nor_written(home, tmp_pa
         outer.parent.symlink_to(outer.parent.rename(tmp_path / "elsewhere"))
     else:
         monkeypatch.setattr(os, "getuid", lambda: outer.stat().st_uid + 1)
-    vote(home, 0)
+    with pytest.raises(marks.NoPlaceForMarks, match=re.escape(str(outer.parent))):
+        vote(home, 0)
     assert start(home) == "unproven" and outer.read_bytes() == before
+
+
+@pytest.fixture
+def fill_memory(monkeypatch):
+    """From that call on, no new file can be written whole."""
+
+    def no_room(path, _):
+        path.touch()
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    return lambda: monkeypatch.setattr(Path, "write_bytes", no_room)
+
+
+def test_a_mark_follows_the_votes_although_the_memory_has_filled_up(home, tmp_path, fill_memory):
+    vote(home, 0)
+    backup = shutil.copytree(home.path, tmp_path / "backup")
+    fill_memory()
+    vote(home, 1)
+    assert start(home) == "current"
+    restore(backup, home)
+    assert start(home) == "lost"
+
+
+def test_no_vote_leaves_without_a_mark_and_the_error_names_the_full_folder(home, fill_memory):
+    reboot(home)
+    fill_memory()
+    for attempt in marks.check_room, lambda: vote(home, 0):
+        with pytest.raises(marks.NoPlaceForMarks) as failure:
+            attempt()
+        assert str(marks.machines_place()) in describe(failure.value) and not failure.value.is_full
+        assert "free some space" in describe(failure.value)
+    assert not list(marks.machines_place().iterdir())
+
+
+def test_only_a_founder_needs_room_for_its_mark_to_get_a_folder(home, run, tmp_path, fill_memory):
+    (newcomer := Home(tmp_path / "newcomer")).create_identity()
+    own = structs.replace(home.run(), founders=(member_of(newcomer.identity(), ""),))
+    fill_memory()
+    with pytest.raises(marks.NoPlaceForMarks):
+        settle(newcomer, own.encode(), fresh=True)
+    settle(newcomer, run, fresh=True)
+    assert newcomer.run_file.exists()
 
 
 def test_a_start_sweeps_away_the_old_marks_of_folders_that_have_gone(home, run, tmp_path):

@@ -7,13 +7,14 @@ the folder is unproven, and only other voters or its owner can speak for it.
 """
 
 import dataclasses
+import errno
 import fcntl
 import os
 import stat
 import struct
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -25,7 +26,7 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.crypto.keys import Verifier
-from swarmgrad.errors import Invalid, UserError
+from swarmgrad.errors import DiskError, Invalid, UserError
 from swarmgrad.node.compute.history import WAL_RECORD, is_of_another_run, remember
 from swarmgrad.node.home import Home
 from swarmgrad.node.sectors import has_bad_sector, read_despite_errors
@@ -47,6 +48,21 @@ ORPHAN_SECONDS = 3600
 """An outer mark whose folder has gone is kept for this long, since a restore may be under way."""
 _MEMORY = Path("/dev/shm")
 _SPARE_MEMORIES = Path("/run/lock"), Path("/tmp")
+
+
+class NoPlaceForMarks(DiskError):
+    """No outer mark can be written. A vote without one would make the next start doubt the folder."""
+
+    @property
+    def is_full(self) -> bool:
+        return False  # Deleting the peer's old steps would make no room there.
+
+    @property
+    def remedy(self) -> str:
+        action = "delete it" if self.errno == errno.EPERM else super().remedy
+        if self.errno == errno.ENOSPC:
+            action = "free some space there"
+        return f"a peer notes each vote in that folder, so {action}"
 
 
 class Vote(NamedTuple):
@@ -85,6 +101,14 @@ def spare_places() -> list[Path]:
     """Another such folder, if there is one. systemd empties the first at a user's last logout."""
     usable = (top for top in _SPARE_MEMORIES if os.access(top, os.W_OK) and file_system(top) in IN_MEMORY)
     return [top / f"swarmgrad-{os.getuid()}" for top in usable][:1]
+
+
+def check_room() -> None:
+    """Raise `NoPlaceForMarks` now, and not after a long founding."""
+    trials = [place / f"trial-{os.getpid()}" for place in (machines_place(), *spare_places())]
+    _write_outers(trials, _Outer(Vote(), (0, 0), b"", ANY_HEIGHT))
+    for path in filter(_read_outer, trials):
+        path.unlink()
 
 
 class Marks:
@@ -171,15 +195,21 @@ class Marks:
 
     def resumed(self, unproven_through: int) -> None:
         """Call before the first vote, with the last height at which another copy may have voted."""
-        self.vouch(unproven_through)
-        with suppress(OSError):
-            (self._home.path / RETIRED).unlink()
+        self._unproven_through = unproven_through
+        with suppress(DiskError):  # The first vote tries again, and does not leave until that succeeds.
+            self._prove()
 
     def voted(self, record: WalRecord) -> None:
         """Call once `record` is durable, and before its vote leaves."""
         self._vote = Vote.of(record)
         self._write_inner(self._home.path, self._vote)
+        self._prove()
+
+    def _prove(self) -> None:
         self._write_outer()
+        if self._unproven_through != ANY_HEIGHT:
+            with disk_errors():
+                (self._home.path / RETIRED).unlink(missing_ok=True)
 
     @disk_errors()
     def forfeit(self) -> None:
@@ -232,7 +262,7 @@ class Marks:
     def _amend(self, change: Callable[[_Outer], _Outer]) -> None:
         for path in self.outers:
             if mark := _read_outer(path):
-                _write_outer(path, change(mark))
+                _write_outers([path], change(mark))
 
     @property
     def _outer(self) -> _Outer | None:
@@ -264,8 +294,7 @@ class Marks:
 
     def _write_outer(self) -> None:
         mark = _Outer(self._vote, self._folder, bytes(self._home.path.absolute()), self._unproven_through)
-        for path in self.outers:
-            _write_outer(path, mark)
+        _write_outers(self.outers, mark)
 
 
 def _name(run_id: bytes, key: bytes) -> bytes:
@@ -302,19 +331,36 @@ def _claims(place: Path) -> int:
     return os.open(folder / "keys", os.O_RDWR | os.O_CREAT, 0o600)
 
 
-def _write_outer(path: Path, mark: _Outer) -> None:
-    draft = path.with_suffix(f".{os.getpid()}")
-    with suppress(OSError):
-        path.parent.mkdir(0o700, exist_ok=True)
-    if _is_private(path.parent):
+def _write_outers(paths: Sequence[Path], mark: _Outer) -> None:
+    """One copy is enough. If none can be written, the error names the first place."""
+    failures = []
+    for path in paths:
         try:
-            draft.write_bytes(msgspec.msgpack.encode(mark))
-            draft.replace(path)
-        except OSError:
-            # No mark is safe, but an outdated one would vouch for an old copy.
-            with disk_errors():
-                path.unlink(missing_ok=True)
-                draft.unlink(missing_ok=True)
+            _write_outer(path, msgspec.msgpack.encode(mark))
+        except OSError as error:
+            if _read_outer(path):  # An outdated mark would vouch for an old copy.
+                with disk_errors():
+                    path.unlink()
+            failures.append(NoPlaceForMarks(error.errno, error.strerror, str(path.parent)))
+    if len(failures) == len(paths):
+        raise failures[0]
+
+
+def _write_outer(path: Path, mark: bytes) -> None:
+    path.parent.mkdir(0o700, exist_ok=True)
+    if not _is_private(path.parent):
+        raise OSError(errno.EPERM, "Other users control this folder")
+    draft = path.with_suffix(f".{os.getpid()}")
+    try:
+        draft.write_bytes(mark)
+        draft.replace(path)
+    except OSError:
+        draft.unlink(missing_ok=True)
+        if not path.exists():
+            raise
+        with path.open("r+b") as file:  # This needs no room, but a reader may see half of it.
+            file.write(mark)
+            file.truncate()
 
 
 def _sweep(place: Path) -> None:
