@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-FOLDERS = Path(__file__).with_name("folders")
+HERE = Path(__file__).parent
 
 
 @pytest.fixture
@@ -13,9 +13,12 @@ def unpack(tmp_path, monkeypatch):
     """Unpacks a run in `folders/`. Returns the release's answers about its peers' folders, by their paths."""
 
     def unpack(name):
-        with tarfile.open(FOLDERS / f"{name}.tar.xz") as archive:
+        path, said_path = HERE / f"folders/{name}.tar.xz", HERE / f"folders/{name}.json"
+        if name == "revision_1":
+            path, said_path = HERE.parent / "migration/format6.tar.xz", HERE / "revision_1.json"
+        with tarfile.open(path) as archive:
             archive.extractall(tmp_path, filter="data")
-        answers = json.loads((FOLDERS / f"{name}.json").read_text())
+        answers = json.loads(said_path.read_text())
         return {tmp_path / home: said for home, said in answers.items()}
 
     monkeypatch.syspath_prepend(tmp_path)

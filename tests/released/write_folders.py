@@ -2,7 +2,9 @@
 
 Commit 8c65cc67 wrote the stored ones. Run this file with the Python of a checkout of that commit, and give
 the names of the runs to write. The run `upgraded` also needs the path of commit 00a47b9d's `src` in
-`REVISION_1`. The answers come from the installed release's rules, so never write them with a later one.
+`REVISION_1`. The name `revision_1` writes only answers, about the folders that 00a47b9d has left in
+`tests/migration`. The answers come from the installed release's rules, so never write them with a later
+one.
 """
 
 import hashlib
@@ -13,15 +15,19 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+import time
 from contextlib import closing
 from functools import partial
+from glob import glob
 from pathlib import Path
 
-from swarmgrad.node.compute.history import commits
+from swarmgrad.node.compute import bases
+from swarmgrad.node.compute.history import SNAPSHOT, commits
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state import batches
+from swarmgrad.protocol.rules.state import batches, roll
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import confirmations, credit, gradients
 
 HERE = Path(__file__).resolve().parent
@@ -85,6 +91,29 @@ def frozen(setup):
     backbone = nn.Sequential(nn.Linear(2, 8), nn.BatchNorm1d(8), nn.Dropout(0.2)).requires_grad_(False)
     return task(setup, backbone.eval(), shuffle=True, drop_last=True)
 """
+WIDE_TASK = """
+import torch
+from torch import nn
+
+from swarmgrad.tasks import task_factory
+from swarmgrad.tasks.torch_task import TorchTask
+
+
+def network():
+    return nn.ParameterList([torch.zeros(2_200_000)])
+
+
+def loss(model, count):
+    return (model[0][::200_000] - torch.rand(count, 11)).square().mean()
+
+
+@task_factory
+def make(setup):
+    return TorchTask(setup, network, lambda model, batch: loss(model, batch.size(8)), lambda m: loss(m, 8))
+"""
+TINY_TEXT = "[task]\nwidth = 16\nlayers = 1\ncontext = 8\nbatch = 4\n"
+SYNTHETIC = "--task synthetic --floats 30"
+SLOW = "[[peer]]\ngradient_seconds = 1\n"
 CHAT_TEMPLATE = (
     "{% for m in messages %}<start>{{ m.role }}\n{{ m.content }}<end>\n{% endfor %}"
     "{% if add_generation_prompt %}<start>assistant\n{% endif %}"
@@ -103,9 +132,30 @@ def swarmgrad(*words, **options):
     return done.stdout
 
 
-def local(options, scenario=""):
+def local(options, scenario="", meanwhile=lambda: None, **settings):
     Path("scenario.toml").write_text(scenario)
-    swarmgrad("local", *options.split(), "--scenario", "scenario.toml", "--dir", "run")
+    words = command("local", *options.split(), "--scenario", "scenario.toml", "--dir", "run")
+    with subprocess.Popen(words, stdin=subprocess.DEVNULL, **settings) as swarm:
+        try:
+            meanwhile()
+        except BaseException:
+            swarm.terminate()
+            raise
+    assert swarm.returncode == 0
+
+
+def await_event(text):
+    log, deadline = Path("run/peers/0/events.jsonl"), time.monotonic() + 180
+    while not (log.exists() and text in log.read_text().replace(" ", "")):
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def amend(after_step, text, *options):
+    await_event(f'"applied","step":{after_step},')
+    run = Home(Path("run/peers/0")).run()
+    Path("amended.toml").write_text(f'name = "{run.name}"\nsteps = {run.steps}\n{text}')
+    swarmgrad("amend", "amended.toml", *options, "--home", "run/peers/0")
 
 
 def script(function, scenario=""):
@@ -137,7 +187,104 @@ def chat(options=""):
     local("--task hf --data chats.jsonl --peers 2 --steps 4", scenario)
 
 
+def amended_rate():
+    """The second change comes after the last stored state."""
+
+    def twice():
+        amend(4, "[optimizer]\nlearning_rate = 0.02\n")
+        amend(34, "[optimizer]\nlearning_rate = 0.005\nmomentum = 0.8\n")
+
+    local(f"{SYNTHETIC} --peers 4 --steps 46", SLOW, twice)
+
+
+def paused():
+    """The rate changes as a pause ends."""
+
+    def pause_and_change():
+        await_event('"applied","step":2,')
+        swarmgrad("amend", "--pause", "--home", "run/peers/0")
+        await_event('"amended"')
+        amend(2, "[optimizer]\nlearning_rate = 0.02\n", "--resume")
+
+    local(f"{SYNTHETIC} --peers 2 --steps 14", SLOW, pause_and_change)
+
+
+def records(name="records.bin", period=251):
+    """Writes 600 batches for the example of a streaming task. Returns the options that train on them."""
+    shutil.copy(HERE.parents[1] / "examples/records.py", "stored_records.py")
+    Path(name).write_bytes(bytes(number % period for number in range(601 * 2048)))
+    return f"--task stored_records:make --data {name}"
+
+
+def amended_data(checkpoint_steps):
+    """The data changes after step 20. With checkpoints every 16 steps, no stored state knows of that."""
+    records("other.bin", 101)
+    rules = f"[rules]\ncheckpoint_steps = {checkpoint_steps}\n"
+    task = '[task]\nname = "stored_records:make"\ndata = "other.bin"\n'
+    local(f"{records()} --peers 2 --steps 26", rules + SLOW, partial(amend, 2, task + rules, "--at-step", 20))
+
+
+def streamed():
+    """Only peer 0 has all the data. The run stops in its first epoch."""
+    Path("long.txt").write_text("".join(f"Line {number % 977}.\n" for number in range(4000)))
+    local("--peers 4 --steps 12 --data long.txt", TINY_TEXT + "[rules]\ncheckpoint_steps = 8\n")
+    return "run/peers/0", "run/peers/2"
+
+
+def admitted():
+    """Peers 4 and 5 come, and peer 2 leaves, after the last stored state."""
+    events = ("join", 34, 4), ("leave", 36, 2), ("join", 38, 5)
+    scenario = "".join(f'[[event]]\naction = "{a}"\nstep = {step}\nnumber = {n}\n' for a, step, n in events)
+    local(f"{SYNTHETIC} --peers 4 --steps 50", SLOW + scenario)
+    return "run/peers/0", "run/peers/2", "run/peers/5"
+
+
+def pruned():
+    """Peer 0 deletes its first blocks. Peer 1 comes after that, and so begins with a stored state."""
+    local(f"{SYNTHETIC} --peers 1 --steps 1190", '[[event]]\naction = "join"\nstep = 1125\nnumber = 1\n')
+    return "run/peers/0", "run/peers/1"
+
+
+def upgraded():
+    """Commit 00a47b9d founds it at revision 1, and the installed release takes it on to revision 2."""
+    older = os.environ | {"PYTHONPATH": os.pathsep.join([os.environ["REVISION_1"], os.getcwd()])}
+    local(f"{records()} --peers 3 --steps 6", "[rules]\ncheckpoint_steps = 4\n", env=older)
+    swarmgrad("local", "--dir", "run", "--steps", 19)
+
+
+def successor():
+    """Its folder keeps the earlier run."""
+    rules, home = "[rules]\ncheckpoint_steps = 8\n", "run/peers/0"
+    local(f"{records()} --peers 1 --steps 10", rules)
+    Path("more.toml").write_text(f'name = "more"\nsteps = 15\n{rules}min_peers = 1\n')
+    swarmgrad("init", "more.toml", "--from", home, "--home", home, "--address", "127.0.0.1:27433")
+    swarmgrad("join", "--home", home)
+
+
+def striped():
+    """Its checkpoint is taken over three steps. Nearly all of its weights stay zero, so it packs well."""
+    Path("stored_wide.py").write_text(WIDE_TASK)
+    local("--task stored_wide:make --peers 1 --steps 14", "[rules]\ncheckpoint_steps = 12\n")
+
+
 RUNS = {
+    "amended_rate": amended_rate,
+    "paused": paused,
+    "amended_data": partial(amended_data, 8),
+    "amended_data_late": partial(amended_data, 16),
+    "streamed": streamed,
+    "admitted": admitted,
+    "upgraded": upgraded,
+    "successor": successor,
+    "striped": striped,
+    "pruned": pruned,
+    "banned": partial(local, f"{SYNTHETIC} --peers 7 --steps 20 --attack sign-flip:1"),
+    "rounds": partial(
+        local,
+        "--peers 7 --steps 7 --data LICENSE",
+        TINY_TEXT + "local_steps = 2\n[rules]\ncheckpoint_steps = 4\n",
+    ),
+    "few": lambda: local(f"{records()} --peers 7 --steps 6", "[rules]\nfew_train = true\n"),
     "script": partial(script, "shuffled"),
     "script_in_order": partial(script, "in_order"),
     "script_weighted": partial(script, "weighted"),
@@ -173,6 +320,21 @@ def confirmed_gradients(reader):
         view = after
 
 
+def place_in_the_data(view):
+    unused = batches.inherited(view.run, batches.unused(view.state))
+    numbers = [int.from_bytes(unused[at : at + 4]) for at in range(0, len(unused), 4)]
+    return {"dealt_shards": view.state.training.dealt, "unused_batches": numbers}
+
+
+def last_stored_state(reader):
+    """The cached one or that of the last checkpoint, whichever is later. Without either it is the first."""
+    first, cached = reader.genesis(), reader.store.get(SNAPSHOT)
+    states = first.state, bases.latest(reader.store), cached and bases.decode_state(cached)
+    state = max(filter(None, states), key=lambda state: state.height)
+    view = View(first.run, first.domain, first.verifier, state)
+    return {"height": state.height, "step": state.training.step, **place_in_the_data(view)}
+
+
 def answers(path, with_gradients):
     """What the installed release says of one peer's folder."""
     swarmgrad("verify", path)
@@ -183,7 +345,6 @@ def answers(path, with_gradients):
         view, model, _ = reader.latest()
         state, run = view.state, view.run
         members, training = state.membership.members, state.training
-        unused = batches.inherited(run, batches.unused(state))
         return {
             "run_id": reader.run_id.hex(),
             "revisions": [run.revision, state.revision.applied],
@@ -197,13 +358,17 @@ def answers(path, with_gradients):
             "members": [[member.key.hex(), member.address] for member in members],
             "voters": sorted(view.grid.voters),
             "away": sorted(state.membership.away),
+            "on_roll": sorted(roll.members(state)),
+            "invited": roll.expected(state),
+            "counted": roll._counted(run.rules, state),
+            "admitted": run.admitted + len(state.membership.invitations),
             "banned": sorted(state.membership.banned),
             "marked": sorted(state.trials.marks),
             "credit": credit.batches(training.credit, len(members)).tolist(),
             "checked": credit.batches(training.checked, len(members)).tolist(),
             "data_since": run.epochs_since,
-            "dealt_shards": training.dealt,
-            "unused_batches": [int.from_bytes(unused[at : at + 4]) for at in range(0, len(unused), 4)],
+            "place": place_in_the_data(view),
+            "last_stored_state": last_stored_state(reader),
             "gradients": list(confirmed_gradients(reader)) if with_gradients else [],
         }
 
@@ -215,21 +380,29 @@ def without_machine(member):
 
 
 def write(name):
+    """An archive that exists is kept, and only its answers are written again."""
+    path, said_path = HERE / "folders" / f"{name}.tar.xz", HERE / "folders" / f"{name}.json"
+    if name == "revision_1":
+        path, said_path = HERE.parent / "migration/format6.tar.xz", HERE / "revision_1.json"
     with tempfile.TemporaryDirectory() as folder:
         os.chdir(folder)
         os.environ["PYTHONPATH"], os.environ["HOME"] = folder, folder
         sys.path.insert(0, folder)
-        shutil.copy(HERE.parents[1] / "LICENSE", ".")
-        homes = RUNS[name]() or ["run/peers/0"]
-        with tarfile.open(HERE / "folders" / f"{name}.tar.xz", "w:xz") as archive:
-            for path in "run", *Path().glob("*.py"):
-                archive.add(path, filter=without_machine)
+        if path.exists():
+            shutil.unpack_archive(path)
+            homes = json.loads(said_path.read_text()) if said_path.exists() else sorted(glob("*/peers/0"))
+        else:
+            shutil.copy(HERE.parents[1] / "LICENSE", ".")
+            homes = RUNS[name]() or ["run/peers/0"]
+            with tarfile.open(path, "w:xz") as archive:
+                for each in "run", *Path().glob("*.py"):
+                    archive.add(each, filter=without_machine)
         said = {home: answers(Path(home), name.startswith(("script", "chat"))) for home in homes}
         lines = (
             f' "{home}": {{\n' + ",\n".join(f'  "{k}": {json.dumps(v)}' for k, v in each.items()) + "\n }"
             for home, each in said.items()
         )
-        (HERE / "folders" / f"{name}.json").write_text("{\n" + ",\n".join(lines) + "\n}\n")
+        said_path.write_text("{\n" + ",\n".join(lines) + "\n}\n")
 
 
 if __name__ == "__main__":
