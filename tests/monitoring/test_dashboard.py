@@ -202,7 +202,7 @@ def test_the_page_shows_amendments_as_text(page, serve, home):
     expect(page.locator("#amended")).to_be_hidden()
     page.route("**/overview.json", amend)
     page.reload()
-    expect(page.locator("#amendments li")).to_contain_text(["proposed", "after step 3"])
+    expect(page.locator("#amendments li")).to_contain_text(["takes effect soon", "after step 3"])
     expect(page.locator("#amendments li").last).to_contain_text("<b>new</b> data")
     expect(page.locator("#amended")).to_be_visible()
     page.unroute_all(behavior="ignoreErrors")

@@ -311,6 +311,12 @@ def commit(step, time):
     return {"event": "committed", "step": step, "time": time, "marks": {"plan": 0.8, "commit": 1}}
 
 
+def test_the_organizers_short_pause_is_not_taken_for_a_slow_step(tmp_path):
+    amended = {"event": "amended", "number": 1, "step": 2, "time": 2}
+    log = log_of(tmp_path, commit(1, 1), commit(2, 2), amended, commit(3, 10), commit(4, 11))
+    assert [step.paused for step in log.steps] == [False, True, False]
+
+
 def test_a_pause_is_marked_and_waiting_is_not_computing(tmp_path):
     computed = {"event": "computed", "step": 1, "seconds": 0.1}
     log = log_of(tmp_path, computed, commit(1, 1), commit(2, 2), commit(3, 52), commit(4, 53))

@@ -30,6 +30,14 @@ def work_of(shares, seconds=0.1, excused=()):
     return work
 
 
+def test_a_peer_that_computes_only_a_part_of_its_batch_is_told_that_it_is_slow():
+    work = work_of([0] * 20)
+    for step in range(22, 42):
+        work.observe({"event": "computed", "step": step, "effort": 1, "seconds": 1})
+    mine = work.summary(2, Settings(), benched=False)
+    assert mine.gradient_seconds == 8 and "too long to compute" in mine.advice
+
+
 def test_catching_up_and_auditing_do_not_count_against_a_peer():
     mine = work_of([1, 0, 1, None, 1], excused=[3]).summary(1, Settings(), benched=False)
     assert (mine.used, mine.steps, mine.advice) == (1, 3, "")

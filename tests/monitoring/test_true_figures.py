@@ -2,6 +2,7 @@
 
 import json
 from contextlib import closing
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -12,6 +13,7 @@ from swarmgrad.node.events import EventLog
 from swarmgrad.node.overview.public import published
 from swarmgrad.node.overview.watcher import Watcher
 from swarmgrad.node.settings import Settings
+from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules.state.state import Pending
 from swarmgrad.protocol.types.amendments import NO_CHANGE, Motion
 
@@ -43,6 +45,85 @@ def test_a_watcher_times_the_steps_that_it_follows_and_so_sees_a_stall(home):
     with closing(Watcher(home)) as watcher:
         seen = watcher.look()
     assert seen.condition == "paused" and seen.step_seconds == pytest.approx(2, abs=0.1)
+
+
+def watched(home, monkeypatch, commits, silence):
+    """What a watcher shows `silence` seconds after its last block. Each commit is a step and a time."""
+    home.save_settings(Settings(watching=True))
+    events = []
+    for step, time in commits:
+        events.append({"event": "committed", "step": step, "marks": {}, "time": time})
+        events += [{"event": "replayed", "step": step, "time": time}] * (time > 1)
+    home.events_file.write_bytes(msgspec.json.Encoder().encode_lines(events))
+    home.mark_running()
+    monkeypatch.setattr("swarmgrad.node.overview.watcher.time", SimpleNamespace(time=lambda: time + silence))
+    with closing(Watcher(home)) as watcher:
+        return watcher.look()
+
+
+def test_an_earlier_pause_neither_hides_the_next_nor_slows_the_pace(home, monkeypatch):
+    commits = [(step, 2 + step + 50 * (step > 10) + 40 * (step > 25)) for step in range(1, 31)]
+    assert watched(home, monkeypatch, commits, 5).condition == "training"
+    seen = watched(home, monkeypatch, commits, 15)
+    assert seen.condition == published(seen).condition == "paused"
+    assert seen.step_seconds == 1 and not seen.phases
+
+
+@pytest.mark.parametrize(("silence", "condition"), [(5, "starting"), (70, "paused")])
+def test_a_watcher_that_starts_in_a_pause_never_says_training(home, monkeypatch, silence, condition):
+    assert (
+        watched(home, monkeypatch, [(step, step / 100) for step in range(1, 31)], silence).condition
+        == condition
+    )
+
+
+@pytest.mark.parametrize(("silence", "condition"), [(25, "training"), (70, "paused")])
+def test_a_run_of_slow_steps_is_paused_once_its_ledger_stops_ticking(home, monkeypatch, silence, condition):
+    commits = [(tick // 30 + 1, 2 + 20 * tick) for tick in range(100)]
+    assert watched(home, monkeypatch, commits, silence).condition == condition
+
+
+def test_a_watcher_and_its_spectators_hear_for_whom_the_run_waits(home, monkeypatch):
+    with closing(Store(home.path)) as store:
+        store.truncate(1)
+    run = home.run()
+    home.save_run(replace(run, founders=run.founders[:6], rules=replace(run.rules, min_peers=7)).encode())
+    seen = watched(home, monkeypatch, [(0, 2), (0, 22)], 1)
+    for shown in seen, published(seen):
+        assert (shown.condition, shown.reason) == (
+            "waiting",
+            "6 of the 7 peers that the run needs have joined",
+        )
+
+
+def test_a_watchers_page_claims_nothing_that_it_cannot_know(page, shown):
+    shown |= {"watching": True, "reason": "it only watches"}
+    expect(page.locator("#steps")).to_be_hidden()
+    expect(page.locator("#notice")).to_be_hidden()
+    shown |= {"condition": "paused", "reason": "no block has been committed for 20 seconds"}
+    expect(page.locator("#figures div", has_text="Awake")).to_contain_text("Unknown")
+
+
+def test_the_page_asks_for_consent_and_shows_warnings(page, shown):
+    pending = {
+        "number": 1,
+        "changes": ["a higher rate"],
+        "after_step": None,
+        "in_effect": False,
+        "lacking": 2,
+    }
+    shown |= {
+        "amendments": [pending],
+        "objection": "its owner decides",
+        "warnings": ["<b>a second ledger</b>"],
+    }
+    shown |= {"upgrade": "revision 3 begins", "advice": "Ask a member."}
+    expect(page.locator("#alerts p")).to_contain_text(
+        ["<b>a second ledger</b>", "swarmgrad amend --accept", "revision 3 begins", "Ask a member."]
+    )
+    expect(page.locator("#amendments")).to_contain_text("needs 2 more votes")
+    pending |= {"lacking": 0, "after_step": 90}
+    expect(page.locator("#amendments")).to_contain_text("agreed, takes effect after step 90")
 
 
 def test_the_time_left_goes_by_an_end_that_has_been_agreed(home, seen):

@@ -85,7 +85,7 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
         yield "", f"{name} {points[-1][1]:.4g} at step {points[-1][0]:,}, from {points[0][1]:.4g}"
     if overview.step_seconds is not None:
         parts = ", ".join(f"{phase} {duration(seconds)}" for phase, seconds in overview.phases.items())
-        yield "Step time", f"{duration(overview.step_seconds)}: {parts}"
+        yield "Step time", duration(overview.step_seconds) + (parts and f": {parts}")
     if overview.gradients is not None:
         yield "Gradients", f"{overview.gradients:.1f} used in the last step"
     if overview.shards:

@@ -38,7 +38,8 @@ function meter(share) {
   return element("span", "meter", bar);
 }
 
-function ownWork({ contribution: mine, time_shares: shares, running }) {
+function ownWork({ contribution: mine, time_shares: shares, running, watching }) {
+  if (watching) return [element("h2", "", "This machine"), quiet("It only watches the run.")];
   const spent = Object.entries(shares ?? {}).map(([use, share]) => `${percent(share)} ${use}`);
   const time = shares ? [element("p", "", `Its time in the last 100 steps or fewer, with any pauses: ${spent.join(", ")}.`)] : [];
   if (!mine) return [element("h2", "", "This machine"), ...time, quiet("It has trained in no recent step.")];
@@ -61,7 +62,10 @@ function rankRow(place, who, giver, tokens) {
 
 function teamRows({ teams, batch_tokens: tokens }) {
   const who = (team) => element("td", "who", "Team ", element("bdi", "", team.name), quiet(` of ${team.members}`));
-  return teams.slice(0, TEAMS).map((team, place) => rankRow(place, who(team), team, tokens));
+  const heading = element("th", "", "Teams");
+  heading.colSpan = 3;
+  const rows = teams.slice(0, TEAMS).map((team, place) => rankRow(place, who(team), team, tokens));
+  return rows.length ? [element("tr", "", heading), ...rows] : [];
 }
 
 function leaders({ peers, me, batch_tokens: tokens }) {
@@ -78,13 +82,16 @@ function figures(seen) {
   const members = seen.peers.length - standing("gone") - standing("banned");
   const lost = seen.missing.filter((peer) => seen.peers[peer]?.standing === "voting").length;
   const awake = members - standing("away") - lost;
+  // Without new blocks the ledger drops nobody, and only a member's links tell who is missing.
+  const unknown = seen.condition === "paused" && !seen.missing.length && seen.watching;
+  const unmeasured = seen.evaluates ? "not measured yet" : "this peer does not measure it";
   const left = seen.condition === "training" && seen.seconds_left ? `, ${span(seen.seconds_left)} left` : "";
   const loss = seen.loss?.toPrecision(4) ?? (losses.length ? "not finite" : "–");
   return [
     ["Step", count(seen.step), `of ${count(seen.steps)}${left}`, meter(seen.step / seen.steps)],
-    ["Held-out loss", loss, losses.length ? `from ${losses[0][1].toPrecision(4)}; lower is better` : "not measured yet"],
+    ["Held-out loss", loss, losses.length ? `from ${losses[0][1].toPrecision(4)}; lower is better` : unmeasured],
     [`${tokens ? "Tokens" : "Batches"} a second`, pace === null ? "–" : compact(pace * (tokens ?? 1)), "trained on by all together"],
-    ["Awake", count(awake), `of ${plural(members, "member")}; ${count(standing("banned"))} banned`],
+    ["Awake", unknown ? "Unknown" : count(awake), `of ${plural(members, "member")}; ${count(standing("banned"))} banned`],
     ["Step time", seconds === null ? "–" : span(seconds), `${figure(seen.gradients ?? 0)} gradients used`],
     ["Checkers", count(audits.checkers), "repeat each gradient"],
   ].map(([name, value, note, extra = null]) =>
@@ -147,7 +154,7 @@ function ban(record, check) {
     rows.push(["Case", digest(record.case)]);
     rows.push(["Jury", votes, quiet(`: peers ${record.signers.join(", ")}`)]);
   }
-  rows.push(["Check it", element("code", "check", check)]);
+  rows.push(["Check it", check ? element("code", "check", check) : "Any member or watcher can verify it from its own folder."]);
   const when = quiet(`step ${count(record.step)}, block ${count(record.height)}`);
   const title = element("h3", "", badge("banned"), `Peer ${record.peer}: ${record.reason}`, when);
   return element("article", "", title, pairs(rows));
@@ -165,14 +172,27 @@ function happening({ time, step, event, peer, reason }) {
   return element("li", "", clock, element("span", "", text, reason ? quiet(": ", element("bdi", "", withCode(reason))) : null));
 }
 
-function amendment({ after_step, in_effect, changes }) {
-  const when = element("time", "quiet", in_effect ? `after step ${count(after_step)}` : "proposed");
+function amendment({ after_step: step, in_effect, lacking, changes }) {
+  const due = step === null ? "soon" : `after step ${count(step)}`;
+  const pending = lacking ? `proposed, needs ${plural(lacking, "more vote")}` : `agreed, takes effect ${due}`;
+  const when = element("time", "quiet", in_effect ? due : pending);
   return element("li", "", when, element("span", "", element("bdi", "", changes.join("; "))));
 }
 
 function notify(text) {
   byId("notice").hidden = !text;
   fill("notice", text, withCode);
+}
+
+// What the peer's owner should know or decide. `swarmgrad status` says the same.
+function alerts({ advice, warnings, objection, upgrade }) {
+  const texts = [
+    ...warnings.map((warning) => `Warning: ${warning}`),
+    objection && `This peer does not consent to the amendment, since ${objection}. To consent, run \`swarmgrad amend --accept\`.`,
+    upgrade && `Upgrade: ${upgrade}.`,
+    advice,
+  ];
+  return texts.filter(Boolean).map((text) => element("p", "notice", element("bdi", "", withCode(text))));
 }
 
 function metricSection([name, value]) {
@@ -189,7 +209,7 @@ function drawCharts(seen) {
     lineChart(chart, `${metrics[at][0]} by step`, metrics[at][1], (value) => figure(value, 4));
   });
   lineChart(byId("radius"), "Clipping radius by step", seen.radius.recent, figure);
-  barChart(byId("timing"), "Time of each recent step", seen.recent_steps, span);
+  if (!seen.watching) barChart(byId("timing"), "Time of each recent step", seen.recent_steps, span);
 }
 
 function draw(seen) {
@@ -214,10 +234,13 @@ function draw(seen) {
   const old = !stale || !seen.last_commit_time ? "" : `These figures are old: this peer's last block came ${span(Math.max(1, seen.time - seen.last_commit_time))} ago.`;
   document.querySelector("main").classList.toggle("old", stale);
   document.body.classList.toggle("public", seen.public);
-  notify(seen.reason ? `${condition[0].toUpperCase()}${condition.slice(1)}: ${seen.reason}` : condition === "finished" ? ENDED : old);
+  const usual = seen.watching && condition === "training";
+  notify(seen.reason && !usual ? `${condition[0].toUpperCase()}${condition.slice(1)}: ${seen.reason}` : condition === "finished" ? ENDED : old);
   const unused = condition === "training" && Boolean(seen.contribution?.advice);
   fill("condition", [condition, unused], () => [unused ? badge("waiting", "mostly unused") : badge(condition)]);
-  fill("own", [seen.contribution, seen.time_shares, seen.running], () => ownWork(seen));
+  fill("alerts", [seen.advice, seen.warnings, seen.objection, seen.upgrade], () => alerts(seen));
+  fill("own", [seen.contribution, seen.time_shares, seen.running, seen.watching], () => ownWork(seen));
+  byId("steps").hidden = seen.watching;
   fill("leaders", [seen.peers, seen.me], () => leaders(seen));
   fill("teams", seen.teams, () => teamRows(seen));
   fill("legend", PHASES, (phases) => [pairs(Object.entries(phases))]);
@@ -226,7 +249,7 @@ function draw(seen) {
   fill("peers", [seen.peers, seen.missing], ([rows]) => rows.map((row) => peerRow(row, seen)));
   fill("cases", seen.cases, (cases) => cases.map(openCase));
   fill("bans", seen.bans, (bans) =>
-    bans.length ? bans.map((record) => ban(record, seen.check)).reverse() : [element("p", "empty", "Nobody has been banned.")],
+    bans.length ? bans.map((record) => ban(record, seen.public ? "" : seen.check)).reverse() : [element("p", "empty", "Nobody has been banned.")],
   );
   fill("happenings", seen.happenings, (items) => items.map(happening).reverse());
   byId("amended").hidden = !seen.amendments.length;
@@ -252,7 +275,8 @@ async function poll() {
     if (reply.ok) seen = await reply.json();
     else lose(await reply.text());
   } catch {
-    lose("The dashboard's server does not answer. This is the last that it said.");
+    const others = last?.public ? " The run may be going on without it." : "";
+    lose(`The dashboard's server does not answer. This is the last that it said.${others}`);
   }
   setTimeout(poll, POLL_MILLISECONDS);
   if (seen) draw((last = seen));

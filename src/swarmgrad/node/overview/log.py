@@ -5,7 +5,9 @@ import re
 from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
+from math import inf
 from pathlib import Path
+from statistics import median
 from typing import BinaryIO
 
 import msgspec
@@ -17,6 +19,7 @@ from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import Condition, Happening, Resources, Step
 from swarmgrad.node.overview.timing import Stopwatch
 from swarmgrad.node.sectors import open_despite_errors
+from swarmgrad.protocol.consensus.beats import BEAT_SECONDS
 
 RECENT_STEPS = 120
 CURVE_POINTS = 600
@@ -26,7 +29,10 @@ DETAILED_BYTES = 1 << 20
 """Further back than this, the lines that every step writes are skipped unparsed, except for the loss."""
 CHUNK_BYTES = 4 << 20
 STALL_SECONDS, STALL_STEPS = 10, 3
-"""A wait is a stall once it is this long, and this many times the slowest recent step."""
+"""A wait is a stall once it is this long, and this many times the usual step."""
+SILENT_SECONDS = STALL_STEPS * BEAT_SECONDS
+"""However slow its steps, a healthy ledger gets a block well within this time."""
+USUAL_STEPS = 20
 LACK_SECONDS = 12
 """A peer that still waits for data says so twice in this time."""
 MISSED_BLOCKS = 4
@@ -83,7 +89,7 @@ class Log:
         self._lack = "", 0.0
         """The data that it has last said it waits for, and when."""
         self._progress_time = 0.0
-        self._catching_up = False
+        self._catching_up = self._has_waited = False
         self._missed = 0
         self.own_work, self.alarms = OwnWork(), Alarms()
         self.pid: int | None = None
@@ -119,13 +125,19 @@ class Log:
         # Voters that are frozen or overloaded keep their links, so the peer does not miss them.
         waited = now - self._progress_time
         following = self._condition[0] == "training" or (self._watching and not self.fetching)
-        if following and not resting and self._is_stall(waited):
+        if following and not resting and (self._is_stall(waited) or waited > SILENT_SECONDS):
             return "paused", f"{STALLED} for {waited:.0f} seconds"
         return self._condition
 
     def _is_stall(self, seconds: float) -> bool:
-        slowest = max((step.seconds for step in self.steps), default=seconds)
-        return seconds > max(STALL_SECONDS, STALL_STEPS * slowest)
+        """The usual step is the median, so that an earlier pause does not hide the next."""
+        recent = [step.seconds for step in self.steps][-USUAL_STEPS:]
+        return bool(recent) and seconds > max(STALL_SECONDS, STALL_STEPS * median(recent))
+
+    @property
+    def is_live(self) -> bool:
+        """Whether it has seen the run move, as opposed to fetching old blocks in one go."""
+        return bool(self.steps) or self._has_waited
 
     @property
     def fetching(self) -> bool:
@@ -200,6 +212,7 @@ class Log:
         if name in ("committed", "resumed"):
             self._progress_time = float(event["time"])
         if name == "committed":
+            self._has_waited |= float(event["time"]) > (self.last_commit_time or inf) + STALL_SECONDS
             self.last_commit_time = float(event["time"])
             self._catching_up = not event["marks"]
             self._missed = self._missed + 1 if self._catching_up else 0

@@ -6,6 +6,7 @@ from statistics import fmean, median
 from swarmgrad.node.events import Event
 from swarmgrad.node.overview.report import Contribution, Shares
 from swarmgrad.node.settings import Settings
+from swarmgrad.protocol.types.run import FULL_EFFORT
 
 STEPS = 20
 TIMED_STEPS = 100
@@ -46,7 +47,10 @@ class OwnWork:
                 self._obstacle = str(event["reason"])
             case "computed":
                 self._obstacle = ""
-                self._seconds.append(float(event["seconds"]))
+                # A slow peer computes only a part of its batch, and the advice is about a whole one.
+                self._seconds.append(
+                    float(event["seconds"]) * FULL_EFFORT / (event.get("effort") or FULL_EFFORT)
+                )
             case "applied" | "replayed" if self._since is not None and event["step"] > self._since:
                 if "training_seconds" in event:
                     spent = float(event["training_seconds"]), float(event["checking_seconds"])

@@ -11,7 +11,7 @@ _FIELDS = """
     name run_id ledger_id floats about batch_tokens running condition time last_commit_time
     step steps height loss losses metrics step_seconds seconds_left batches_a_second phases recent_steps
     radius audits rows columns quorum roll hostile fewest_voters dialable dialable_wanted invitations_left
-    gradients cases missing teams amendments
+    gradients cases missing teams amendments standstill watching evaluates
 """
 _NEWS = "joined", "promoted", "left", "evicted", "expired", "readmitted", "accused", "suspended", "banned"
 
@@ -25,7 +25,7 @@ def published(seen: Overview) -> Overview:
         me=None,
         contribution=None,
         resources=None,
-        reason=_cause_of_pause(seen) if seen.condition == "paused" else "",
+        reason=_reason(seen),
         peers=[replace(row, address="") for row in seen.peers],
         bans=[_without_contents(ban) for ban in seen.bans],
         happenings=[replace(news, reason="") for news in seen.happenings if news.event in _NEWS],
@@ -33,7 +33,11 @@ def published(seen: Overview) -> Overview:
     )
 
 
-def _cause_of_pause(seen: Overview) -> str:
+def _reason(seen: Overview) -> str:
+    if seen.standstill and seen.condition in ("paused", "waiting"):
+        return seen.standstill
+    if seen.condition != "paused":
+        return ""
     if seen.reason == PAUSED or seen.reason.startswith(STALLED):
         return seen.reason.partition(";")[0].partition(",")[0]
     if seen.missing:

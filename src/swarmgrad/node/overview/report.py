@@ -175,8 +175,14 @@ class Overview(Struct, frozen=True, kw_only=True):
     running: bool
     condition: Condition
     reason: str
+    standstill: str = ""
+    """Why the run takes no step, if its ledger says so. Anybody may know that."""
+    watching: bool = False
+    """This peer follows the run without being a member."""
+    evaluates: bool = True
+    """This peer measures the held-out loss."""
     advice: str = ""
-    """What its owner can do about that."""
+    """What its owner can do about its condition."""
     warnings: list[str] = []
     """Of a second ledger, a certified block that this peer drops, or errors in its own work."""
     time: float

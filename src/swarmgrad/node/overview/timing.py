@@ -53,7 +53,7 @@ class Stopwatch:
             self._excused = event["step"]
         elif event["event"] in ("applied", "replayed"):
             self._applied = event["step"]
-        elif event["event"] == "paused":
+        elif event["event"] in ("paused", "amended"):  # An amendment may hold the run up for a while.
             self._paused = True
         elif event["event"] == "computed":
             self._computed = float(event["seconds"])

@@ -19,7 +19,8 @@ from swarmgrad.node.overview.report import IF_ENDED, Ban, Condition, Overview
 from swarmgrad.node.overview.timing import PHASES
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.rules.membership.membership import lack_of_members
+from swarmgrad.protocol.rules.membership.membership import cause_of_wait, lack_of_members
+from swarmgrad.protocol.rules.membership.shortage import cause_of_shortage
 from swarmgrad.protocol.rules.parts.grid import committee_count, fewest_voters
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.types.run import TaskSpec
@@ -126,6 +127,12 @@ class Watcher:
             last = min(last, pending.at or last)
         return max(last, view.state.training.step)
 
+    @property
+    def _standstill(self) -> str:
+        """A member logs these causes by itself, but a watcher has only the ledger."""
+        view = self._chain.view
+        return cause_of_wait(view) or lack_of_members(view) or cause_of_shortage(view, ())
+
     def _condition(self, process: _Process | None, me: int | None) -> tuple[Condition, str]:
         view = self._chain.view
         condition, reason = self._log.condition(time.time(), resting=bool(view.state.amendments.paused_at))
@@ -147,7 +154,9 @@ class Watcher:
             if view.state.amendments.paused_at:
                 return "paused", PAUSED
             if self._settings.watching:
-                return "training" if self._log.last_commit_time else condition, "it only watches"
+                if standstill := self._standstill:
+                    return "waiting" if lack_of_members(view) else "paused", standstill
+                return "training" if self._log.is_live else "starting", "it only watches"
             if me is None and self._key:
                 return "waiting", self._log.refusal or "it has not been admitted yet"
             if lack := lack_of_members(view):
@@ -177,6 +186,10 @@ class Watcher:
         steps = [step for step in log.steps if not step.paused][-AVERAGED_STEPS:]
         usual = median(step.seconds for step in steps) if steps else None
         seconds = fmean(step.seconds for step in steps) if steps else None
+        contribution = log.own_work.summary(usual, self._settings, benched=me in view.benched)
+        if contribution and condition == "banned":
+            contribution = replace(contribution, advice="")  # No advice can help it any more.
+        phases = PHASES if steps and not self._settings.watching else ()  # A watcher sees only whole steps.
         voters, answers = len(view.grid.voters), read_answers(self._home, view.domain.run_id)
         return Overview(
             name=view.run.name,
@@ -188,11 +201,14 @@ class Watcher:
             libraries=view.run.libraries,
             batch_tokens=view.run.task.batch_tokens,
             me=me,
-            contribution=log.own_work.summary(usual, self._settings, benched=me in view.benched),
+            contribution=contribution,
             time_shares=log.own_work.time_shares(),
             running=process is not None,
             condition=condition,
             reason=reason,
+            standstill=self._standstill,
+            watching=self._settings.watching,
+            evaluates=self._settings.evaluate,
             advice=IF_ENDED if log.alone and me is not None and condition in ("paused", "waiting") else "",
             warnings=log.alarms.standing(),
             time=time.time(),
@@ -206,7 +222,7 @@ class Watcher:
             step_seconds=seconds,
             batches_a_second=chain.step_batches / seconds if seconds else None,
             seconds_left=usual and usual * (self._last_step - view.state.training.step),
-            phases={phase: fmean(step.phases[phase] for step in steps) for phase in PHASES if steps},
+            phases={phase: fmean(step.phases[phase] for step in steps) for phase in phases},
             recent_steps=list(log.steps),
             gradients=chain.gradients(),
             radius=chain.radius(),
