@@ -7,9 +7,9 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.disputes.mempool import Mempool
+from swarmgrad.protocol.grid_routes import routes_of
 from swarmgrad.protocol.jobs import SaveCommits
 from swarmgrad.protocol.leader import Leader
-from swarmgrad.protocol.net.routes import routes_of
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.types.blocks import Application, Certificate, Phase

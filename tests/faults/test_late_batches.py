@@ -5,9 +5,9 @@ from itertools import count
 import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.data.loader import Loader
 from swarmgrad.protocol.effects import Received
 from swarmgrad.protocol.jobs import Repeat
-from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.rules.training import pledging
 from swarmgrad.protocol.rules.trials import cases
 from swarmgrad.protocol.types.statements import Call, Checked

@@ -8,7 +8,7 @@ from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import leftovers
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.sync import giving_way
+from swarmgrad.protocol.attendance import giving_way
 
 
 def narrow(swarm, victim, seconds):

@@ -365,7 +365,7 @@ def test_it_takes_more_members_than_can_be_hostile_to_have_an_unproved_rival_rep
 
 def test_a_member_does_not_give_up_its_saved_steps_for_a_copys_longer_ledger(monkeypatch):
     assert (1, "snapshot", None) not in two_ledgers(30, 150)
-    monkeypatch.setattr("swarmgrad.protocol.rules.state.trust.FEWEST_SIGNERS", 1)
+    monkeypatch.setattr("swarmgrad.protocol.proofs.FEWEST_SIGNERS", 1)
     notes = two_ledgers(30, 150)
     assert (1, "rejected", "it is of another ledger than mine") in notes
     assert (1, "snapshot", None) not in notes

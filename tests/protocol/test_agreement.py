@@ -11,7 +11,7 @@ from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.types.blocks import Block, Phase
+from swarmgrad.protocol.types.blocks import Block, Phase, decode_block
 from swarmgrad.protocol.types.signing import NO_SUBJECT
 from swarmgrad.protocol.types.statements import Certified, Proposal
 
@@ -47,6 +47,7 @@ class Bench:
         self.writes.append((record, then))
 
     saves = True
+    decode_block, extend = staticmethod(decode_block), staticmethod(ledger.extend)
 
     def send_vote(self, vote):
         self.votes.append(

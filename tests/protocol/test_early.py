@@ -1,18 +1,19 @@
 """What hostile members can make a peer keep for a later height."""
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.net.early import Early, blob_room
+from swarmgrad.protocol.format6 import blob_room
+from swarmgrad.protocol.net.early import Early
 from swarmgrad.protocol.types.messages import Push
 
 
 def stuff(early, view, senders, height, *, near):
     blob = Blob.of(bytes(blob_room(view) // 4))
     for sender in list(senders) * 20:
-        early.keep(view, sender, height, Push(height, 0), blob, near=near)
+        early.keep(sender, height, Push(height, 0), blob, near=near)
 
 
 def test_each_neighbour_has_room_for_its_blobs_and_all_others_share_some(large_court):
-    early, view = Early(), large_court.view
+    early, view = Early(lambda: blob_room(large_court.view)), large_court.view
     stuff(early, view, range(100, 200), 1, near=False)
     stuff(early, view, [1, 2], 1, near=True)
     senders = [sender for sender, _, _ in early.take()]
@@ -20,7 +21,7 @@ def test_each_neighbour_has_room_for_its_blobs_and_all_others_share_some(large_c
 
 
 def test_room_comes_back_when_blobs_are_dropped(large_court):
-    early, view = Early(), large_court.view
+    early, view = Early(lambda: blob_room(large_court.view)), large_court.view
     stuff(early, view, [1], 1, near=True)
     stuff(early, view, [100], 2, near=False)
     early.expire(2)

@@ -11,6 +11,7 @@ from swarmgrad.crypto import keys
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import remember
+from swarmgrad.protocol import grid_routes
 from swarmgrad.protocol.consensus import beats
 from swarmgrad.protocol.net import batches, routes
 from swarmgrad.protocol.rules.parts import lines
@@ -96,12 +97,12 @@ def test_a_grid_soon_leaves_the_rounds_that_all_sit_out_after_a_reboot():
 
 def test_a_detour_costs_a_few_copies_and_a_first_poll_takes_none(monkeypatch):
     monkeypatch.setattr(routes, "relays_needed", lambda *_: 4)
-    monkeypatch.setattr(routes, "_routes", lru_cache(routes._routes.__wrapped__))
+    monkeypatch.setattr(grid_routes, "_routes", lru_cache(grid_routes._routes.__wrapped__))
     swarm = WatchedSwarm(60, rules={"mesh_peers": 4}, gradient=60)
     swarm.wait(1)
     peer, polls = swarm.hosts[9].peer, swarm.sent(Poll)
     far = min(peer.ctx.view.grid.voters - peer.ctx.links - {9})
-    assert not routes.routes_of(peer.ctx.view).star
+    assert not grid_routes.routes_of(peer.ctx.view).star
     monkeypatch.setattr(batches, "FEWEST_COPIES", inf)
 
     def copies(times):

@@ -10,7 +10,7 @@ from swarmgrad.lab.attacks import Attack, parts_for
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.net.routes import routes_of
+from swarmgrad.protocol.grid_routes import routes_of
 from swarmgrad.protocol.types.messages import Parcel
 from swarmgrad.protocol.types.run import Rules
 

@@ -5,7 +5,8 @@ from itertools import combinations
 import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.net.routes import Routes, relays_needed, routes_of
+from swarmgrad.protocol.grid_routes import GridRoutes, routes_of
+from swarmgrad.protocol.net.routes import relays_needed
 from swarmgrad.protocol.rules.parts.grid import Grid, draw_layout
 
 SHAPES = [(2, 1, 100), (7, 1, 100), (20, 4, 100), (40, 11, 8), (59, 59, 8), (70, 52, 8), (120, 50, 100)]
@@ -19,7 +20,7 @@ def routes(peers, dialable, mesh_peers):
     """The first `dialable` take calls, and there is one probationer behind NAT."""
     layout = draw_layout(range(peers), range(dialable), [peers], b"seed", 0)
     grid = Grid(layout, frozenset(), frozenset(range(dialable, peers)))
-    return Routes(grid, frozenset(range(dialable)), layout.hostile, mesh_peers), grid
+    return GridRoutes(grid, frozenset(range(dialable)), layout.hostile, mesh_peers), grid
 
 
 @pytest.mark.parametrize("peers, dialable, mesh_peers", SHAPES)
@@ -96,9 +97,9 @@ def test_a_large_swarm_stays_a_star_if_all_but_one_of_its_relays_may_be_hostile(
 
 @pytest.mark.parametrize("attack", ["lurk", "purge"])
 def test_steps_commit_through_pooled_gateways_of_which_half_are_hostile(attack, monkeypatch):
-    monkeypatch.setattr("swarmgrad.protocol.net.routes.STAR_PEERS", 100)
+    monkeypatch.setattr("swarmgrad.protocol.grid_routes.STAR_PEERS", 100)
     monkeypatch.setattr("swarmgrad.protocol.consensus.collector.FEWEST_VOTERS", 100)
-    monkeypatch.setattr("swarmgrad.protocol.net.routes.sqrt", lambda _: 2)  # The bands.
+    monkeypatch.setattr("swarmgrad.protocol.grid_routes.sqrt", lambda _: 2)  # The bands.
     swarm = WatchedSwarm(107, hidden=range(14, 91), hostile=range(91, 107), attack=attack)
     assert (found := routes_of(swarm.checker.view)).pooled and not found.star
     swarm.advance(5)

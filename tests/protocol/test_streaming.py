@@ -15,11 +15,11 @@ from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.data.holders import KEEPERS, Ring
 from swarmgrad.protocol.rules.parts import lines
 from swarmgrad.protocol.rules.parts.grid import most_hostile
 from swarmgrad.protocol.rules.state import batches
 from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.protocol.rules.training.holders import KEEPERS, Ring
 from swarmgrad.protocol.types.run import Rules
 
 BATCH_BYTES = 2048

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from swarmgrad.errors import DiskError, UserError, describe
-from swarmgrad.protocol.jobs import Job
+from swarmgrad.protocol.core_jobs import Job
 
 
 class Damaged(Exception):

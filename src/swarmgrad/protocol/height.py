@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from math import inf
 
 from swarmgrad.errors import Invalid
+from swarmgrad.protocol.attendance.giving_way import rest_seconds
 from swarmgrad.protocol.consensus.agreement import Candidate
 from swarmgrad.protocol.consensus.beats import PROPOSAL_SECONDS, Beats
 from swarmgrad.protocol.consensus.departures import Departures
@@ -23,15 +24,15 @@ from swarmgrad.protocol.consensus.voter import Voter
 from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import bounds
 from swarmgrad.protocol.rules.trials import cases
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.gather import TIMER_SLACK_SECONDS
 from swarmgrad.protocol.step.previewer import Previewer
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
-from swarmgrad.protocol.sync.giving_way import rest_seconds
 from swarmgrad.protocol.sync.recovery import Recovery
-from swarmgrad.protocol.types.blocks import Certificate, Commit, Entry, Phase, Signed, require
+from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Entry, Phase, Signed, require
 from swarmgrad.protocol.types.messages import (
     Locked,
     Status,
@@ -225,10 +226,10 @@ class Height:
                 self._cell.on_plan(plan)
             self.dirty = True
 
-    def _is_proven(self, candidate: Candidate) -> bool:
+    def _is_proven(self, candidate: Candidate[Block, View]) -> bool:
         return candidate.proposal.justification is not None or self._cell.proofs.uphold(candidate.block)
 
-    def _acceptable(self, candidate: Candidate) -> bool:
+    def _acceptable(self, candidate: Candidate[Block, View]) -> bool:
         stage, block, aggregate_store = self.stage, candidate.block, self._aggregate_store
         if block.state_hash and not stage.model_matches(block):
             return False
@@ -369,7 +370,7 @@ class Height:
             with suppress(Invalid):
                 self.on_statement(*self._ahead.pop(key))
 
-    def _doubts_model(self, candidate: Candidate) -> bool:
+    def _doubts_model(self, candidate: Candidate[Block, View]) -> bool:
         """A swarm that needs my vote can publish no hash to correct me, so failing rounds must."""
         stage, matches = self.stage, self.stage.model_matches(candidate.block)
         if stage.behind or candidate.block.state_hash is None:

@@ -1,13 +1,13 @@
 """Which links I keep, and what to tell the volunteer when too few of them work."""
 
 from swarmgrad.protocol.context import NOBODY, Context
+from swarmgrad.protocol.data.loader import Loader
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Connect, Disconnect
+from swarmgrad.protocol.grid_routes import routes_of
 from swarmgrad.protocol.net.addresses import Addresses
-from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.net.punching import Puncher
 from swarmgrad.protocol.net.quota import Quota
-from swarmgrad.protocol.net.routes import routes_of
 from swarmgrad.protocol.net.routing import stand_ins
 from swarmgrad.protocol.rules.membership.membership import cause_of_wait
 from swarmgrad.protocol.rules.membership.shortage import cause_of_shortage
@@ -211,7 +211,7 @@ class Neighbourhood:
         self.blocked = bool(paused)
         blank = status_poll.blank - missing if stuck and ctx.seated and not paused else set()
         if blank and len(ctx.view.grid.voters - missing - blank) < needed:
-            paused = cause_in_lost_disks(ctx.view.state, blank, missing)
+            paused = cause_in_lost_disks(ctx.view, blank, missing)
         if not paused and still > PAUSE_SECONDS:
             paused = self._cause_at_relays(status_poll.unsaved)
         paused = paused or cause_of_wait(ctx.view) or cause_of_shortage(ctx.view, ctx.down)

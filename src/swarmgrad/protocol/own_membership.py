@@ -1,26 +1,43 @@
 """What a peer would have the ledger say of it: its application, its address, and whether it is leaving."""
 
-from typing import TYPE_CHECKING
+from collections.abc import Set
+from typing import Protocol
 
-from swarmgrad.protocol.effects import (
-    Issued,
-)
-from swarmgrad.protocol.rules.parts.grid import quorum
-from swarmgrad.protocol.types.blocks import Application, Block, Entry, Signed
+from swarmgrad.protocol.effects import Issued
+from swarmgrad.protocol.interfaces import Header, LedgerView
+from swarmgrad.protocol.options import Options
+from swarmgrad.protocol.quorums import quorum
+from swarmgrad.protocol.types.joining import Application, Presence
+from swarmgrad.protocol.types.records import Signed
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Presence
-
-if TYPE_CHECKING:
-    from swarmgrad.protocol.context import Context
 
 
-def can_do_without(voters: frozenset[PeerId], absent: set[PeerId], me: PeerId) -> bool:
+class _Peer(Protocol):
+    """The attributes of `Core` that this module reads."""
+
+    @property
+    def options(self) -> Options: ...
+
+    @property
+    def view(self) -> LedgerView: ...
+
+    @property
+    def me(self) -> PeerId: ...
+
+    @property
+    def nonce(self) -> bytes: ...
+
+    @property
+    def held_after(self) -> int | None: ...
+
+
+def can_do_without(voters: frozenset[PeerId], absent: Set[PeerId], me: PeerId) -> bool:
     """Whether these would have a quorum if I had a seat among them and never voted."""
     return len(voters - absent - {me}) >= quorum(len(voters | {me}))
 
 
 class OwnMembership:
-    def __init__(self, ctx: "Context") -> None:
+    def __init__(self, ctx: _Peer) -> None:
         self._ctx = ctx
         self.leaving = self.for_good = False
         self.in_ledger = False
@@ -43,33 +60,31 @@ class OwnMembership:
     def address(self) -> str:
         """Where I am known to take calls."""
         if self.reached is None and self._ctx.options.address and self._ctx.me >= 0:
-            return self._ctx.view.state.membership.members[self._ctx.me].address
+            return self._ctx.view.membership.members[self._ctx.me].address
         return self._ctx.options.address if self.reached else ""
 
     @property
     def offering(self) -> bool:
         """Whether I offer to own tiles although I cannot be dialled."""
-        known = (
-            self._ctx.me in self._ctx.view.state.membership.offering if self.punches is None else self.punches
-        )
+        known = self._ctx.me in self._ctx.view.membership.offering if self.punches is None else self.punches
         return known and not self.address
 
     @property
     def lets_its_seat_go(self) -> bool:
         """While I cannot vote, I keep it only for those who need my tiles and broadcasts."""
-        ctx, roll = self._ctx, self._ctx.view.state.membership
+        ctx, roll = self._ctx, self._ctx.view.membership
         if ctx.held_after is None or self.leaving:
             return False
         dependent = set(range(len(roll.members))) - ctx.view.willing - roll.away - roll.banned
-        return not (dependent and can_do_without(ctx.view.grid.voters, roll.away, ctx.me))
+        return not (dependent and can_do_without(ctx.view.voters, roll.away, ctx.me))
 
-    def _is_of_this_start(self, entry: Entry) -> bool:
+    def _is_of_this_start(self, entry: object) -> bool:
         ctx = self._ctx
         if isinstance(entry, Application):
             return (entry.member.key, entry.nonce) == (ctx.options.identity.key, ctx.nonce)
         return isinstance(entry, Signed) and (entry.signer, entry.nonce) == (ctx.me, ctx.nonce)
 
-    def learn(self, block: Block) -> None:
+    def learn(self, block: Header) -> None:
         if any(map(self._is_of_this_start, block.entries)):
             self.in_ledger, self.needs_entry = True, False
             self.heeded |= self.leaving

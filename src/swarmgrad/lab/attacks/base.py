@@ -19,7 +19,7 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Message
+from swarmgrad.protocol.types.records import Record
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.types.statements import Statement, TileList
 from swarmgrad.tasks.base import Vector
@@ -127,7 +127,7 @@ class Attack(Struct, dict=True, forbid_unknown_fields=True):
     def on_height(self) -> None:
         """Called as the peer begins work on each block."""
 
-    def send(self, to: Iterable[PeerId], message: Message, blob: Blob | None = None) -> None:
+    def send(self, to: Iterable[PeerId], message: Record, blob: Blob | None = None) -> None:
         """Send a message of the attack's own. It does not pass through `sends`."""
         peers = [peer for peer in to if peer in self.ctx.links]
         self._emit(Send(peers, message, blob, "step" if blob else "control"))

@@ -26,13 +26,14 @@ from swarmgrad.protocol.rules.trials.claims import Claim
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Signed
-from swarmgrad.protocol.types.messages import Attested, Batch, Message, Routed, Submit
+from swarmgrad.protocol.types.messages import Attested, Batch, Routed, Submit
+from swarmgrad.protocol.types.records import Record
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, AnyStatement, Ballot, EntryBatch, Statement, read
 from swarmgrad.tasks.base import Vector
 
 
-def statement_in(message: Message) -> AnyStatement | None:
+def statement_in(message: Record) -> AnyStatement | None:
     """The statement that a message carries, directly or for relaying."""
     signed = message.signed if isinstance(message, Routed) else message
     signed = message.words[0] if isinstance(message, Attested) else signed
@@ -131,7 +132,7 @@ class HostilePeer(Peer):
         near = set(islice(self.ctx.view.lines.before(self.ctx.me), self.ctx.view.lines.reach))
         checker._duties[:0] = sorted((authors & near).difference(checker._duties, checker._done))
 
-    def _harms_ally(self, message: Message) -> bool:
+    def _harms_ally(self, message: Record) -> bool:
         if isinstance(message, Submit):
             return self._against_ally(message.entry)
         entry_batch = statement_in(message)

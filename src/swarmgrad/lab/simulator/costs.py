@@ -20,6 +20,7 @@ from swarmgrad.protocol import jobs
 from swarmgrad.protocol.net.batches import unpacked
 from swarmgrad.protocol.types import messages
 from swarmgrad.protocol.types.blocks import Signed, decode_block
+from swarmgrad.protocol.types.records import Record
 from swarmgrad.protocol.types.statements import Certified, Proof, Proposal
 
 CORES_PER_MACHINE = 4
@@ -165,7 +166,7 @@ class Processors:
             return PAIRING_SECONDS if begins_step else EVENT_SECONDS
         return EVENT_SECONDS + self._on_link(event.blob) + self._to_read(process, event.message)
 
-    def _to_read(self, process: _Process, message: messages.Message) -> float:
+    def _to_read(self, process: _Process, message: Record) -> float:
         seconds = 0.0
         if isinstance(message, messages.Attested):
             return SIGNATURE_SECONDS * len(message.words)

@@ -8,7 +8,7 @@ from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.sync.replica import oldest_needed
+from swarmgrad.protocol.rules.trials.cases import oldest_needed
 
 
 def shrink(home: Home, disk_bytes: int) -> None:

@@ -7,10 +7,10 @@ from swarmgrad.protocol.attendance.leaving import LEAVE_SECONDS, Leaver
 from swarmgrad.protocol.attendance.lingering import Lingerer
 from swarmgrad.protocol.attendance.resignation import Resignation
 from swarmgrad.protocol.context import NOBODY
+from swarmgrad.protocol.data import holders
 from swarmgrad.protocol.effects import Inquire, Leave
 from swarmgrad.protocol.lifecycle import Course, Turn, Wait
 from swarmgrad.protocol.rules.revisions import what_to_install
-from swarmgrad.protocol.rules.training import holders
 
 REVIEW_SECONDS = 0.1
 NOTICEABLE_SECONDS = 8.0

@@ -5,43 +5,51 @@ A vote leaves only after the record behind it is on disk. Nothing here knows of 
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Generic, Protocol, TypeVar
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.protocol.jobs import ANY_HEIGHT, WalRecord
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import Block, Commit, Phase, Signed, decode_block, require
+from swarmgrad.protocol.core_jobs import ANY_HEIGHT, WalRecord
+from swarmgrad.protocol.interfaces import Header, LedgerView
+from swarmgrad.protocol.types.commits import Certified, Commit, Phase, Proposal, Vote
+from swarmgrad.protocol.types.records import Signed, Statement, require
 from swarmgrad.protocol.types.signing import NO_SUBJECT
-from swarmgrad.protocol.types.statements import Certified, Proposal, Statement, Vote
+
+B = TypeVar("B", bound=Header)
+V = TypeVar("V", bound=LedgerView)
+"""A format's own block and view."""
 
 
 @dataclass(frozen=True)
-class Candidate:
+class Candidate(Generic[B, V]):
     """The valid proposal of my round."""
 
     signed: Signed
     proposal: Proposal
     subject: bytes
-    block: Block
-    after: View
+    block: B
+    after: V
 
     @property
     def prevote_phase(self) -> Phase:
-        if self.block.work is None:
+        if not self.block.audited:
             return Phase.EMPTY
         return Phase.REPEATED if self.proposal.justification else Phase.AUDITED
 
 
-class Host(Protocol):
+class Host(Protocol[B, V]):
     """All that agreement needs of the rest of a peer."""
 
     @property
     def saves(self) -> bool:
         """False while anything that I have stored may be only in memory."""
 
-    def accepts(self, candidate: Candidate) -> bool:
+    def decode_block(self, data: bytes) -> B: ...
+
+    def extend(self, view: V, block: bytes) -> V:
+        """The view after a proposed block. Raise `Invalid` if it breaks a rule of the ledger."""
+
+    def accepts(self, candidate: Candidate[B, V]) -> bool:
         """The checks that need my model and my disk."""
 
     def verify(self, signed: Signed, statement: Statement) -> None:
@@ -59,9 +67,9 @@ class Host(Protocol):
         """A good certificate has changed my round, my lock or the decision."""
 
 
-class Agreement:
+class Agreement(Generic[B, V]):
     def __init__(
-        self, view: View, identity: Identity, host: Host, record: WalRecord | None, doubt: int
+        self, view: V, identity: Identity, host: Host[B, V], record: WalRecord | None, doubt: int
     ) -> None:
         """`record` is the last record that I have saved, and `doubt` goes into the next."""
         self._view, self._identity, self._host = view, identity, host
@@ -74,7 +82,7 @@ class Agreement:
         self.blocks = {digest(block): block for block in record.blocks}
         self._voted = dict.fromkeys(self.blocks, record.round)
         """The last round in which I may have voted for each block."""
-        self.candidate: Candidate | None = None
+        self.candidate: Candidate[B, V] | None = None
         self.decided: Certified | None = None
         self.divided_round = -1
         """The last round whose leader has proposed two blocks."""
@@ -121,7 +129,8 @@ class Agreement:
         if decided is None or (block := self.blocks.get(decided.subject)) is None:
             return None
         audit = decided.audit or (lock.proof_of_audit if lock and lock.subject == decided.subject else None)
-        return Commit(block, audit, decided.certificate) if audit or not decode_block(block).work else None
+        complete = audit or not self._host.decode_block(block).audited
+        return Commit(block, audit, decided.certificate) if complete else None
 
     def on_block(self, block: bytes) -> None:
         """A quorum has vouched for the block that a certificate names, so it may come from anybody."""
@@ -145,7 +154,7 @@ class Agreement:
             return
         if self._heard_round == self.round:
             return
-        self._heard_round, block = self.round, decode_block(proposal.block)
+        self._heard_round, block = self.round, self._host.decode_block(proposal.block)
         if proof := proposal.justification:
             require(proof.subject == subject and proof.round < proposal.round, "a stray justification")
             require(proof.phase < Phase.PRECOMMIT, "a justification that is no prepare certificate")
@@ -153,7 +162,7 @@ class Agreement:
         else:
             require(block.round == proposal.round, "a new block from another round")
         # The view remembers each block that passes, so this check is the last.
-        after = ledger.extend(view, proposal.block)
+        after = self._host.extend(view, proposal.block)
         if proof:
             self.on_certified(proof)
         self.blocks[subject] = proposal.block

@@ -10,6 +10,7 @@ from itertools import islice
 
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
+from swarmgrad.protocol.grid_routes import routes_of
 from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
 from swarmgrad.protocol.rules.parts.grid import majority, quorum
 from swarmgrad.protocol.types import bitmap
@@ -51,7 +52,7 @@ class Collector:
         """Those to whom I send my vote, if any. The leader has a link to one of them."""
         if not self._is_collected(vote):
             return []
-        stage, routes = self._stage, self._stage.router.routes
+        stage, routes = self._stage, routes_of(self._stage.ctx.view)
         ctx, first = stage.ctx, routes.place(stage.leader)[0]
         doubted = stage.view.state.training.speeds.laggards | stage.view.quiet
 

@@ -7,6 +7,8 @@ from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.rules.membership.shortage import awaits_restarts
 from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.types.blocks import Block
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Vote
 
@@ -63,7 +65,7 @@ class Pacemaker:
     def __init__(
         self,
         stage: Stage,
-        agreement: Agreement,
+        agreement: Agreement[Block, View],
         on_nudge: Callable[[], None],
         ask: Callable[[list[PeerId]], None],
     ) -> None:

@@ -3,9 +3,9 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Certificate
+from swarmgrad.protocol.types.commits import Certificate
 from swarmgrad.protocol.types.run import PeerId
 
 
@@ -20,9 +20,7 @@ class _Part(NamedTuple):
 class Tally:
     """Checks the sum of all the parts, and looks at single ones only when that fails."""
 
-    def __init__(
-        self, ctx: Context, message: bytes, round: int, enough: Callable[[set[PeerId]], bool]
-    ) -> None:
+    def __init__(self, ctx: Core, message: bytes, round: int, enough: Callable[[set[PeerId]], bool]) -> None:
         self._ctx, self._message, self._round, self._enough = ctx, message, round, enough
         self._parts: dict[tuple[PeerId, bool], _Part] = {}
         """Each author's own vote, and its largest sum."""

@@ -10,7 +10,9 @@ from swarmgrad.protocol.consensus.collector import Collector
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.jobs import SaveRecord, WalRecord
-from swarmgrad.protocol.types.blocks import Phase, Signed
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.types.blocks import Block, Phase, Signed, decode_block
 from swarmgrad.protocol.types.signing import NO_SUBJECT
 from swarmgrad.protocol.types.statements import Certified, Vote
 
@@ -24,12 +26,15 @@ class Voter:
         stage: Stage,
         record: WalRecord | None,
         doubt: int,
-        accepts: Callable[[Candidate], bool],
+        accepts: Callable[[Candidate[Block, View]], bool],
         on_change: Callable[[], None],
     ) -> None:
         self._stage, self._on_change = stage, on_change
         self.accepts, self.verify = accepts, stage.signatures.verify
-        self.agreement = Agreement(stage.view, stage.ctx.options.identity, self, record, doubt)
+        self.decode_block, self.extend = decode_block, ledger.extend
+        self.agreement: Agreement[Block, View] = Agreement(
+            stage.view, stage.ctx.options.identity, self, record, doubt
+        )
         stage.round = self.agreement.round
         stage.setbacks += stage.round
         self._tallies: dict[tuple[int, Phase], Tally] = {}

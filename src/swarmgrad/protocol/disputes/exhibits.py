@@ -5,9 +5,10 @@ from functools import partial
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.grid_routes import routes_of
 from swarmgrad.protocol.jobs import ReadBlobs, SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.net.routes import MIN_RELAYS, routes_of
+from swarmgrad.protocol.net.routes import MIN_RELAYS
 from swarmgrad.protocol.rules.state.state import Case, LedgerEvent
 from swarmgrad.protocol.rules.trials import cases, evidence, juries
 from swarmgrad.protocol.types.run import PeerId

@@ -5,8 +5,8 @@ from dataclasses import replace
 
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.data.loader import Loader
 from swarmgrad.protocol.jobs import Confirm, Contribute, Recompute, Repeat
-from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.state.state import Amendments
 from swarmgrad.protocol.types.amendments import NO_CHANGE, Motion

@@ -2,10 +2,10 @@
 
 from msgspec.structs import replace
 
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.net.quota import Quota
-from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Whereabouts
+from swarmgrad.protocol.types.net_messages import Whereabouts
+from swarmgrad.protocol.types.records import Signed
 from swarmgrad.protocol.types.run import Member, PeerId
 
 MOVES_PER_HEIGHT = 4
@@ -13,7 +13,7 @@ MOVES_PER_HEIGHT = 4
 
 
 class Addresses:
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Core) -> None:
         self._ctx = ctx
         self._moves: dict[PeerId, list[tuple[Signed, Whereabouts]]] = {}
         """Each peer's notices at its latest height. The last one counts."""
@@ -21,12 +21,12 @@ class Addresses:
         self._height = ctx.view.height
 
     def member(self, peer: PeerId) -> Member:
-        member = self._ctx.view.state.membership.members[peer]
+        member = self._ctx.view.membership.members[peer]
         return replace(member, address=self._moves[peer][-1][1].address) if peer in self._moves else member
 
     def tell(self, peer: PeerId) -> None:
         ctx = self._ctx
-        moved = ctx.me >= 0 and ctx.view.state.membership.members[ctx.me].address != ctx.membership.address
+        moved = ctx.me >= 0 and ctx.view.membership.members[ctx.me].address != ctx.membership.address
         if moved:
             ctx.send([peer], ctx.sign(Whereabouts(ctx.view.height, ctx.membership.address)))
         for mover, moves in self._moves.items():
@@ -38,8 +38,7 @@ class Addresses:
         ctx, peer = self._ctx, signed.signer
         known = [move for move in self._moves.get(peer, ()) if move[1].height >= notice.height]
         stale = (
-            notice.height <= ctx.view.state.membership.announced.get(peer, 0)
-            or notice.height > ctx.view.height + 1
+            notice.height <= ctx.view.membership.announced.get(peer, 0) or notice.height > ctx.view.height + 1
         )
         if stale or peer == ctx.me or len(known) == MOVES_PER_HEIGHT or self._taken.is_spent(peer):
             return False
@@ -54,7 +53,7 @@ class Addresses:
         return moved
 
     def sweep(self) -> None:
-        announced = self._ctx.view.state.membership.announced
+        announced = self._ctx.view.membership.announced
         if self._height != self._ctx.view.height:
             self._height = self._ctx.view.height
             self._taken.refill()

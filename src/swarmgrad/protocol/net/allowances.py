@@ -3,8 +3,8 @@
 from collections.abc import Hashable
 from itertools import islice
 
-from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.jobs import CHUNK_BYTES
+from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES
 from swarmgrad.protocol.types.run import PeerId
 
 COPIES = 3
@@ -21,7 +21,7 @@ TURNS = 2
 
 
 class Allowances:
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Core) -> None:
         self._ctx = ctx
         self._drawn: dict[Hashable, float] = {}
         self._since = 0.0
@@ -31,7 +31,7 @@ class Allowances:
         """The bytes that are left of each."""
         self._shares: dict[Hashable, int] = {}
         """What each key has drawn from that account, latest last."""
-        self._members = len(ctx.view.state.membership.members)
+        self._members = len(ctx.view.membership.members)
 
     def _is_stranger(self, peer: PeerId) -> bool:
         ctx = self._ctx
@@ -56,7 +56,7 @@ class Allowances:
 
     def is_left(self, account: Hashable, aggregate: int) -> bool:
         view, run = self._ctx.view, self._ctx.view.run
-        steps = 2 * run.rules.checkpoint_steps + self._ctx.options.archive * view.state.training.step
+        steps = 2 * run.rules.checkpoint_steps + self._ctx.options.archive * view.step
         needed = STATE_BYTES_PER_FLOAT * run.calibration.floats + steps * aggregate + run.task.disk_bytes
         return self._drawn.get(account, 0) < COPIES * needed + SPARE_BYTES
 
@@ -66,7 +66,7 @@ class Allowances:
         steps, self._since = (ctx.now - self._since) / max(ctx.step_seconds, 1e-3), ctx.now
         paid = RATIONS * ration * max(1, steps)
         # The ledger admits only so many, and a crowd of true newcomers should not wait for each other.
-        members = ctx.view.state.membership.members
+        members = ctx.view.membership.members
         joined, self._members = members[self._members :], len(members)
         self.draw(STRANGERS, -sum(self._shares.pop(member.key, 0) for member in joined))
         self._shares = dict(list(self._shares.items())[-REMEMBERED_KEYS:])

@@ -6,10 +6,10 @@ Otherwise a leader would read every report and vote of the swarm as a message, o
 from collections.abc import Iterable, Iterator
 from operator import attrgetter
 
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.net.quota import Quota
-from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import MAX_BATCH, Batch
+from swarmgrad.protocol.types.net_messages import MAX_BATCH, Batch
+from swarmgrad.protocol.types.records import Signed
 from swarmgrad.protocol.types.run import PeerId
 
 FEWEST_COPIES = 200
@@ -41,7 +41,7 @@ def unpacked(batch: Batch) -> Iterator[Signed]:
 
 
 class Batches:
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Core) -> None:
         self._ctx = ctx
         self._held: dict[PeerId, list[Signed]] = {}
         self._read: set[Signed] = set()
@@ -55,7 +55,7 @@ class Batches:
             ctx.send([peer], signed)
         else:
             held.append(signed)
-        if held is None and (load := copies * len(ctx.view.grid.voters)) >= FEWEST_COPIES:
+        if held is None and (load := copies * len(ctx.view.voters)) >= FEWEST_COPIES:
             self._hold(peer, min(load * COPY_SECONDS, HOLD_STEPS * ctx.block_seconds))
 
     def _hold(self, peer: PeerId, seconds: float) -> None:

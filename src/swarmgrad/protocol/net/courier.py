@@ -10,23 +10,14 @@ from dataclasses import dataclass, field
 from itertools import count
 
 from swarmgrad.crypto.hashing import Blob, digest
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.effects import Send, expiry
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routes import relays_are_idle
 from swarmgrad.protocol.net.routing import Router, relay_cost
 from swarmgrad.protocol.net.sources import Sources
-from swarmgrad.protocol.types.blocks import encode, require
-from swarmgrad.protocol.types.messages import (
-    Letter,
-    Meet,
-    Message,
-    Parcel,
-    Receipt,
-    Returned,
-    decode_message,
-    read_letter,
-)
+from swarmgrad.protocol.types.net_messages import Letter, Meet, Parcel, Receipt, Returned, read_letter
+from swarmgrad.protocol.types.records import Record, encode, require
 from swarmgrad.protocol.types.run import PeerId
 
 MAX_COPIES = 4
@@ -66,7 +57,7 @@ def _seal(blob: Blob | None) -> bytes | None:
 
 
 class Courier:
-    def __init__(self, ctx: Context, router: Router) -> None:
+    def __init__(self, ctx: Core, router: Router) -> None:
         self._ctx, self._router = ctx, router
         self._serials = count()
         self._open: dict[bytes, _Delivery] = {}
@@ -132,14 +123,14 @@ class Courier:
             delivery.returned.add(relay)
             self._give_up_on(relay, returned.letter)
 
-    def on_parcel(self, relay: PeerId, parcel: Parcel, blob: Blob | None) -> Message | None:
+    def on_parcel(self, relay: PeerId, parcel: Parcel, blob: Blob | None) -> Record | None:
         """Returns the message inside, if it is for me and new."""
         ctx, signed = self._ctx, parcel.signed
         if parcel.to != ctx.me:
             self._pass_on(relay, parcel, blob)
             return None
         content = read_letter(signed)
-        if signed.signer == ctx.me or signed.signer in ctx.view.state.membership.banned:
+        if signed.signer == ctx.me or signed.signer in ctx.view.membership.banned:
             return None
         if isinstance(content, Receipt):
             self._on_receipt(relay, parcel, content)
@@ -157,7 +148,7 @@ class Courier:
         self._opened[signed.digest] = None
         if len(self._opened) > REMEMBERED_LETTERS:
             del self._opened[next(iter(self._opened))]
-        message = decode_message(content.message)
+        message = ctx.wire.decode_message(content.message)
         require(not isinstance(message, Parcel), "a parcel in a letter")
         return message
 
@@ -165,7 +156,7 @@ class Courier:
         """An old letter may be a replay, so I take one only while its sender has no other way to blocks."""
         view = self._ctx.view
         needed = letter.height > view.height or relays_are_idle(view)
-        return needed and isinstance(decode_message(letter.message), Meet)
+        return needed and isinstance(self._ctx.wire.decode_message(letter.message), Meet)
 
     def _on_receipt(self, relay: PeerId, parcel: Parcel, receipt: Receipt) -> None:
         ctx, peer, delivery = self._ctx, parcel.signed.signer, self._open.get(receipt.letter)
@@ -203,7 +194,7 @@ class Courier:
         if not self._quota.spend(sender, relay_cost(parcel.signed)):
             return
         piece = view.codec().size("input")
-        gradient = view.grid.columns * piece
+        gradient = view.codec().columns * piece
         if parcel.to not in ctx.links or (blob and self._passed_bytes[sender] > MOST_GRADIENTS * gradient):
             ctx.send([sender], Returned(parcel.signed.digest))
         elif blob:

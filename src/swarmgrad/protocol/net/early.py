@@ -1,14 +1,13 @@
 """Messages that have come before I am ready for their height."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.context import NOBODY
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import encode
-from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, Message
+from swarmgrad.protocol.core import NOBODY
+from swarmgrad.protocol.types.net_messages import MAX_MESSAGE_BYTES
+from swarmgrad.protocol.types.records import Record, encode
 from swarmgrad.protocol.types.run import PeerId
 
 MAX_MESSAGES, MAX_BYTES = 256, MAX_MESSAGE_BYTES
@@ -19,34 +18,27 @@ MAX_DISTANT_BYTES = MAX_BYTES // 16
 
 class _Kept(NamedTuple):
     height: int
-    message: Message
+    message: Record
     blob: Blob | None
     size: int
     account: PeerId
 
 
-def blob_room(view: View) -> int:
-    """What a neighbour may send me in two heights: an input, a bundle to attest, a tile and a slice."""
-    codec, row = view.codec(), max(map(len, view.grid.row_members))
-    bundle = row * codec.size("input") + codec.size("carry")
-    return 2 * (codec.size("input") + bundle + codec.size("tile") + codec.size("slice"))
-
-
 class Early:
-    def __init__(self) -> None:
+    def __init__(self, blob_room: Callable[[], int]) -> None:
+        """`blob_room` gives the bytes of blobs that I keep for one neighbour."""
+        self._blob_room = blob_room
         self._queues: defaultdict[PeerId, list[_Kept]] = defaultdict(list)
         self._blob_bytes: defaultdict[PeerId, int] = defaultdict(int)
         """For each neighbour, and under `NOBODY` for all other members together."""
 
-    def keep(
-        self, view: View, sender: PeerId, height: int, message: Message, blob: Blob | None, *, near: bool
-    ) -> None:
+    def keep(self, sender: PeerId, height: int, message: Record, blob: Blob | None, *, near: bool) -> None:
         queue, size, account = self._queues[sender], len(encode(message)), sender if near else NOBODY
         room = MAX_BYTES if near else MAX_DISTANT_BYTES
         if len(queue) >= MAX_MESSAGES or size + sum(kept.size for kept in queue) > room:
             return
         if blob:
-            if self._blob_bytes[account] + blob.size > blob_room(view) * (1 if near else 2):
+            if self._blob_bytes[account] + blob.size > self._blob_room() * (1 if near else 2):
                 return
             self._blob_bytes[account] += blob.size
         queue.append(_Kept(height, message, blob, size, account))
@@ -67,7 +59,7 @@ class Early:
         if kept.blob:
             self._blob_bytes[kept.account] -= kept.blob.size
 
-    def take(self) -> Iterator[tuple[PeerId, Message, Blob | None]]:
+    def take(self) -> Iterator[tuple[PeerId, Record, Blob | None]]:
         queues, self._queues = self._queues, defaultdict(list)
         self._blob_bytes.clear()
         return ((sender, kept.message, kept.blob) for sender, queue in queues.items() for kept in queue)

@@ -1,12 +1,11 @@
 """Whom I serve besides members: guests that have shown that my ledger would admit them, or may watch."""
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.context import NOBODY, Context
+from swarmgrad.protocol.core import NOBODY, Core
 from swarmgrad.protocol.effects import LinkUp
 from swarmgrad.protocol.net.withdrawals import Withdrawals
-from swarmgrad.protocol.rules.membership import admission
-from swarmgrad.protocol.types.blocks import Application
-from swarmgrad.protocol.types.messages import MAX_REASON, Apply, Refusal
+from swarmgrad.protocol.types.joining import Application
+from swarmgrad.protocol.types.net_messages import MAX_REASON, Apply, Refusal
 from swarmgrad.protocol.types.run import PeerId
 
 REFUSED_SECONDS = 1.0
@@ -16,7 +15,7 @@ REFUSED_SECONDS = 1.0
 class GuestAdmission:
     """Also shows my own application, to every link: the other end's ledger may be too old to list me."""
 
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Core) -> None:
         self._ctx = ctx
         self._application = ctx.membership.application("", 0)
         """Strangers see it, so it has no address, and a height at which none of them can have me seated."""
@@ -66,12 +65,16 @@ class GuestAdmission:
     def may_read_run_file(self, peer: PeerId) -> bool:
         """A successor's lists its members' addresses. Releases of revision 1 show no pass for it."""
         view = self._ctx.view
-        public = not (view.run.origin and view.state.follows(2)) or view.run.rules.admission == "open"
+        public = (
+            not view.run.origin
+            or self._ctx.ledger.has_first_revision(view)
+            or view.run.rules.admission == "open"
+        )
         return public or self._ctx.serves(peer) or peer in self._errands
 
     def _is_errand(self, guest: PeerId, application: Application) -> bool:
         """In place of an address, a member has signed this caller's key."""
-        view, sender, roll = self._ctx.view, application.member, self._ctx.view.state.membership
+        view, sender, roll = self._ctx.view, application.member, self._ctx.view.membership
         return (
             guest in self._keys
             and sender.address == self._keys[guest].hex()
@@ -98,9 +101,9 @@ class GuestAdmission:
         ctx, application = self._ctx, self._shown[guest]
         try:
             # One that has just joined is about to get its number, and an open run has no secrets.
-            known = any(member.key == application.member.key for member in ctx.view.state.membership.members)
+            known = any(member.key == application.member.key for member in ctx.view.membership.members)
             if not known and ctx.view.run.rules.admission != "open":
-                admission.check_applicant(ctx.view, self.withdrawals.applied(), application)
+                self.withdrawals.check_applicant(application)
                 self._passes[guest] = (application.invitation or application.member).key
             ctx.admitted.add(guest)
         except Invalid as error:
@@ -129,8 +132,8 @@ class GuestAdmission:
     def _is_last_word(self) -> bool:
         """A pass that has worked is given up only if the organizer refuses it, or nobody is out of reach."""
         view, reached = self._ctx.view, set(self._callees.values())
-        absent = view.dialable - view.state.membership.banned - self._ctx.links
-        return view.run.inviter in reached or not (self._patrons - reached or (view.state.height and absent))
+        absent = view.dialable - view.membership.banned - self._ctx.links
+        return view.run.inviter in reached or not (self._patrons - reached or (view.last_height and absent))
 
     def review(self) -> None:
         """Call on each heartbeat. I cannot check a refusal, so I believe only one that nobody contradicts."""

@@ -7,9 +7,8 @@ one batch, or for a task that reads whole files.
 from collections import deque
 from math import inf
 
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.lifecycle import Course
-from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.types.run import PeerId
 
 DRAWS = 4
@@ -19,7 +18,7 @@ LONG_AGO, FORGOTTEN = 32, 4
 
 
 class Heirs:
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Core) -> None:
         self._ctx = ctx
         self.asked: dict[PeerId, dict[bytes, int]] = {}
         """Who has asked for which shards since my notice, and after how many others."""
@@ -51,7 +50,7 @@ class Heirs:
         view, dataset = self._ctx.view, self._ctx.view.run.task.dataset
         if self._ctx.life.course is Course.STAYING or not dataset or dataset.shard_level:
             return
-        due = (gradients.due(view, member, b"") for member in view.dues.members)
+        due = self._ctx.training.due_gradients(view)
         drawn = {dataset.batch(seed).name for spec in due for seed in spec.batch_seeds}
         if drawn not in self._drawn:
             self._drawn.append(drawn)

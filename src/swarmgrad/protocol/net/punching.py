@@ -8,11 +8,11 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
 
-from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.effects import OpenPort, PortOpen, Punch, Send
 from swarmgrad.protocol.net.courier import Courier
 from swarmgrad.protocol.net.routes import relays_are_idle
-from swarmgrad.protocol.types.messages import Meet
+from swarmgrad.protocol.types.net_messages import Meet
 from swarmgrad.protocol.types.run import PeerId
 
 FIRST_SECONDS, GROWTH, LONGEST_SECONDS = 3.0, 3, 1800.0
@@ -48,12 +48,12 @@ class _Partner:
 
 class Puncher:
     def __init__(
-        self, ctx: Context, courier: Courier, on_offer: Callable[[], None], on_caller: Callable[[], None]
+        self, ctx: Core, courier: Courier, on_offer: Callable[[], None], on_caller: Callable[[], None]
     ) -> None:
         """`on_offer` follows a change of `ctx.membership.offering`, and `on_caller` must lead to `want`."""
         self._ctx, self._courier, self._on_offer, self._on_caller = ctx, courier, on_offer, on_caller
         self._neighbours: set[PeerId] = set()
-        """The partners that the grid gives me."""
+        """The partners that the routes and the step give me."""
         self._callers: dict[PeerId, float] = {}
         """The other members that have called me while the relays are idle, and when."""
         self._partners: dict[PeerId, _Partner] = {}
@@ -79,7 +79,7 @@ class Puncher:
         ctx, view = self._ctx, self._ctx.view
         if ctx.me < 0 or ctx.seated or ctx.membership.address:
             return set()
-        voters = view.state.membership.offering & view.grid.voters
+        voters = view.membership.offering & view.voters
         if not (stalled or relays_are_idle(view)):
             return ctx.links.intersection(voters)
         ring = sorted(voters, key=lambda peer: (peer not in ctx.links, peer < ctx.me, peer))

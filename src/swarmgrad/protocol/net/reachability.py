@@ -3,9 +3,9 @@
 from collections.abc import Callable
 from dataclasses import replace
 
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.effects import LinkUp
-from swarmgrad.protocol.types.messages import CallBack
+from swarmgrad.protocol.types.net_messages import CallBack
 from swarmgrad.protocol.types.run import PeerId
 
 FIRST_SECONDS, LONGEST_SECONDS = 0.5, 60.0
@@ -16,7 +16,7 @@ CLOSED_AFTER = 4
 
 
 class Reachability:
-    def __init__(self, ctx: Context, on_change: Callable[[], None]) -> None:
+    def __init__(self, ctx: Core, on_change: Callable[[], None]) -> None:
         self._ctx, self._on_change = ctx, on_change
         self._callers: set[PeerId] = set()
         """The links that others have dialled. Any of them shows that I can be reached."""

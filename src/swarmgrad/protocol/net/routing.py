@@ -3,14 +3,15 @@
 from collections import deque
 from collections.abc import Collection
 
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.interfaces import Routes
 from swarmgrad.protocol.net.batches import Batches
 from swarmgrad.protocol.net.quota import Quota
-from swarmgrad.protocol.net.routes import MIN_RELAYS, Routes, routes_of
-from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Message, Poll, Routed, StatusReply, read_sent
+from swarmgrad.protocol.net.routes import MIN_RELAYS
+from swarmgrad.protocol.types.net_messages import Routed
+from swarmgrad.protocol.types.records import Record, Signed
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Attestation, Input, Tile
+from swarmgrad.protocol.types.sync_messages import Poll, StatusReply
 
 RELAY_QUOTA = 24
 """Statements that I pass on for one neighbour in each height or second."""
@@ -24,32 +25,32 @@ def relay_cost(signed: Signed) -> int:
     return 1 + len(signed.body) // QUOTA_BYTES
 
 
-def stand_ins(ctx: Context, routes: Routes) -> frozenset[PeerId]:
+def stand_ins(ctx: Core, routes: Routes) -> frozenset[PeerId]:
     """The dialable members without a vote, for as long as all the relays that I reach may be hostile.
 
     An honest one among them needs blocks to get its seat, and only it may be able to carry their votes.
     My own address is no help once it has changed or my port has closed, so it needs a quorum's links.
     """
-    view, voters = ctx.view, ctx.view.grid.voters
+    view, voters = ctx.view, ctx.view.voters
     if not routes.star or (ctx.me in view.dialable and len(voters & {ctx.me, *ctx.links}) >= view.quorum):
         return frozenset()
     exposed = len(view.dialable & ctx.links & voters) <= view.hostile
-    return view.dialable - voters - view.state.membership.banned - {ctx.me} if exposed else frozenset()
+    return view.dialable - voters - view.membership.banned - {ctx.me} if exposed else frozenset()
 
 
 class Router:
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Core) -> None:
         self._ctx = ctx
         self.batches = Batches(ctx)
         self._quota = Quota(RELAY_QUOTA)
         self._polled: dict[tuple[PeerId, PeerId], deque[float]] = {}
         """When I passed on each unanswered poll, by its poller and the polled."""
-        self._known = ctx.view, routes_of(ctx.view)
+        self._known = ctx.view, ctx.training.routes(ctx.view)
 
     @property
     def routes(self) -> Routes:
         if (view := self._ctx.view) is not self._known[0]:
-            self._known = view, routes_of(view)
+            self._known = view, self._ctx.training.routes(view)
         return self._known[1]
 
     def relays(self, peer: PeerId) -> list[PeerId]:
@@ -67,12 +68,10 @@ class Router:
     def punched_relays(self, peer: PeerId) -> list[PeerId]:
         """My neighbours behind NAT that are likely to have punched a link to a peer as well."""
         ctx, view = self._ctx, self._ctx.view
-        if peer not in view.state.membership.offering or peer not in view.grid.place:
+        if peer not in view.membership.offering or peer not in view.seated:
             return []
         return sorted(
-            view.state.membership.offering
-            & ctx.links
-            & (ctx.links if view.meshed else view.grid.neighbours(peer))
+            view.membership.offering & ctx.links & (ctx.links if view.meshed else view.neighbours(peer))
         )
 
     def is_dialled(self, peer: PeerId) -> bool:
@@ -80,7 +79,7 @@ class Router:
         ctx, view = self._ctx, self._ctx.view
         if view.dialable.isdisjoint((ctx.me, peer)) or self._stand_ins():
             return False
-        return peer in self.routes.links(ctx.me) or (ctx.seated and peer in view.grid.neighbours(ctx.me))
+        return peer in self.routes.links(ctx.me) or (ctx.seated and peer in view.neighbours(ctx.me))
 
     def refill(self) -> None:
         self._quota.refill()
@@ -112,7 +111,7 @@ class Router:
 
     def serves(self, peer: PeerId) -> bool:
         """A coming voter has no place yet, but must be able to answer polls."""
-        return peer in self._ctx.view.grid.place or self._ctx.view.awaits_seat(peer)
+        return peer in self._ctx.view.seated or self._ctx.view.awaits_seat(peer)
 
     def relay(self, sender: PeerId, routed: Routed) -> None:
         ctx, own = self._ctx, routed.signed.signer == sender
@@ -120,8 +119,8 @@ class Router:
             return
         # Others decide how much a neighbour passes on, and how many polls it answers. Neither those nor
         # its own polls may use up the quota for its votes.
-        kind = type(read_sent(routed.signed))
-        if kind in (Input, Tile, Attestation):
+        kind = type(ctx.wire.read_sent(routed.signed))
+        if kind in ctx.wire.only_in_letters:
             # These travel in letters, which show who sent them. They would use up my room at the receiver.
             return
         account = sender, own, kind if kind in (Poll, StatusReply) else None
@@ -143,10 +142,10 @@ class Router:
         elif routed.to == ctx.me or onward:
             self._forward(Routed(routed.to, routed.signed), onward=True)
 
-    def spread(self, origin: PeerId, message: Message) -> None:
+    def spread(self, origin: PeerId, message: Record) -> None:
         """Do my part in a broadcast that I have checked, wherever I got it from."""
-        ctx, grid = self._ctx, self._ctx.view.grid
-        if ctx.seated and origin in grid.place:
+        ctx = self._ctx
+        if ctx.seated and origin in ctx.view.seated:
             peers = self.routes.audience(ctx.me, origin, ctx.links.__contains__)
             # A stand-in takes no part in the height, so it can pass on only what is addressed.
             in_letters = origin == ctx.me and bool(self._stand_ins())

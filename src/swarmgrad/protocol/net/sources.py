@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.types.run import PeerId
 
 SKEW = 2
@@ -16,7 +16,7 @@ LOYALTY = 1.0
 class Sources:
     """The ledger has each uplink's speed. What a peer does with it, I know only from the blobs that I get."""
 
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Core) -> None:
         self._ctx = ctx
         self._slowness: dict[PeerId, tuple[float, int]] = {}
 
@@ -31,7 +31,7 @@ class Sources:
 
     def _weight(self, peer: PeerId) -> float:
         ctx = self._ctx
-        speed = 1 if ctx.suspects(peer) else max(1, ctx.view.state.training.speeds.of(peer))
+        speed = 1 if ctx.suspects(peer) else ctx.training.uplink_speed(ctx.view, peer)
         return float(speed**SKEW / max(1, self.slowness(peer)) ** DISTRUST)
 
     def sample(self, peers: Iterable[PeerId], count: int) -> list[PeerId]:

@@ -3,7 +3,7 @@
 from statistics import median
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.detector import Duty
 from swarmgrad.protocol.line_speed import FALL
 from swarmgrad.protocol.types.run import PeerId
@@ -23,7 +23,7 @@ def supply(peer: PeerId) -> Duty:
 class Uplinks:
     """All figures are in seconds for a byte. Each peer has one voice in a median."""
 
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Core) -> None:
         self._ctx = ctx
         self.timed: dict[PeerId, float] = {}
         self._told: dict[PeerId, float] = {}

@@ -3,22 +3,23 @@
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 
+from msgspec import msgpack
+
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.effects import Issued
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.types.blocks import Entry, Signed
-from swarmgrad.protocol.types.messages import Submit
+from swarmgrad.protocol.types.joining import Application, Invitations
+from swarmgrad.protocol.types.records import Signed, parse
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Invitations, read_as
 
 MAX_NOTICES = 256
+_INVITATIONS = msgpack.Decoder(Invitations)
 
 
 class Withdrawals:
     """They only decide whom I serve, and never what a block may hold."""
 
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Core) -> None:
         self._ctx = ctx
         self._keys: frozenset[bytes] = frozenset()
         self._void_below = 0
@@ -30,24 +31,21 @@ class Withdrawals:
     @property
     def version(self) -> object:
         """Changes whenever a guest may have lost its right."""
-        roll = self._ctx.view.state.membership
-        spent = len(roll.invitations), len(roll.withdrawn), roll.void_below, roll.expired_invitations
-        return spent, self._ctx.membership.issued, len(self._notices)
+        ctx = self._ctx
+        return ctx.ledger.invitations_spent(ctx.view), ctx.membership.issued, len(self._notices)
 
-    def applied(self) -> State:
-        """The ledger's state, as if it had them all."""
-        state, own = self._ctx.view.state.draft(), self._ctx.membership.issued
-        roll = state.membership
-        roll.withdrawn = roll.withdrawn.union(self._keys, own.withdrawn, own.revoked)
-        roll.void_below = max(roll.void_below, self._void_below, own.void_below)
-        return state
+    def check_applicant(self, application: Application) -> None:
+        """Raise `Invalid` unless the ledger would admit its author, even if it had all these withdrawals."""
+        ctx, own = self._ctx, self._ctx.membership.issued
+        keys, void_below = self._keys | own.withdrawn | own.revoked, max(self._void_below, own.void_below)
+        ctx.ledger.check_applicant(ctx.view, application, keys, void_below)
 
-    def hear(self, entry: Entry) -> None:
-        view, roll = self._ctx.view, self._ctx.view.state.membership
+    def hear(self, entry: object) -> None:
+        view, roll = self._ctx.view, self._ctx.view.membership
         if not isinstance(entry, Signed) or len(self._notices) == MAX_NOTICES:
             return
         with suppress(Invalid):
-            told = read_as(entry, Invitations)
+            told = parse(_INVITATIONS, entry.body)
             keys = {*told.withdrawn, *told.revoked} - self._keys - roll.withdrawn
             if keys or told.void_below > max(self._void_below, roll.void_below):
                 view.check_signed(entry)
@@ -55,7 +53,7 @@ class Withdrawals:
                     self._keys, self._void_below = self._keys | keys, max(self._void_below, told.void_below)
                     self._notices.append(entry)
 
-    def spread(self, own_entries: Callable[[], Iterable[Entry]]) -> None:
+    def spread(self, own_entries: Callable[[], Iterable[object]]) -> None:
         """Call on each heartbeat while no block is to be expected."""
         ctx = self._ctx
         if self._announced != ctx.membership.issued:
@@ -64,7 +62,7 @@ class Withdrawals:
                 self.hear(entry)
         for peer in sorted(ctx.member_links) if self._notices else ():
             if (told := self._told.get(peer, 0)) < len(self._notices):
-                ctx.send([peer], Submit(self._notices[told]))
+                ctx.send([peer], ctx.wire.submission(self._notices[told]))
                 self._told[peer] = told + 1
 
     def link_down(self, peer: PeerId) -> None:

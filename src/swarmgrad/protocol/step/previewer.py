@@ -6,6 +6,8 @@ Nothing is computed or signed on the result until the block is committed.
 from swarmgrad.protocol.consensus.agreement import Candidate
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.jobs import Preview
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.types.blocks import Block
 
 
 class Previewer:
@@ -13,7 +15,7 @@ class Previewer:
         self._stage = stage
         self._previewed: tuple[bytes, ...] = ()
 
-    def consider(self, candidate: Candidate) -> None:
+    def consider(self, candidate: Candidate[Block, View]) -> None:
         """Call whenever a slice may have arrived."""
         stage, work = self._stage, candidate.block.work
         if work is None or work.digests == self._previewed or not stage.model_matches(candidate.block):

@@ -5,10 +5,10 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.context import Context, Scope
-from swarmgrad.protocol.jobs import ReadBlobs, SaveBlobs
+from swarmgrad.protocol.core import Core, Scope
+from swarmgrad.protocol.core_jobs import ReadBlobs, SaveBlobs
+from swarmgrad.protocol.interfaces import Aggregate
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.types.blocks import Work
 from swarmgrad.protocol.types.run import PeerId
 
 Hint = Callable[[int, bytes], tuple[list[PeerId], float]]
@@ -25,16 +25,16 @@ class _Deposit:
 
 
 class AggregateStore:
-    def __init__(self, ctx: Context, fetcher: Fetcher, *, rare: bool = False) -> None:
+    def __init__(self, ctx: Core, fetcher: Fetcher, *, rare: bool = False) -> None:
         """`rare` is for steps that all others may have pruned."""
         self._ctx, self._get = ctx, partial(fetcher.get, rare=rare)
         self._deposits: dict[tuple[int, tuple[bytes, ...]], _Deposit] = {}
 
-    def saved(self, step: int, work: Work) -> bool:
+    def saved(self, step: int, work: Aggregate) -> bool:
         deposit = self._deposits.get((step, work.digests))
         return deposit is not None and deposit.saved
 
-    def secure(self, step: int, work: Work, then: Callable[[], None], hint: Hint | None = None) -> None:
+    def secure(self, step: int, work: Aggregate, then: Callable[[], None], hint: Hint | None = None) -> None:
         """Call `then` once every slice is durable. Without a hint, my own disk is the first place to look."""
         key, ctx = (step, work.digests), self._ctx
         if known := self._deposits.get(key):
@@ -51,17 +51,17 @@ class AggregateStore:
 
         def collect(blob: Blob) -> None:
             deposit.blobs[blob.digest] = blob
-            if step >= ctx.view.state.training.step:
+            if step >= ctx.view.step:
                 ctx.blobs.hold(blob, ctx.view.height + 1)
             if len(deposit.blobs) == len(columns):
                 deposit.scope.run(SaveBlobs("aggregate", step, list(deposit.blobs.values())), finish)
 
         def fetch(stored: Sequence[Blob | None]) -> None:
-            size = ctx.view.codec(len(work.slices)).size("slice")
+            size = ctx.view.codec(len(work.digests)).size("slice")
             deposit.blobs = {b.digest: b for b in stored if b and b.digest in columns and b.size == size}
             if len(deposit.blobs) == len(columns):
                 return finish(None)
-            behind = step <= ctx.view.state.training.step
+            behind = step <= ctx.view.step
             for digest in [digest for digest in columns if digest not in deposit.blobs]:
                 sources, delay = (
                     hint(columns[digest], digest) if hint and not ctx.blobs.held(digest) else ([], 0)
@@ -71,7 +71,7 @@ class AggregateStore:
 
         return fetch([]) if hint else deposit.scope.run(ReadBlobs(list(columns)), fetch)
 
-    def abandon_rivals(self, step: int, work: Work) -> None:
+    def abandon_rivals(self, step: int, work: Aggregate) -> None:
         """Stop fetching for this step's other proposals. One that comes again is fetched again."""
         self.forget(lambda *key: key[0] == step and key[1] != work.digests and not self._deposits[key].saved)
 

@@ -4,8 +4,8 @@ from collections import deque
 from collections.abc import Callable, Iterable
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.context import Context, Scope
-from swarmgrad.protocol.jobs import CHUNK_BYTES, SaveBlobs
+from swarmgrad.protocol.core import Core, Scope
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES, SaveBlobs
 from swarmgrad.protocol.net.fetch import HEDGE_SECONDS, HEDGES, Fetcher
 from swarmgrad.protocol.sync import stripes
 
@@ -17,7 +17,7 @@ REPORT_SECONDS = 10.0
 class Download:
     def __init__(
         self,
-        ctx: Context,
+        ctx: Core,
         fetcher: Fetcher,
         scope: Scope,
         checkpoint: tuple[int, bytes],

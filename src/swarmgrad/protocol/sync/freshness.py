@@ -1,11 +1,11 @@
 """When a peer last knew its roll to be the present one. An old one proves no snapshot."""
 
 from collections.abc import Callable
+from datetime import timedelta
 from math import inf
 
-from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.rules.state.roll import DAY_SECONDS
-from swarmgrad.protocol.rules.state.trust import TRUST_DAYS
+from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.proofs import TRUST_DAYS
 
 LEAP_SECONDS = 3600.0
 """A wall clock that gains so much between two heartbeats shows a suspend, or has been set."""
@@ -16,7 +16,7 @@ WAKING_SECONDS = 120.0
 class Freshness:
     """It goes by the wall clock, since the protocol's own stands still in a suspend."""
 
-    def __init__(self, ctx: Context, age: float, elapsed: Callable[[], float] | None) -> None:
+    def __init__(self, ctx: Core, age: float, elapsed: Callable[[], float] | None) -> None:
         """The arguments are those of `RecoveredState`."""
         self._ctx, self._elapsed = ctx, elapsed or self._running_seconds
         self._informed_at, self._looked_at, self._started_at = -age, 0.0, inf
@@ -32,7 +32,7 @@ class Freshness:
 
     @property
     def expired(self) -> bool:
-        return self.age > TRUST_DAYS * DAY_SECONDS
+        return self.age > timedelta(days=TRUST_DAYS).total_seconds()
 
     def review(self, is_abreast: Callable[[], bool]) -> None:
         """Call on each heartbeat. It takes a new block, and others who know of no much later one."""

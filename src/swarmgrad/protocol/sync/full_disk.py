@@ -3,10 +3,10 @@
 from collections.abc import Callable
 
 from swarmgrad.errors import DiskError
-from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.jobs import HoldWrites, ReleaseWrites
+from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.core_jobs import HoldWrites, ReleaseWrites
+from swarmgrad.protocol.interfaces import LedgerView
 from swarmgrad.protocol.own_membership import can_do_without
-from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.types.run import PeerId
 
 RELEASE_SECONDS = 2.0
@@ -16,26 +16,26 @@ RELEASE_SECONDS = 2.0
 class FullDisk:
     """`ctx.held_after` is set before the host holds any write, and cleared only once all are on the disk."""
 
-    def __init__(self, ctx: Context, on_room: Callable[[], None]) -> None:
-        self._ctx, self._on_room, self._saved = ctx, on_room, ctx.view.state
+    def __init__(self, ctx: Core, on_room: Callable[[], None]) -> None:
+        self._ctx, self._on_room, self._saved = ctx, on_room, ctx.view
 
-    def saved(self, state: State) -> None:
-        self._saved = state
+    def saved(self, view: LedgerView) -> None:
+        self._saved = view
 
     def on_failure(self, unsaved: set[PeerId]) -> None:
         """`unsaved` are the members whose disks seem to be full as well."""
-        ctx, view, before = self._ctx, self._ctx.view, self._saved.membership
+        ctx, view = self._ctx, self._ctx.view
         if ctx.held_after is not None or ctx.me not in view.dialable:
             return
-        others = view.dialable & view.grid.voters - view.quiet - ctx.down - unsaved - {ctx.me}
-        hidden = len(view.dialable) < len(view.state.membership.members)
+        others = view.dialable & view.voters - view.quiet - ctx.down - unsaved - {ctx.me}
+        hidden = len(view.dialable) < len(view.membership.members)
         # I will hand out blocks that a crash makes me forget, so others must be able to remind me of them.
         spared = all(
             ctx.me not in voters or can_do_without(voters, set(), ctx.me)
-            for voters in (frozenset(before.layout.seats) - before.banned, view.grid.voters)
+            for voters in (self._saved.voters, view.voters)
         )
         if hidden and spared and len(others) <= view.hostile:
-            ctx.held_after = self._saved.height
+            ctx.held_after = self._saved.last_height
             ctx.forever.run(HoldWrites(), lambda _: self._try_later())
 
     def _try_later(self) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.protocol.types.blocks import Commit
+from swarmgrad.protocol.types.commits import Commit
 
 
 class Gaps(NamedTuple):

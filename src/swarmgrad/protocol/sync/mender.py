@@ -5,14 +5,12 @@ from functools import partial
 from typing import NamedTuple
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.jobs import FindBans, MendCommits, ReadCommits
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state.state import Case
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import Commit
-from swarmgrad.protocol.types.messages import Commits, WantCommits
+from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.core_jobs import MendCommits, ReadCommits, Replay
+from swarmgrad.protocol.interfaces import LedgerView
+from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.sync_messages import Commits, WantCommits
 
 PAGE_BLOCKS = 32
 RETRY_SECONDS, LEAD_SECONDS = 2.0, 30.0
@@ -23,15 +21,15 @@ class _Lead(NamedTuple):
 
     sender: PeerId
     commits: tuple[Commit, ...]
-    after: View
+    after: LedgerView
 
 
 class Mender:
     """A copy's certificates can be checked only with the state before it, so I replay my ledger to there."""
 
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Core) -> None:
         self._ctx, self._through = ctx, 0
-        self._view: View | None = None
+        self._view: LedgerView | None = None
         """Before the damaged block that I am asking for."""
         self._useless: set[PeerId] = set()
         """Their copies did not mend it. A liar could otherwise always answer first."""
@@ -45,26 +43,26 @@ class Mender:
         ctx, idle = self._ctx, not self._through
         self._through = max(self._through, through)
         if idle and through:
-            self._replay(ledger.genesis(ctx.view.run, ctx.view.domain.run_id, ctx.view.verifier))
+            self._replay(ctx.ledger.genesis(ctx.view))
 
-    def _replay(self, view: View) -> None:
-        def replayed(result: tuple[View, list[Case]] | None) -> None:
-            if result:
-                return self._replay(result[0])
+    def _replay(self, view: LedgerView) -> None:
+        def replayed(after: LedgerView | None) -> None:
+            if after:
+                return self._replay(after)
             self._ctx.note("damaged", height=view.height)
             return self._ask(view)
 
         if view.height > self._through:
             self._through = 0
         else:
-            last = min(view.state.height + PAGE_BLOCKS, self._through)
-            self._ctx.forever.run(FindBans(view, last), replayed)
+            last = min(view.last_height + PAGE_BLOCKS, self._through)
+            self._ctx.forever.run(Replay(view, last), replayed)
 
-    def _ask(self, view: View, lead: _Lead | None = None) -> None:
-        def looked(result: tuple[View, list[Case]] | None) -> None:
+    def _ask(self, view: LedgerView, lead: _Lead | None = None) -> None:
+        def looked(after: LedgerView | None) -> None:
             """I may have pruned the block meanwhile."""
             self._view = None
-            return self._replay(result[0]) if result else self._ask(view)
+            return self._replay(after) if after else self._ask(view)
 
         ctx = self._ctx
         self._view, self._lead, self._asked = view, lead, None
@@ -75,7 +73,7 @@ class Mender:
             ctx.send([self._asked], WantCommits(view.height))
         self._timer = ctx.forever.child()
         wait = LEAD_SECONDS if lead else RETRY_SECONDS
-        self._timer.after(wait, lambda: self._timer.run(FindBans(view, view.height), looked))
+        self._timer.after(wait, lambda: self._timer.run(Replay(view, view.height), looked))
 
     def offer(self, sender: PeerId, page: Commits) -> None:
         ctx, view = self._ctx, self._view
@@ -86,12 +84,12 @@ class Mender:
             return
         commits = (*lead.commits, *page.commits)
 
-        def mended(after: View | None) -> None:
+        def mended(after: LedgerView | None) -> None:
             if after:
                 ctx.note("mended", height=view.height)
                 self._useless.clear()
                 return self._replay(after)
-            end = _after(lead.after, page.commits) if lead.commits or sender == self._asked else None
+            end = _after(ctx, lead.after, page.commits) if lead.commits or sender == self._asked else None
             if end and end.height < ctx.view.height:
                 return ctx.forever.run(ReadCommits(end.height), partial(go_on, _Lead(sender, commits, end)))
             return give_up()
@@ -105,12 +103,12 @@ class Mender:
 
         self._view = None
         self._timer.close()
-        ctx.forever.run(MendCommits(view, commits, ctx.view.state.tip), mended)
+        ctx.forever.run(MendCommits(view, commits, ctx.view.tip), mended)
 
 
-def _after(view: View, commits: tuple[Commit, ...]) -> View | None:
+def _after(ctx: Core, view: LedgerView, commits: tuple[Commit, ...]) -> LedgerView | None:
     with suppress(Invalid):
         for commit in commits:
-            view = ledger.accept(view, commit, vouched=True)[1]
+            view = ctx.ledger.apply(view, commit)[1]
         return view if commits else None
     return None

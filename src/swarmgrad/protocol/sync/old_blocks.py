@@ -3,14 +3,14 @@
 from collections.abc import Callable, Sequence
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.jobs import PrependCommits
-from swarmgrad.protocol.rules.state import trust
-from swarmgrad.protocol.sync.snapshots import voters_of
+from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.core_jobs import PrependCommits
+from swarmgrad.protocol.sync.snapshots import certifiers
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Commit, decode_block, require
-from swarmgrad.protocol.types.messages import MAX_COMMITS, Commits, WantCommits
+from swarmgrad.protocol.types.commits import Commit
+from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.sync_messages import MAX_COMMITS, Commits, WantCommits
 
 PAUSE_SECONDS, PATIENCE_SECONDS, REST_SECONDS = 0.25, 10.0, 20.0
 """Between two pages, for one peer's answer, and once every link has been asked."""
@@ -19,7 +19,7 @@ PAUSE_SECONDS, PATIENCE_SECONDS, REST_SECONDS = 0.25, 10.0, 20.0
 class OldBlocks:
     """Last first, so that a block which I have proves each page."""
 
-    def __init__(self, ctx: Context, gained: Callable[[], None]) -> None:
+    def __init__(self, ctx: Core, gained: Callable[[], None]) -> None:
         """`gained` is called when a stretch of blocks has come, and no more do."""
         self._ctx, self._gained, self._scope = ctx, gained, ctx.forever.child()
         self._oldest: Commit | None = None
@@ -43,9 +43,9 @@ class OldBlocks:
             if edge is None:
                 return self._report()
             first, self._kept = edge
-            if decode_block(first.block).height == self._kept + 1:
+            if self._ctx.ledger.decode_block(first.block).height == self._kept + 1:
                 return self._store((), None)
-            self._oldest = oldest if oldest and trust.are_linked([oldest, first]) else first
+            self._oldest = oldest if oldest and self._ctx.proofs.are_linked([oldest, first]) else first
             return self._ask()
 
         self._has_gained |= bool(commits)
@@ -62,7 +62,9 @@ class OldBlocks:
             self._sources = self._ctx.random.sample(links, len(links))
         self._wait(PATIENCE_SECONDS, self._pass_on)
         if self._oldest:
-            self._awaited = max(1, self._kept, decode_block(self._oldest.block).height - self._span)
+            self._awaited = max(
+                1, self._kept, self._ctx.ledger.decode_block(self._oldest.block).height - self._span
+            )
             self._ctx.send(self._sources[-1:], WantCommits(self._awaited), urgency="background")
 
     def _pass_on(self) -> None:
@@ -81,16 +83,16 @@ class OldBlocks:
         return True
 
     def _take(self, page: Commits, oldest: Commit) -> None:
-        view, lacking = self._ctx.view, decode_block(oldest.block).height - page.start
+        view, lacking = self._ctx.view, self._ctx.ledger.decode_block(oldest.block).height - page.start
         require(page.commits, "an empty page")
         if len(page.commits) < lacking:
             self._span = min(len(page.commits), lacking // 2)
             return self._wait(PAUSE_SECONDS, self._ask)
         parent, *children = joined = [*page.commits[:lacking], oldest]
-        require(trust.are_linked(joined), "its blocks are out of order")
+        require(self._ctx.proofs.are_linked(joined), "its blocks are out of order")
         if page.start == 1:
-            children, voters = joined, voters_of(decode_block(parent.block), view)
+            children, voters = joined, certifiers(self._ctx, view, parent)
         else:
-            voters = bitmap.pack(trust.seated_by(parent))
-        trust.check_certificates(view, children, voters)
+            voters = bitmap.pack(self._ctx.proofs.seated_by(parent))
+        self._ctx.proofs.check_certificates(view, children, voters)
         return self._store(children, parent)

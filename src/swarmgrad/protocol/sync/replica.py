@@ -4,26 +4,19 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import islice
 
-from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.core import Core, Scope
+from swarmgrad.protocol.core_jobs import Apply, ModelState, Restore, Tidy
 from swarmgrad.protocol.effects import Milestone
-from swarmgrad.protocol.jobs import Apply, ModelState, Restore, Tidy
+from swarmgrad.protocol.interfaces import Aggregate, Header, LedgerView
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.rules.trials.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.backfill import Backfill
 from swarmgrad.protocol.sync.download import Download
-from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Work
 
 STALLED_SECONDS = 5
-
-
-def oldest_needed(state: State, step: int) -> int:
-    """The first step that a model at this one may have to go back to, for a trial or a restart."""
-    disputed = [c.step - 1 for c in state.trials.cases.values()]
-    return min([step - LIMITATION_BLOCKS, state.training.checkpoint[0], *disputed])
+FAR_STEPS = 32
+"""A model that is no further behind than this applies every aggregate, and never loads a later checkpoint."""
 
 
 class Replica:
@@ -35,10 +28,10 @@ class Replica:
 
     def __init__(
         self,
-        ctx: Context,
+        ctx: Core,
         fetcher: Fetcher,
         aggregate_store: AggregateStore,
-        tail: Iterable[Block],
+        tail: Iterable[Header],
         on_current: Callable[[], None],
         is_abreast: Callable[[], bool],
         steps_at_once: Callable[[], int | None],
@@ -57,9 +50,9 @@ class Replica:
         self._window = stripes.aggregates_at_once(ctx.view.run)
         """The aggregates that I fetch at once, and how far behind I may be to count as nearly current."""
         self.model: ModelState | None = None
-        self._works: dict[int, Work] = {}
+        self._works: dict[int, Aggregate] = {}
         self._published: dict[int, ModelState] = {}
-        self._saved = ctx.view.state
+        self._saved = ctx.view
         self._scope = ctx.forever.child()
         self._busy = False
         self._tidying = False
@@ -75,24 +68,24 @@ class Replica:
         self._kept_up = self._halted = False
         for block in tail:
             self.learn(block)
-        self._load(self._saved.training.checkpoint)
+        self._load(self._saved.checkpoint)
         # My disk probably has what my ledger names. Loading and applying will tell, so nothing is read twice.
-        self._held = self._saved.training.step
+        self._held = self._saved.step
         self._first = self._download
         """A restart may have interrupted a stretch."""
 
     @property
     def current(self) -> ModelState | None:
-        return self.model if self.model and self.model.step == self._ctx.view.state.training.step else None
+        return self.model if self.model and self.model.step == self._ctx.view.step else None
 
     @property
     def nearly_current(self) -> bool:
-        return self.model is not None and self.model.step + self._window >= self._ctx.view.state.training.step
+        return self.model is not None and self.model.step + self._window >= self._ctx.view.step
 
     @property
     def stocked(self) -> bool:
         """I hold every aggregate that my model lacks, so only my own work keeps it from being current."""
-        return self.model is not None and self._held >= self._ctx.view.state.training.step
+        return self.model is not None and self._held >= self._ctx.view.step
 
     @property
     def stocking(self) -> bool:
@@ -106,7 +99,7 @@ class Replica:
         ctx, download = self._ctx, self._download
         if ctx.links or self._busy or ctx.now <= self._held_at + STALLED_SECONDS:
             return ""
-        if self._held < self._saved.training.step:
+        if self._held < self._saved.step:
             lacking = f"aggregate of step {self._held + 1:,}"
         elif download and not download.idle:
             lacking = f"checkpoint of step {download.step:,}"
@@ -122,8 +115,8 @@ class Replica:
     def _is_overdue(self) -> bool:
         """Blocks are pruned only up to my model, so on a long way that must follow them now and then."""
         view = self._ctx.view
-        behind = view.state.training.step - self.model.step if self.model else 0
-        far = behind > max(LIMITATION_BLOCKS, 2 * view.run.rules.checkpoint_steps)
+        behind = view.step - self.model.step if self.model else 0
+        far = behind > max(FAR_STEPS, 2 * view.run.rules.checkpoint_steps)
         return far and (most := self._steps_at_once()) is not None and behind > most
 
     @property
@@ -144,14 +137,14 @@ class Replica:
         if self.model is None or not self.nearly_current:
             self._lap, self._kept_up = None, False
             return False
-        step = self._ctx.view.state.training.step
+        step = self._ctx.view.step
         if self._lap is None or self.model.step >= self._lap[0]:
             gap = step - self.model.step
             self._kept_up = self._lap is not None and step > self._lap[0] and gap <= self._lap[1]
             self._lap = step, gap
         return self._kept_up or self.stocked
 
-    def learn(self, block: Block) -> None:
+    def learn(self, block: Header) -> None:
         if block.state_hash:
             step = block.hashed_step
             self._published[step] = ModelState(step, block.state_hash, block.checkpoint)
@@ -161,11 +154,11 @@ class Replica:
             for digest in before.digests if (before := self._works.get(block.step - 1)) else ():
                 self._fetcher.overtaken(digest)
 
-    def saved(self, state: State) -> None:
-        """The ledger is durable up to this state."""
-        if self._held >= self._saved.training.step:
+    def saved(self, view: LedgerView) -> None:
+        """The ledger is durable up to this view."""
+        if self._held >= self._saved.step:
             self._held_at = self._ctx.now
-        self._saved = state
+        self._saved = view
         self.advance()
 
     def halt(self) -> None:
@@ -173,11 +166,11 @@ class Replica:
         self._scope.close()
         self.model, self._halted = None, True
 
-    def begin_at(self, state: State, tail: Iterable[Block]) -> None:
-        self._saved, self._halted = state, False
+    def begin_at(self, view: LedgerView, tail: Iterable[Header]) -> None:
+        self._saved, self._halted = view, False
         for block in tail:
             self.learn(block)
-        self._load(state.training.checkpoint)
+        self._load(view.checkpoint)
 
     def rebuild(self) -> bool:
         """Compute my model again from the checkpoint, unless I have done so for this step."""
@@ -185,7 +178,7 @@ class Replica:
             return False
         self._rebuilt = self.model.step
         self._ctx.note("rebuilding", step=self.model.step)
-        self._load(self._saved.training.checkpoint)
+        self._load(self._saved.checkpoint)
         self.advance()
         return True
 
@@ -196,19 +189,19 @@ class Replica:
             self._ctx.note("diverged", step=self.model.step)
             self.model = None
         if self.model is None and self._download is None:
-            self._load(self._saved.training.checkpoint)
+            self._load(self._saved.checkpoint)
         self._count_held()
         if not self._busy and (checkpoint := self._better_checkpoint()):
             halfway = self._is_overdue
             self._load(checkpoint)
             self._halfway = self._download if halfway else None
-            self._reached = self._saved.training.step
+            self._reached = self._saved.step
         self._collect()
         free = not self._busy and not self._tidying
         if download := self._download:
             if free and download.idle and self._held >= download.step:
                 self._restore(download)
-            elif self._held + self._window >= self._saved.training.step:
+            elif self._held + self._window >= self._saved.step:
                 download.pump()
         elif self.model and free and self.model.step < self._held:
             self._apply_held(self.model.step + 1)
@@ -216,45 +209,40 @@ class Replica:
             self._on_current()
 
     def _holds(self, step: int) -> bool:
-        return step <= self._saved.training.step and self._aggregate_store.saved(step, self._works[step])
+        return step <= self._saved.step and self._aggregate_store.saved(step, self._works[step])
 
     def _count_held(self) -> None:
         while self._holds(self._held + 1):
             self._held, self._held_at = self._held + 1, self._ctx.now
 
     def _collect(self) -> None:
-        lacking = (
-            step for step in range(self._held + 1, self._saved.training.step + 1) if not self._holds(step)
-        )
+        lacking = (step for step in range(self._held + 1, self._saved.step + 1) if not self._holds(step))
         for step in list(islice(lacking, self._window)):
             self._aggregate_store.secure(step, self._works[step], self.advance)
 
     def _better_checkpoint(self) -> tuple[int, bytes] | None:
         """Work in hand is given up only if it is stuck, or hopelessly far behind."""
-        ctx, state, download, run = self._ctx, self._saved, self._download, self._ctx.view.run
-        if self._is_overdue and state.height == ctx.view.state.height:
-            return state.training.checkpoint
-        if state.training.checkpoint[0] <= (download.step if download else self._held):
+        ctx, saved, download, run = self._ctx, self._saved, self._download, self._ctx.view.run
+        if self._is_overdue and saved.height == ctx.view.height:
+            return saved.checkpoint
+        if saved.checkpoint[0] <= (download.step if download else self._held):
             return None
         patience = self._patience
-        if stripes.first_step(run, state.training.checkpoint[0]) > self._held:
-            behind = state.training.step - max(self._held, self._reached)
+        if stripes.first_step(run, saved.checkpoint[0]) > self._held:
+            behind = saved.step - max(self._held, self._reached)
             # Once I have begun to follow the swarm, a window of its aggregates may always be on the way.
             on_the_way = self._window if self._reached else 0
-            far = behind - on_the_way > max(LIMITATION_BLOCKS, run.rules.checkpoint_steps)
+            far = behind - on_the_way > max(FAR_STEPS, run.rules.checkpoint_steps)
             if (far and self._has_the_ledger()) or ctx.now - self._held_at > patience:
-                return state.training.checkpoint
+                return saved.checkpoint
         if download and download.stuck_for(patience):
-            steps = range(min(self._held, state.training.checkpoint[0]), download.step, -1)
+            steps = range(min(self._held, saved.checkpoint[0]), download.step, -1)
             return next(((step, name) for step in steps if (name := self._published[step].checkpoint)), None)
         return None
 
     def _has_the_ledger(self) -> bool:
         """Until then, each page of blocks names another checkpoint, which others may have pruned long ago."""
-        return (
-            self._saved.training.step + self._window >= self._ctx.view.state.training.step
-            and self._is_abreast()
-        )
+        return self._saved.step + self._window >= self._ctx.view.step and self._is_abreast()
 
     def _load(self, checkpoint: tuple[int, bytes]) -> None:
         ctx, first = self._ctx, stripes.first_step(self._ctx.view.run, checkpoint[0])
@@ -308,7 +296,7 @@ class Replica:
             if last:
                 break
 
-    def _applied(self, scope: Scope, job: Apply, last: bool, model: ModelState | None) -> None:
+    def _applied(self, scope: Scope, job: Apply[Aggregate], last: bool, model: ModelState | None) -> None:
         ctx, step, work = self._ctx, job.step, job.work
         self._busy = not last and model is not None
         if model is None:
@@ -316,13 +304,16 @@ class Replica:
             self._distrust(step - 1, step)
             return self.advance()
         self.model = model
-        used = sum(bitmap.count(result.contributors) for result in work.slices) / len(work.slices)
         share, name = work.share_of(ctx.me) if ctx.seated else None, model.state_hash.hex()
         ctx.reach(
-            Milestone.APPLIED, step, state_hash=name, gradients=used, share=share, radius=max(work.radii)
+            Milestone.APPLIED,
+            step,
+            state_hash=name,
+            share=share,
+            **work.figures,
         )
         self._aggregate_store.forget(lambda old, _: old <= step)
-        self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.training.checkpoint[0])))
+        self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.checkpoint[0])))
         if stripes.due(ctx.view.run, step):
             self._tidy(step)
         return self.advance()
@@ -333,4 +324,4 @@ class Replica:
             self.advance()
 
         self._tidying = True
-        self._ctx.forever.run(Tidy(oldest_needed(self._saved, step)), done)
+        self._ctx.forever.run(Tidy(self._ctx.ledger.oldest_needed(self._saved, step)), done)

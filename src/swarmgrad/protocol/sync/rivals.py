@@ -11,15 +11,14 @@ from functools import partial
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.context import NOBODY, Context
-from swarmgrad.protocol.jobs import ReadCommits, ReadFingerprint
+from swarmgrad.protocol.core import NOBODY, Core
+from swarmgrad.protocol.core_jobs import ReadCommits, ReadFingerprint
 from swarmgrad.protocol.lifecycle import Turn
-from swarmgrad.protocol.rules.state import roll, trust
-from swarmgrad.protocol.sync.snapshots import voters_of
+from swarmgrad.protocol.sync.snapshots import certifiers
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Commit, Phase, decode_block
-from swarmgrad.protocol.types.messages import Compare, Rival, Status
+from swarmgrad.protocol.types.commits import Commit, Phase
 from swarmgrad.protocol.types.run import PeerId, name_peers
+from swarmgrad.protocol.types.sync_messages import Compare, Rival, Status
 
 VOTED_ELSEWHERE = "this peer's key has voted on another ledger of this run"
 PAUSE_SECONDS = 0.1
@@ -44,7 +43,7 @@ class Rivals:
     differ. So each block that a member shows also counts as its word on that height.
     """
 
-    def __init__(self, ctx: Context, has_resumed: Callable[[], bool]) -> None:
+    def __init__(self, ctx: Core, has_resumed: Callable[[], bool]) -> None:
         self._ctx, self._has_resumed = ctx, has_resumed
         self._reading: set[tuple[PeerId, str]] = set()
         self._busy_until: dict[PeerId, float] = {}
@@ -59,28 +58,28 @@ class Rivals:
 
     def on_stray(self, peer: PeerId, commit: Commit) -> None:
         """`peer` has offered a next block that my ledger rejects."""
-        if decode_block(commit.block).parent != self._ctx.view.state.tip:
+        if self._ctx.ledger.decode_block(commit.block).parent != self._ctx.view.tip:
             self._search(peer)
 
     def _search(self, peer: PeerId) -> None:
         ctx = self._ctx
-        if ctx.now >= self._busy_until.get(peer, 0) and ctx.view.state.height:
+        if ctx.now >= self._busy_until.get(peer, 0) and ctx.view.last_height:
             self._stranger = self._stranger if ctx.serves(peer) else peer
-            self._narrow(peer, 0, ctx.view.state.height)
+            self._narrow(peer, 0, ctx.view.last_height)
 
     def on_status(self, peer: PeerId, status: Status, last: Commit | None) -> None:
         """For the rivals of which no stray block would come."""
-        ctx, view, state = self._ctx, self._ctx.view, self._ctx.view.state
+        ctx, view = self._ctx, self._ctx.view
         if peer < 0 or status.blank or not last:
             return
-        at_rest = state.training.step >= ctx.last_step or state.amendments.paused_at
+        at_rest = view.step >= ctx.last_step or view.paused
         if status.height > view.height:
             self._await(peer, status.height)
         elif status.height == view.height and status.mode == "hello" and at_rest:
-            ctx.send([peer], Compare(state.height - 1, view.height, state.tip))
+            ctx.send([peer], Compare(view.last_height - 1, view.height, view.tip))
         elif status.height + FAR_BLOCKS < view.height and bitmap.contains(last.certificate.signers, peer):
             # A copy that is far behind its own key's last vote may hold no block that I could compare.
-            self._read(peer, state.height, lambda own: ctx.send([peer], Rival(own)), lane="last")
+            self._read(peer, view.last_height, lambda own: ctx.send([peer], Rival(own)), lane="last")
 
     def _await(self, peer: PeerId, claimed: int) -> None:
         ctx, height = self._ctx, self._ctx.view.height
@@ -96,16 +95,16 @@ class Rivals:
             ctx.forever.after(WITHHELD_SECONDS, look)
 
     def on_message(self, peer: PeerId, message: Compare | Rival) -> None:
-        ctx, state = self._ctx, self._ctx.view.state
+        ctx, view = self._ctx, self._ctx.view
         if not ctx.serves(peer) and ctx.now >= self._busy_until.get(self._stranger, 0):
             self._stranger = peer
         if ctx.serves(peer) or peer == self._stranger:
             if isinstance(message, Rival):
                 self._judge(peer, message.commit)
                 self._weigh(peer, message.commit.block)
-            elif message.common + 1 != state.height or message.parted != state.height + 1:
+            elif message.common + 1 != view.last_height or message.parted != view.last_height + 1:
                 self._compare(peer, message)
-            elif message.block != state.tip:
+            elif message.block != view.tip:
                 self._search(peer)
 
     def _compare(self, peer: PeerId, asked: Compare) -> None:
@@ -143,7 +142,7 @@ class Rivals:
             self._read(peer, held[0], show, show)
 
     def _judge(self, peer: PeerId, commit: Commit) -> None:
-        view, block = self._ctx.view, decode_block(commit.block)
+        view, block = self._ctx.view, self._ctx.ledger.decode_block(commit.block)
         lane = "odd" if block.height % 2 else "even"
         stop = partial(self._ctx.refused, VOTED_ELSEWHERE, Turn.VOTED_ELSEWHERE)
 
@@ -163,14 +162,14 @@ class Rivals:
         elif block.height <= view.height + FAR_BLOCKS:
             self._read(peer, block.height - 1, judge, judge, lane)
         elif self._has_resumed():
-            self._read(peer, view.state.height, judge_far, lane=lane)
+            self._read(peer, view.last_height, judge_far, lane=lane)
 
     def _weigh(self, peer: PeerId, shown: bytes) -> None:
         """Count a member's block against my ledger where no certificate could prove it a rival."""
-        block = decode_block(shown)
+        block = self._ctx.ledger.decode_block(shown)
 
         def compare_parents(own: Commit) -> None:
-            if decode_block(own.block).parent != block.parent:
+            if self._ctx.ledger.decode_block(own.block).parent != block.parent:
                 self._hear_dissent(peer, block.height)
 
         def compare_fingerprint(mine: bytes) -> None:
@@ -183,7 +182,7 @@ class Rivals:
 
     def _hear_dissent(self, peer: PeerId, height: int) -> None:
         ctx, view = self._ctx, self._ctx.view
-        hostile = max(view.hostile, roll.hostile(view.run.rules, view.state))
+        hostile = max(view.hostile, self._ctx.ledger.hostile_members(view))
         was_reported = len(self._dissenters) > hostile
         self._dissenters.add(peer)
         if len(self._dissenters) > hostile and not (was_reported or self._reported):
@@ -193,21 +192,25 @@ class Rivals:
 
     def _has_my_vote(self, commit: Commit) -> bool:
         view, proof, signers = self._ctx.view, commit.certificate, bitmap.unpack(commit.certificate.signers)
-        if self._ctx.me not in signers or signers[-1] >= len(view.state.membership.members):
+        if self._ctx.me not in signers or signers[-1] >= len(view.membership.members):
             return False
-        height = decode_block(commit.block).height
+        height = self._ctx.ledger.decode_block(commit.block).height
         vote = view.domain.vote(height, proof.round, Phase.PRECOMMIT, digest(commit.block))
         return view.certificates.verify_bls(signers, vote, proof.signature)
 
     def _report(self, rival: Commit, own: Commit, parent: Commit | None) -> None:
         """If the voters of my own block have certified both. Mine is checked too, in case of rot."""
-        ctx, block, signers = self._ctx, decode_block(own.block), rival.certificate.signers
+        ctx, block, signers = self._ctx, self._ctx.ledger.decode_block(own.block), rival.certificate.signers
         if rival.block != own.block and signers not in self._reported:
             linked = parent and digest(parent.block) == block.parent
-            voters = bitmap.pack(trust.seated_by(parent)) if parent and linked else voters_of(block, ctx.view)
+            voters = (
+                bitmap.pack(ctx.proofs.seated_by(parent))
+                if parent and linked
+                else certifiers(ctx, ctx.view, own)
+            )
             with suppress(Invalid):
                 for commit in rival, own:
-                    trust.check_certificates(ctx.view, [commit], voters)
+                    ctx.proofs.check_certificates(ctx.view, [commit], voters)
                 self._reported.add(signers)
                 peers = bitmap.unpack(signers)
                 reason = f"{name_peers(peers)} signed a second ledger, with another block {block.height:,}"

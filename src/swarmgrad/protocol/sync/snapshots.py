@@ -4,27 +4,25 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from math import inf
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.context import Context, Scope
-from swarmgrad.protocol.jobs import FindBase, SaveBase
+from swarmgrad.protocol import proofs
+from swarmgrad.protocol.core import Core, Scope
+from swarmgrad.protocol.core_jobs import FindBase, SaveBase
+from swarmgrad.protocol.interfaces import LedgerView
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.net.fetch import SLOW_SECONDS_PER_BYTE, Fetcher
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.membership.membership import coming_voters
-from swarmgrad.protocol.rules.parts.grid import quorum
-from swarmgrad.protocol.rules.state import trust
-from swarmgrad.protocol.rules.state.seals import seal_of
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.quorums import quorum
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.sync.freshness import Freshness
 from swarmgrad.protocol.sync.sync import NEAR_BLOCKS
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Block, decode_block, require
-from swarmgrad.protocol.types.messages import (
+from swarmgrad.protocol.types.commits import Commit
+from swarmgrad.protocol.types.records import MAX_BLOCK_BYTES, require
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.sync_messages import (
     MAX_COMMITS,
     MAX_PIECE_BYTES,
     Base,
@@ -35,7 +33,6 @@ from swarmgrad.protocol.types.messages import (
     WantBase,
     WantCommits,
 )
-from swarmgrad.protocol.types.run import PeerId
 
 FAR_BLOCKS = 1024
 """From so far behind, only an archive replays the blocks."""
@@ -66,15 +63,12 @@ class _Proved(NamedTuple):
         )
 
 
-def _step_of(base: Base) -> int:
-    return decode_block(base.commits[0].block).hashed_step
-
-
-def voters_of(block: Block, view: View) -> bytes:
-    """Empty if only its parent can tell."""
+def certifiers(ctx: Core, view: LedgerView, commit: Commit) -> bytes:
+    """Who could certify a block, as a bitmap. It is empty if only the block's parent can tell."""
+    block = ctx.ledger.decode_block(commit.block)
     if block.height == 1:
-        return seal_of(ledger.first_state(view.run.founded, view.domain.run_id)).voters
-    return block.seal.voters if block.seal and trust.names_own_voters(block) else b""
+        return bitmap.pack(ctx.ledger.genesis(view).voters)
+    return block.seal.voters if block.seal and proofs.names_own_voters(block) else b""
 
 
 class _Transfer:
@@ -82,7 +76,7 @@ class _Transfer:
 
     def __init__(
         self,
-        ctx: Context,
+        ctx: Core,
         fetcher: Fetcher,
         scope: Scope,
         known: Trust,
@@ -95,7 +89,7 @@ class _Transfer:
         (self.source, self.base), self._patience, self._then = offer, patience, then
         self._pieces: list[Blob] = []
         self._wait, self._span = scope.child(), MAX_COMMITS
-        self.view: View | None = None
+        self.view: LedgerView | None = None
         self.tail = list(self.base.commits[:1])
         self.awaited = 0
         """Where the page begins that I have asked for."""
@@ -124,36 +118,37 @@ class _Transfer:
             require(self._ctx.now <= self._last_piece_by, "it came too slowly")
             self._allow_for(size)
             return self._fetcher.get(name, size, self._wait, arrived, [self.source], bulk=True)
-        mine, data = self._ctx.view, b"".join(piece.data for piece in self._pieces)
+        data = b"".join(piece.data for piece in self._pieces)
         self._pieces.clear()
-        state = trust.proved(mine, self._known, self.base, data)
-        self.view = View(mine.run, mine.domain, mine.verifier, state)
+        self.view = self._ctx.ledger.open_snapshot(self._ctx.view, self._known, self.base, data)
         return self._ask_for_page(self.view)
 
-    def _ask_for_page(self, view: View) -> None:
-        block, first = decode_block(self.tail[0].block), self.base.first
-        needed = stripes.first_step(view.run, view.state.training.checkpoint[0])
+    def _ask_for_page(self, view: LedgerView) -> None:
+        block, first = self._ctx.ledger.decode_block(self.tail[0].block), self.base.first
+        needed = stripes.first_step(view.run, view.checkpoint[0])
         if not first:
             return self._then(self, "")
         if block.hashed_step >= needed:
             require(first < block.height, "it lacks the blocks of its checkpoint")
-        elif voters := voters_of(block, view):
-            trust.check_certificates(view, self.tail[:1], voters)
+        elif voters := certifiers(self._ctx, view, self.tail[0]):
+            self._ctx.proofs.check_certificates(view, self.tail[:1], voters)
             return self._then(self, "")
         self.awaited = max(min(first, block.height - 1), block.height - self._span)
         self._allow_for(MAX_BLOCK_BYTES)
         return self._ctx.send([self.source], WantCommits(self.awaited))
 
     def on_page(self, page: Commits) -> None:
-        def take(view: View) -> None:
-            lacking = decode_block(self.tail[0].block).height - page.start
+        def take(view: LedgerView) -> None:
+            lacking = self._ctx.ledger.decode_block(self.tail[0].block).height - page.start
             if len(page.commits) < lacking:
                 require(page.commits, "it lacks the blocks of its checkpoint")
                 self._span = min(len(page.commits), lacking // 2)
             else:
                 joined = [*page.commits[:lacking], self.tail[0]]
-                require(trust.are_linked(joined), "its blocks are out of order")
-                trust.check_certificates(view, joined[1:], bitmap.pack(trust.seated_by(joined[0])))
+                require(self._ctx.proofs.are_linked(joined), "its blocks are out of order")
+                self._ctx.proofs.check_certificates(
+                    view, joined[1:], bitmap.pack(self._ctx.proofs.seated_by(joined[0]))
+                )
                 self.tail[:1] = joined
             self._ask_for_page(view)
 
@@ -166,14 +161,14 @@ class Snapshots:
 
     def __init__(
         self,
-        ctx: Context,
+        ctx: Core,
         fetcher: Fetcher,
-        jump: Callable[[SaveBase], None],
+        jump: Callable[[SaveBase[Any]], None],
         freshness: Freshness,
         spare_steps: int,
     ) -> None:
         self._ctx, self._fetcher, self._jump, self._freshness = ctx, fetcher, jump, freshness
-        self._new, self._spare_steps = not ctx.view.state.height, spare_steps
+        self._new, self._spare_steps = not ctx.view.last_height, spare_steps
         self._stuck = (0, 0.0)
         """The height at which I last met a pruned block, and when."""
         self._heard: dict[PeerId, Status] = {}
@@ -249,7 +244,7 @@ class Snapshots:
         """Short of my invitation's block, my own may be a second ledger's."""
         view, options = self._ctx.view, self._ctx.options
         named = options.anchor[0] if options.anchor else options.trust.height if options.trust else 0
-        own = (view.state.height < named and options.trust) or trust.trust_in(view.run.rules, view.state)
+        own = (view.last_height < named and options.trust) or self._ctx.ledger.trust_in(view)
         return self._reached if self._reached and self._reached.height > (own.later or own).height else own
 
     @property
@@ -264,7 +259,7 @@ class Snapshots:
             )
         cause = f"I cannot use the state that they offer, since {self._fault}"
         if self._freshness.expired:
-            cause = f"my invitation and my last news of the run are over {trust.TRUST_DAYS} days old"
+            cause = f"my invitation and my last news of the run are over {proofs.TRUST_DAYS} days old"
         return f"others have pruned block {self._ctx.view.height:,}, and {cause}: {RENEW}"
 
     def review(self, status: Callable[[], Status], neighbours: set[PeerId], *, taking_part: bool) -> None:
@@ -277,10 +272,10 @@ class Snapshots:
 
         def quorum_is_level() -> bool:
             # I may have voted for a handover without saving it. Then only those whom it seats can tell.
-            coming, ahead = () if taking_part else coming_voters(view, redraw=True), self._ahead(NEAR_BLOCKS)
+            coming, ahead = () if taking_part else ctx.ledger.next_voters(view), self._ahead(NEAR_BLOCKS)
             if any(len(group - ahead) < quorum(len(group)) for group in coming):
                 return False
-            groups = view.grid.voters, view.grid.voters.intersection(neighbours if taking_part else ())
+            groups = view.voters, view.voters.intersection(neighbours if taking_part else ())
             return any(len(group & level()) >= quorum(len(group)) for group in groups)
 
         # A few contacts could all be former members, so they cannot revive a roll that has expired.
@@ -321,8 +316,8 @@ class Snapshots:
 
     def on_base(self, peer: PeerId, base: Base) -> None:
         if peer in self._asked:
-            passed = self._ctx.view.state.height if base.first else (self._known.later or self._known).height
-            block = decode_block(base.commits[0].block) if base.commits else None
+            passed = self._ctx.view.last_height if base.first else (self._known.later or self._known).height
+            block = self._ctx.ledger.decode_block(base.commits[0].block) if base.commits else None
             if block and block.checkpoint and block.height > passed:
                 self._offers.append((peer, base))
             self._asked.remove(peer)
@@ -335,8 +330,8 @@ class Snapshots:
         def rank(offer: tuple[PeerId, Base]) -> tuple[int, ...]:
             """A false offer shows only once it is downloaded."""
             (peer, base), block = offer, offer[1].commits[0].block
-            doubt = peer in self._failed, -trust.support(self._known, base), -counts[block]
-            return *doubt, not base.first, len(base.pieces), -_step_of(base)
+            doubt = peer in self._failed, -self._ctx.proofs.support(self._known, base), -counts[block]
+            return *doubt, not base.first, len(base.pieces), -self._step_of(base)
 
         likely = max(MAX_PIECE_BYTES, LIKELY_BYTES_PER_MEMBER * (self._known.later or self._known).members)
         room = likely * self._patience / FIRST_PATIENCE_SECONDS
@@ -360,47 +355,54 @@ class Snapshots:
         if best is None or best.view is None:
             self._retry_at = max(self._retry_at, self._ctx.now + self._patience / 8)
             self._patience = min(2 * self._patience, LAST_PATIENCE_SECONDS)
-        elif not self._objection(best, best.view.state):
-            self._reached = trust.trust_in(best.view.run.rules, best.view.state)
+        elif not self._objection(best, best.view):
+            self._reached = self._ctx.ledger.trust_in(best.view)
             if best.base.first:
-                members = len(best.view.state.membership.members)
-                self._jump(SaveBase(best.tail, best.view, trust.checkable(best.base.handovers, members)))
+                members = len(best.view.membership.members)
+                self._jump(SaveBase(best.tail, best.view, proofs.checkable(best.base.handovers, members)))
 
     def _ended(self, best: _Transfer | None, transfer: _Transfer, fault: str) -> None:
         """Once one base is proved, I look only at others of its step."""
-        block, step = transfer.base.commits[0].block, _step_of(transfer.base)
+        block, step = transfer.base.commits[0].block, self._step_of(transfer.base)
         if transfer.view and (rival := self._rival_of(block)):
             self._ctx.note("forked", step=step, blocks=[rival.hex(), digest(block).hex()])
             self._ctx.refused(TWO_LEDGERS, Turn.TWO_LEDGERS)
             best, self._offers, self._retry_at = None, [], inf
-        elif fault := fault or (self._objection(transfer, transfer.view.state) if transfer.view else ""):
+        elif fault := fault or (self._objection(transfer, transfer.view) if transfer.view else ""):
             self._failed.add(transfer.source)
             self._ctx.note("rejected", peer=transfer.source, step=step, reason=fault)
             if fault == NOT_MINE:
                 reason = f"members signed a second ledger, whose step {step:,} cannot follow from this one"
-                self._ctx.note("rival", height=decode_block(block).height, peers=[], reason=reason)
+                self._ctx.note(
+                    "rival", height=self._ctx.ledger.decode_block(block).height, peers=[], reason=reason
+                )
         else:
             others = (offer for offer in self._offers if offer[1].commits[0].block != block)
-            best, self._offers = transfer, [offer for offer in others if _step_of(offer[1]) == step]
+            best, self._offers = transfer, [offer for offer in others if self._step_of(offer[1]) == step]
         self._go_on(best, fault)
+
+    def _step_of(self, base: Base) -> int:
+        return self._ctx.ledger.decode_block(base.commits[0].block).hashed_step
 
     def _rival_of(self, proved: bytes) -> bytes | None:
         """The digest of an earlier proved base that cannot be on its ledger."""
-        block, name = decode_block(proved), digest(proved)
+        block, name = self._ctx.ledger.decode_block(proved), digest(proved)
         new = self._proved[name] = _Proved(block.height, block.hashed_step, block.state_hash)
         return next(
             (other for other, old in self._proved.items() if other != name and new.excludes(old)), None
         )
 
-    def _objection(self, transfer: _Transfer, state: State) -> str:
+    def _objection(self, transfer: _Transfer, view: LedgerView) -> str:
         """Why a proved state is of no use, if so."""
-        mine, anchor, base = self._ctx.view.state, self._ctx.options.anchor, transfer.base
+        mine, anchor, base = self._ctx.view, self._ctx.options.anchor, transfer.base
         blocks = (commit.block for commit in (*transfer.tail, *base.commits))
-        if anchor and any(decode_block(b).height == anchor[0] and digest(b) != anchor[1] for b in blocks):
+        if anchor and any(
+            self._ctx.ledger.decode_block(b).height == anchor[0] and digest(b) != anchor[1] for b in blocks
+        ):
             return "it is of another ledger than my invitation"
-        if state.height <= mine.height:
+        if view.height <= mine.height:
             return "I have passed it"
-        return "" if trust.could_follow(mine, state) else NOT_MINE
+        return "" if self._ctx.ledger.could_follow(mine, view) else NOT_MINE
 
     def takes(self, peer: PeerId, page: Commits) -> bool:
         """Whether the page was for a transfer."""

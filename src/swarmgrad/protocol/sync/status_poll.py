@@ -6,13 +6,13 @@ from itertools import filterfalse
 from math import inf
 from statistics import median
 
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.net.routes import MIN_RELAYS
 from swarmgrad.protocol.net.routing import Router
-from swarmgrad.protocol.rules.state import clock
-from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Poll, Routed, Status, StatusReply
+from swarmgrad.protocol.types.net_messages import Routed
+from swarmgrad.protocol.types.records import Signed
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.sync_messages import Poll, Status, StatusReply
 
 POLLS_PER_LINK = 10
 """The polls that I send through one link at once. A relay passes on that many in one heartbeat."""
@@ -39,7 +39,7 @@ def _sits_out(said: Status, height: int, round: int) -> bool:
 class StatusPoll:
     """Every answer dates from after my start: links are new, and a polled peer signs my start-up nonce."""
 
-    def __init__(self, ctx: Context, router: Router, status: Callable[[], Status]) -> None:
+    def __init__(self, ctx: Core, router: Router, status: Callable[[], Status]) -> None:
         self._ctx, self._router, self._status = ctx, router, status
         self.latest: dict[PeerId, Status] = {}
         self._muted: dict[PeerId, Status] = {}
@@ -72,7 +72,7 @@ class StatusPoll:
         now, heard_at = self._ctx.now, self._heard_at
         ages = [now - at for peer, at in self._last_polls if heard_at.get(peer, -inf) < at]
         times = sorted(ages + [heard_at[p] - at for p, at in self._last_polls if heard_at.get(p, -inf) >= at])
-        longest = min(len(self._ctx.view.grid.voters) / VOTERS_PER_SECOND, LONGEST_WAIT_SECONDS)
+        longest = min(len(self._ctx.view.voters) / VOTERS_PER_SECOND, LONGEST_WAIT_SECONDS)
         lost = max(min(2 * times[len(times) // 3] if times else 0, longest), LEAST_WAIT_SECONDS)
         return max(POLLS_UNDER_WAY - sum(age < lost for age in ages), 0)
 
@@ -151,7 +151,7 @@ class StatusPoll:
     @property
     def blank(self) -> set[PeerId]:
         """The voters whose last word was that they have lost their ledgers, and may not vote yet."""
-        return {peer for peer, said in self.latest.items() if said.blank} & self._ctx.view.grid.voters
+        return {peer for peer, said in self.latest.items() if said.blank} & self._ctx.view.voters
 
     @property
     def awaited(self) -> set[PeerId]:
@@ -174,7 +174,7 @@ class StatusPoll:
     def adopt_pace(self) -> None:
         """Until I have timed a step, the median of the voters' figures is a better guess than the default."""
         ctx = self._ctx
-        told = [said.step_seconds for peer, said in self.latest.items() if peer in ctx.view.grid.voters]
+        told = [said.step_seconds for peer, said in self.latest.items() if peer in ctx.view.voters]
         mostly_honest = len(told) > max(1, 2 * ctx.view.hostile)
         if mostly_honest and not ctx.pace.typical("step", 0) and (seconds := median(told)) > 0:
             ctx.pace.record("step", seconds)
@@ -182,7 +182,8 @@ class StatusPoll:
     def is_overdue(self, seconds: float) -> bool:
         """Whether that is unusually long for a block, by the ledger's pace and that of my neighbours."""
         told = [said.step_seconds for peer, said in self.latest.items() if peer in self._ctx.links]
-        return seconds > STUCK_SECONDS + 3 * max(clock.pace(self._ctx.view.state), median(told or [0]))
+        least = self._ctx.ledger.least_block_seconds(self._ctx.view)
+        return seconds > STUCK_SECONDS + 3 * max(least, median(told or [0]))
 
     @property
     def unsaved(self) -> set[PeerId]:
@@ -192,7 +193,7 @@ class StatusPoll:
         return {
             peer
             for peer, said in (statuses | {ctx.me: self._status()}).items()
-            if said.height == ctx.view.height and said.saved_height < ctx.view.state.height
+            if said.height == ctx.view.height and said.saved_height < ctx.view.last_height
         }
 
     def is_in_doubt(self, peer: PeerId) -> bool:

@@ -8,7 +8,7 @@ of it.
 
 from math import ceil
 
-from swarmgrad.protocol.jobs import CHUNK_BYTES
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES
 from swarmgrad.protocol.types.run import Run
 
 SPREAD = 4

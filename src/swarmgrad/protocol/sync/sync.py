@@ -6,14 +6,14 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.core_jobs import FindFirst, ReadCommits
 from swarmgrad.protocol.effects import Urgency
-from swarmgrad.protocol.jobs import FindFirst, ReadCommits
 from swarmgrad.protocol.sync.chain import MAX_UNSAVED_BLOCKS
 from swarmgrad.protocol.sync.mender import Mender
-from swarmgrad.protocol.types.blocks import Commit
-from swarmgrad.protocol.types.messages import MAX_COMMITS, Commits, Pruned, Status
+from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.sync_messages import MAX_COMMITS, Commits, Pruned, Status
 
 RETRY_SECONDS = 0.5
 """My first guess of how long a peer takes to send blocks."""
@@ -24,11 +24,11 @@ NEAR_BLOCKS = 4
 
 
 class Sync:
-    def __init__(self, ctx: Context, status: Callable[[], Status], yields: Callable[[], bool]) -> None:
+    def __init__(self, ctx: Core, status: Callable[[], Status], yields: Callable[[], bool]) -> None:
         """I ask for no blocks while `yields` holds."""
         self._ctx, self._status, self._yields = ctx, status, yields
         self.mender = Mender(ctx)
-        self.saved_height = ctx.view.state.height
+        self.saved_height = ctx.view.last_height
         self._last_saved: Commit | None = None
         self._ahead: dict[PeerId, int] = {}
         self._callers: set[PeerId] = set()
@@ -48,7 +48,7 @@ class Sync:
     @property
     def _backlogged(self) -> bool:
         """I would have to discard any blocks, and a peer sends the same ones only so often."""
-        return self._ctx.view.state.height >= self.saved_height + MAX_UNSAVED_BLOCKS
+        return self._ctx.view.last_height >= self.saved_height + MAX_UNSAVED_BLOCKS
 
     def say(
         self,
@@ -115,7 +115,7 @@ class Sync:
         But all whom I can dial may be hostile or gone, so voters count instead once most must be honest.
         """
         view = self._ctx.view
-        voters = view.grid.voters.intersection(self._heights)
+        voters = view.voters.intersection(self._heights)
         asked = voters if len(voters) > 2 * view.hostile else chosen
         return [height for peer, height in self._heights.items() if peer in asked]
 
@@ -171,7 +171,7 @@ class Sync:
     def _send(self, peer: PeerId, start: int, commits: list[Commit]) -> Urgency:
         """A short request draws a long answer, so only a member's first for the last blocks is urgent."""
         ctx = self._ctx
-        if (ban := ctx.view.state.membership.banned_at.get(peer)) is not None:
+        if (ban := ctx.view.membership.banned_at.get(peer)) is not None:
             commits = commits[: max(0, ban + 1 - start)]
         urgent = peer >= 0 and start >= max(ctx.view.height - NEAR_BLOCKS, self._served.get(peer, 0))
         urgency: Urgency = "control" if urgent else "background"
@@ -190,7 +190,7 @@ class Sync:
         ctx = self._ctx
 
         def explain(first: int) -> None:
-            banned = peer in ctx.view.state.membership.banned
+            banned = peer in ctx.view.membership.banned
             return ctx.send([peer], Pruned(first, banned)) if 0 < start < first else self.mender.check(start)
 
         def send(commits: list[Commit]) -> None:

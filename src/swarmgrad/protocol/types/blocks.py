@@ -114,6 +114,11 @@ class Work(Record, frozen=True):
     def digests(self) -> tuple[bytes, ...]:
         return tuple(result.outcome.digest for result in self.slices)
 
+    @property
+    def figures(self) -> dict[str, float]:
+        used = sum(bitmap.count(result.contributors) for result in self.slices) / len(self.slices)
+        return {"gradients": used, "radius": max(self.radii)}
+
     def share_of(self, peer: PeerId) -> float:
         """The share of the slices that used this peer's gradient."""
         return sum(bitmap.contains(result.contributors, peer) for result in self.slices) / len(self.slices)
@@ -186,6 +191,10 @@ class Block(Record, frozen=True):
     """The summed word of members that the parent's certificate, which closes at a quorum, does not show."""
     seal: Seal | None = None
     """Only a draft has none. `ledger.sealed` adds it."""
+
+    @property
+    def audited(self) -> bool:
+        return self.work is not None
 
     @property
     def hashed_step(self) -> int:

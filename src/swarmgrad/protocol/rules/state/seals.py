@@ -1,19 +1,13 @@
 """What a block says of the state after it, so that a reader needs no rules to learn or to check that."""
 
-from collections.abc import Iterable
-
 from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import digest
+from swarmgrad.protocol.proofs import digest_of
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Seal
 from swarmgrad.protocol.types.canonical import canonical
-from swarmgrad.protocol.types.run import Member
-
-
-def digest_of(members: Iterable[Member]) -> bytes:
-    return digest(b"".join(member.key + member.bls_key for member in members))
 
 
 def seal_of(state: State) -> Seal:

@@ -1,6 +1,6 @@
 """What the ledger implies for one height: the grid, the radii, and what each member owes."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from fractions import Fraction
 from functools import cached_property, lru_cache
@@ -43,7 +43,7 @@ from swarmgrad.protocol.rules.parts.ways import Crews, Way
 from swarmgrad.protocol.rules.state import batches, clock, roll
 from swarmgrad.protocol.rules.state.batches import Picks
 from swarmgrad.protocol.rules.state.leaders import LIVELY_BLOCKS, LeaderOrder, leader_order
-from swarmgrad.protocol.rules.state.state import LedgerEvent, State
+from swarmgrad.protocol.rules.state.state import LedgerEvent, Membership, State
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.amendments import amended
 from swarmgrad.protocol.types.blocks import Certificate, Phase, Signed, require
@@ -84,6 +84,52 @@ class View:
     def height(self) -> int:
         """The height that is being decided."""
         return self.state.height + 1
+
+    @property
+    def last_height(self) -> int:
+        return self.state.height
+
+    @property
+    def tip(self) -> bytes:
+        return self.state.tip
+
+    @property
+    def step(self) -> int:
+        return self.state.training.step
+
+    @property
+    def checkpoint(self) -> tuple[int, bytes]:
+        return self.state.training.checkpoint
+
+    @property
+    def revision(self) -> int:
+        return self.state.revision.number
+
+    @property
+    def paused(self) -> bool:
+        return self.state.amendments.paused_at > 0
+
+    @property
+    def membership(self) -> Membership:
+        return self.state.membership
+
+    @property
+    def voters(self) -> frozenset[PeerId]:
+        return self.grid.voters
+
+    @property
+    def voters_since(self) -> int:
+        return self.state.membership.layout_since
+
+    @property
+    def seated(self) -> Collection[PeerId]:
+        return self.grid.place
+
+    def neighbours(self, peer: PeerId) -> frozenset[PeerId]:
+        return self.grid.neighbours(peer)
+
+    def has_left(self, peer: PeerId) -> bool:
+        return roll.has_left(self.state, peer)
 
     @cached_property
     def opened(self) -> int:

@@ -8,19 +8,15 @@ from itertools import pairwise
 
 from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.core import Core, Scope
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES, LayOut, ListData, ReadBlobs, Shelve
+from swarmgrad.protocol.data import holders
+from swarmgrad.protocol.data.custody import Custody
 from swarmgrad.protocol.effects import Obtained, Perform
-from swarmgrad.protocol.jobs import CHUNK_BYTES, Contribute, LayOut, ListData, ReadBlobs, Shelve
+from swarmgrad.protocol.interfaces import Gradient
 from swarmgrad.protocol.lifecycle import Standing
-from swarmgrad.protocol.net.custody import Custody
 from swarmgrad.protocol.net.fetch import PICKY_SWEEPS, Fetcher
-from swarmgrad.protocol.rules.state import batches
-from swarmgrad.protocol.rules.training import gradients, holders
-from swarmgrad.protocol.rules.training.gradients import GradientSpec
-from swarmgrad.protocol.rules.trials import cases
-from swarmgrad.protocol.types.amendments import decode_change
 from swarmgrad.protocol.types.run import Dataset, PeerId, TaskSpec
-from swarmgrad.protocol.types.statements import Charge
 
 DIAL_SECONDS = 1.0
 """Data that my links have not brought by then is worth dialling its other holders for."""
@@ -54,7 +50,7 @@ class _Order:
 
 
 class Loader:
-    def __init__(self, ctx: Context, fetcher: Fetcher, relink: Callable[[], None]) -> None:
+    def __init__(self, ctx: Core, fetcher: Fetcher, relink: Callable[[], None]) -> None:
         """`relink` is called when `links` may have changed."""
         self._ctx, self._fetcher, self._relink = ctx, fetcher, relink
         self._held: set[bytes] | None = None
@@ -120,16 +116,14 @@ class Loader:
         """A peer that streams keeps its links to the sources, since a dial would delay each check."""
         late = {peer for order in self._orders.values() if order.late for peer in order.holders}
         standing = *self._ctx.view.run.rules.sources, *self._helpers
-        pending = self._ctx.view.state.amendments.pending
-        fetching = self._orders or self._room < 1 or (pending and decode_change(pending.motion.change).data)
+        fetching = self._orders or self._room < 1 or self._ctx.training.proposes_data(self._ctx.view)
         return late.union(self.custody.asked, standing if fetching else ())
 
     def submit(self, request: Perform) -> None:
         """Pass a job on to the host, but a gradient only once its batch is here, lest it block the model."""
-        ctx, job = self._ctx, request.job
-        own = isinstance(job, Contribute) and self._task.dataset and gradients.due(job.view, job.peer, b"")
-        spec = own or getattr(job, "spec", None)
-        if not isinstance(spec, GradientSpec) or not (names := self._batches_of(spec)):
+        ctx = self._ctx
+        spec = ctx.training.gradient_of(request.job)
+        if spec is None or not (names := self._batches_of(spec)):
             return ctx.effects.append(request)
 
         def ended(result: object) -> None:
@@ -149,19 +143,19 @@ class Loader:
         self._readers = [(request, names) for request, names in self._readers if request.wanted()]
         return frozenset(name for _, names in self._readers for name in names)
 
-    def lacks(self, spec: GradientSpec) -> bool:
+    def lacks(self, spec: Gradient) -> bool:
         """Whether a batch of it has yet to come. One that came singly is here, although its shard is not."""
         return any(name in self._orders for name in self._batches_of(spec))
 
-    def is_missing(self, spec: GradientSpec) -> bool:
+    def is_missing(self, spec: Gradient) -> bool:
         """Whether I have asked everybody for a batch of it in vain, the slow and the distant too."""
         return any(self._fetcher.sweeps(name) >= PICKY_SWEEPS for name in self._batches_of(spec))
 
-    def _batches_of(self, spec: GradientSpec) -> list[bytes]:
+    def _batches_of(self, spec: Gradient) -> list[bytes]:
         dataset = self._dataset_for(spec)
         return list(dict.fromkeys(dataset.batch(seed).name for seed in spec.batch_seeds)) if dataset else []
 
-    def _dataset_for(self, spec: GradientSpec) -> Dataset | None:
+    def _dataset_for(self, spec: Gradient) -> Dataset | None:
         return self._ctx.view.run.at(spec.step).task.dataset
 
     def _dataset_with(self, part: merkle.Part | None) -> Dataset | None:
@@ -193,12 +187,9 @@ class Loader:
 
     def keep_evidence(self) -> None:
         """Call after each block. `swarmgrad verify` needs the batch behind a ban, long after it was used."""
-        for case in cases.behind_bans(self._ctx.view.news):
-            if self._room < 1 and case.charge is Charge.GRADIENT:
-                spec, _ = gradients.disputed(cases.accusation_of(case))
-                if dataset := self._dataset_for(spec):
-                    for seed in spec.batch_seeds:
-                        self._order(dataset.batch(seed).name).needed = True
+        for spec in self._ctx.training.gradients_behind_bans(self._ctx.view) if self._room < 1 else ():
+            for name in self._batches_of(spec):
+                self._order(name).needed = True
 
     def review(self) -> None:
         """Call after each commit."""
@@ -229,7 +220,7 @@ class Loader:
         """Only as many as fit: beyond those, single batches are cheaper than the same shards over again."""
         if (dataset := self._task.dataset) is None:
             return
-        numbers = batches.shards_of(dataset, self._ctx.view.state.training.hands.get(self._ctx.me, b""))
+        numbers = self._ctx.training.shards_dealt(self._ctx.view, self._ctx.me)
         spares = len(self._spares) - len(self._spares.intersection(self._places))
         room = self._slots if self._room == 1 else max(0, self._slots - spares)
         kept = [number for number in numbers if number in self._own][:room]
@@ -301,7 +292,7 @@ class Loader:
                 continue
             ring = holders.ring(ctx.view)
             # A keeper of 0.3.0 that sends a shard of one batch may have it only in its memory.
-            unsure = dataset and not dataset.shard_level and not ctx.view.state.follows(2)
+            unsure = dataset and not dataset.shard_level and ctx.ledger.has_first_revision(ctx.view)
             keepers = [] if unsure else ring.before(ctx.me, number, self._shards)
             enough = 2 if ring.copies(self._room) >= ROOMY_COPIES else 1
             self.custody.inquire(name, self._sizes(name), keepers, enough)
@@ -329,9 +320,7 @@ class Loader:
         expected = order.holders.copy()
 
         def dial() -> None:
-            others = sorted(
-                peer for peer in ctx.view.grid.voters if ctx.view.state.membership.members[peer].address
-            )
+            others = sorted(peer for peer in ctx.view.voters if ctx.view.membership.members[peer].address)
             guesses = ctx.random.sample(others, min(len(others), GUESSES * order.late))
             order.holders[:] = dict.fromkeys(
                 peer for peer in (*expected, *self._helpers, *guesses) if peer != ctx.me
@@ -389,7 +378,7 @@ class Loader:
         sources = ctx.random.sample(ctx.view.run.rules.sources, len(ctx.view.run.rules.sources))
         keepers = holders.ring(ctx.view).keepers(number, self._shards) if number is not None else []
         likely = ctx.some_links(2) if self._room == 1 else keepers if self._keepers_hold else []
-        owners = [owner] if owner is not None and owner < len(ctx.view.state.membership.members) else []
+        owners = [owner] if owner is not None and owner < len(ctx.view.membership.members) else []
         ranked = dict.fromkeys([*likely, *sources, *self._helpers, *owners, *keepers])
         return [peer for peer in ranked if peer != ctx.me]
 

@@ -6,7 +6,7 @@ Only a source or a keeper that comes before me counts, so two peers never each r
 from collections.abc import Callable, Collection
 
 from swarmgrad.crypto import merkle
-from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.types.run import PeerId
 
@@ -17,7 +17,7 @@ LOOK_SECONDS, LONGEST_SECONDS = 0.25, 120.0
 
 
 class Custody:
-    def __init__(self, ctx: Context, fetcher: Fetcher, on_change: Callable[[], None]) -> None:
+    def __init__(self, ctx: Core, fetcher: Fetcher, on_change: Callable[[], None]) -> None:
         """`on_change` is called when an inquiry has ended."""
         self._ctx, self._fetcher, self._on_change = ctx, fetcher, on_change
         self.shown: dict[bytes, Collection[PeerId]] = {}
@@ -31,8 +31,8 @@ class Custody:
     def present(self, peers: Collection[PeerId]) -> list[PeerId]:
         """One without a seat may be about to go, and so may one that keeps its seat after its notice."""
         view = self._ctx.view
-        seated = (peer for peer in peers if peer in view.grid.place and peer in self._ctx.links)
-        return [peer for peer in seated if peer not in view.state.membership.away]
+        seated = (peer for peer in peers if peer in view.seated and peer in self._ctx.links)
+        return [peer for peer in seated if peer not in view.membership.away]
 
     def review(self) -> None:
         """Call after each commit, and whenever a link has gone down. Its peer may return without its disk."""

@@ -1,0 +1,342 @@
+"""What the parts of a peer share in any format: its identity, view, links, timers and blobs in memory."""
+
+import heapq
+import itertools
+import random
+import traceback
+from collections import deque
+from collections.abc import Callable, Iterable
+from contextlib import nullcontext
+from math import inf
+from typing import Any, TypeVar
+
+from swarmgrad.crypto.hashing import Blob, derive
+from swarmgrad.errors import Invalid, describe
+from swarmgrad.protocol.blobs import BlobCache
+from swarmgrad.protocol.containment import OWN_TROUBLE, Failed, own_state
+from swarmgrad.protocol.core_jobs import Job
+from swarmgrad.protocol.detector import FailureDetector
+from swarmgrad.protocol.effects import (
+    Effect,
+    Milestone,
+    Mishap,
+    Note,
+    Perform,
+    Reached,
+    Send,
+    Stop,
+    Urgency,
+)
+from swarmgrad.protocol.interfaces import Ledger, LedgerView, Training, Wire
+from swarmgrad.protocol.lifecycle import Course, Lifecycle, Turn, Wait
+from swarmgrad.protocol.line_speed import FALL, LineSpeed
+from swarmgrad.protocol.options import Options
+from swarmgrad.protocol.own_membership import OwnMembership
+from swarmgrad.protocol.pace import Pace
+from swarmgrad.protocol.proofs import Proofs
+from swarmgrad.protocol.types.net_messages import Apply, CallBack, Lack, Refusal, Want
+from swarmgrad.protocol.types.records import Record, Signed, Statement, encode
+from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
+from swarmgrad.protocol.types.sync_messages import (
+    Commits,
+    Compare,
+    Pruned,
+    Status,
+    WantBase,
+    WantCommits,
+)
+
+R = TypeVar("R")
+V = TypeVar("V", bound=LedgerView)
+_FOR_ANYBODY = Status | Pruned | Want | WantBase | WantCommits | Lack | Apply | Refusal | CallBack | Compare
+"""What a stranger may be sent, besides the run file. Its key may be in a later ledger than mine."""
+NOBODY = PeerId(-1)
+MOST_RELAYING = 8
+"""I allow for no more than this load on the relays, since many members may have yet to offer to own tiles."""
+MISHAP_SECONDS = 10.0
+"""The least time between two reports of errors that I have survived. A member may cause any number."""
+
+
+class Core:
+    """All that `net`, `data` and `sync` are given. They know the run's format only through `interfaces`."""
+
+    def __init__(
+        self,
+        options: Options,
+        view: V,
+        ledger: Ledger[V],
+        training: Training[V],
+        wire: Wire,
+        *,
+        lost: bool = False,
+    ) -> None:
+        self.options = options
+        self.ledger: Ledger[Any] = ledger
+        self.training: Training[Any] = training
+        self.wire, self.proofs = wire, Proofs(ledger.decode_block)
+        self.life = Lifecycle(lost=lost)
+        self.view: LedgerView = view
+        self.me = NOBODY
+        self.now = 0.0
+        self.committed_at = 0.0
+        self.exchanges = view.height
+        """Rises with each block that is no interlude. What I remember of others ages by this."""
+        self.last_opened = view.opened - 1
+        """The height at which the exchange before this one was opened."""
+        self.effects: list[Effect] = []
+        self.loopback: deque[tuple[Record, Blob | None]] = deque()
+        self.random = random.Random(derive("choices", options.secret))
+        self.pace = Pace()
+        self.line_speed = LineSpeed()
+        self.sources: set[PeerId] = set()
+        """Those whom I have asked for a blob."""
+        self.membership = OwnMembership(self)
+        self.links: set[PeerId] = set()
+        self.dialled: set[PeerId] = set()
+        """The links that I have made myself."""
+        self.admitted: set[PeerId] = set()
+        """The guests that I serve."""
+        self.watchers: set[PeerId] = set()
+        """The guests that will never ask for a seat."""
+        self.linked: dict[PeerId, int] = {}
+        """The height at which each link came up."""
+        self.down: set[PeerId] = set()
+        """Peers whose link was seen to fail. Nobody waits for them."""
+        self.heard: dict[PeerId, int] = {}
+        """The height at which each peer last sent me anything."""
+        self.held_after: int | None = None
+        """The last block on my full disk, while the rest may be only in memory. I cast no vote meanwhile."""
+        self.detector = FailureDetector()
+        self.forgers: set[PeerId] = set()
+        self.nonce = derive("nonce", options.secret)[:8]
+        self.timers: list[tuple[float, int, Scope, Callable[[], None]]] = []
+        self._order = itertools.count()
+        self._mishap_due = -inf
+        self.blobs = BlobCache()
+        self.forever = Scope(self)
+        self.submit: Callable[[Perform], None] = lambda request: self.effects.append(request)
+        """Hands a job to the host. A peer puts its `Loader` in between."""
+        self.relay: Callable[[Send], None] = lambda _: None
+        """Takes what is for members that I have no link to. A peer puts its `Courier` here."""
+        self.charge_watchers: Callable[[Record, Blob | None], bool] = lambda _, __: True
+        """False if their ration is spent. A peer's `Server` keeps the account."""
+
+    @property
+    def seated(self) -> bool:
+        return self.me in self.view.seated
+
+    @property
+    def last_step(self) -> int:
+        return self.view.run.last_step(self.options.stop_at)
+
+    @property
+    def outdated(self) -> bool:
+        return self.view.revision > self.options.revision
+
+    def serves(self, peer: PeerId) -> bool:
+        return (peer >= 0 and peer not in self.view.membership.banned) or peer in self.admitted
+
+    @property
+    def data_share(self) -> float:
+        """How much of all the training data fits on my disk."""
+        room, total = self.options.data_bytes, self.view.run.task.disk_bytes
+        return 1.0 if room is None or room >= total else room / total
+
+    @property
+    def member_links(self) -> set[PeerId]:
+        """Strangers are free, and could outnumber the peers that will answer."""
+        return {peer for peer in self.links if peer >= 0} or self.links
+
+    @property
+    def step_seconds(self) -> float:
+        """A typical step, or before the first one my gradient and a guess for a slow home link."""
+        computing = FULL_EFFORT * self.pace.typical("gradient", 0)
+        usual = self.pace.typical("step", 3 + self.view.run.calibration.floats / 1e6 + computing)
+        return max(usual, self.untimed_seconds)
+
+    @property
+    def untimed_seconds(self) -> float:
+        """What a step's bytes take on lines that are slower than those of my timed steps, and otherwise 0."""
+        if self.line_speed.usual <= FALL * self.pace.typical("byte", 0):
+            return 0
+        view = self.view
+        return self.sending(self.training.step_gradients(view) * view.codec(1).size("input"))
+
+    @property
+    def relaying(self) -> float:
+        """The load of a dialable member, as against one who passes nothing on for those who cannot punch."""
+        view = self.view
+        return 1 + max(len(view.seated) - len(view.willing), 0) / max(len(view.dialable), 1)
+
+    def sending(self, size: float) -> float:
+        """The seconds that so many bytes take on the usual line, beside what it relays, or else 0."""
+        return size * self.line_speed.usual * min(self.relaying, MOST_RELAYING)
+
+    @property
+    def block_seconds(self) -> float:
+        """Ample for a block, since a long step has beats."""
+        return min(self.step_seconds, 3 * self.ledger.tick_seconds)
+
+    @property
+    def round_trip_seconds(self) -> float:
+        """To a leader and back, as my precommits have lately taken. It is 0 until I have timed one."""
+        return self.pace.typical("commit", 0)
+
+    def sign(self, statement: Statement) -> Signed:
+        return self.view.domain.sign(self.options.identity, self.me, self.nonce_for(statement), statement)
+
+    def nonce_for(self, statement: Statement) -> bytes:
+        """No two versions share one, even if this process is resumed twice from a copy of its memory."""
+        return self.nonce if statement.slot is None else derive("nonce", self.nonce, encode(statement))[:8]
+
+    def send(
+        self,
+        to: Iterable[PeerId],
+        message: Record,
+        blob: Blob | None = None,
+        urgency: Urgency | None = None,
+        expires: int | None = None,
+        *,
+        relay: bool = False,
+    ) -> None:
+        """Peers without a link are left out, unless `relay` asks to spend a third peer's upload on them."""
+        peers, distant, urgency = [], [], urgency or ("step" if blob else "control")
+        for peer in to:
+            if peer == self.me:
+                self.loopback.append((message, blob))
+            elif peer in self.links and (self.serves(peer) or self._is_open_to(peer, message, blob)):
+                free = peer not in self.watchers or isinstance(message, _FOR_ANYBODY)
+                if free or self.charge_watchers(message, blob):
+                    peers.append(peer)
+            elif relay and peer not in self.links and self.serves(peer):
+                distant.append(peer)
+        if peers:
+            self.effects.append(Send(peers, message, blob, urgency, expires))
+        if distant:
+            self.relay(Send(distant, message, blob, urgency, expires))
+
+    def _is_open_to(self, peer: PeerId, message: Record, blob: Blob | None) -> bool:
+        """To one that I do not serve."""
+        if isinstance(message, Commits):
+            return message.start + len(message.commits) <= self.view.membership.banned_at.get(peer, 0) + 1
+        return blob.digest == self.view.domain.run_id if blob else isinstance(message, _FOR_ANYBODY)
+
+    def some_links(self, count: int) -> list[PeerId]:
+        """Random linked peers, of which those heard from lately come first."""
+        links = sorted(self.member_links if self.seated else self.links)
+        peers = self.random.sample(links, min(3 * count, len(links)))
+        return sorted(peers, key=lambda peer: not self.is_lively(peer))[:count]
+
+    def is_lively(self, peer: PeerId) -> bool:
+        return peer in self.links and self.heard.get(peer, -2) >= self.last_opened
+
+    def has_spoken(self, peer: PeerId) -> bool:
+        """It has sent me something during this very exchange."""
+        return self.heard.get(peer, -1) >= self.view.opened
+
+    def suspects(self, peer: PeerId) -> bool:
+        """It has lately failed me more than once, or the ledger shows that it fails others."""
+        known = self.training.is_laggard(self.view, peer) or peer in self.view.quiet
+        return peer != self.me and (known or self.detector.failures(peer) > 1)
+
+    def reach(self, milestone: Milestone, step: int, **fields: Any) -> None:
+        """Tell the host, and only then the log, which must say nothing that a crash could take back."""
+        self.effects.append(Reached(milestone, step))
+        self.note(milestone.name.lower(), step=step, **fields)
+
+    def turn(self, turn: Turn, wait: Wait | None = None, reason: str = "") -> None:
+        if self.life.course_after(turn) is Course.STOPPED is not self.life.course:
+            self.effects.append(Stop(turn, self.view.last_height, wait, reason))
+        self.life.take(turn)
+
+    def refused(self, reason: str, turn: Turn = Turn.REFUSED) -> None:
+        self.note("refused", reason=reason)
+        if reason not in self.ledger.passing_objections:
+            self.turn(turn, reason=reason)
+
+    def note(self, event: str, **fields: Any) -> None:
+        self.effects.append(Note(event, fields))
+
+    def attempt(self, work: Callable[..., object], *arguments: object) -> None:
+        """Do a piece of work that others' bytes may have reached, and go on if it fails."""
+        try:
+            work(*arguments)
+        except OWN_TROUBLE:
+            raise
+        except Invalid as error:
+            self.note("ignored", reason=str(error))
+        except Exception as error:
+            self.mishandled(error)
+
+    def mishandled(self, error: Exception) -> None:
+        if self.now >= self._mishap_due:
+            self._mishap_due = self.now + MISHAP_SECONDS
+            trace = "".join(traceback.format_exception(error))
+            fields = {"reason": describe(error), "type": type(error).__name__, "traceback": trace}
+            self.effects.append(Mishap("mishandled", fields, error))
+
+    def forget_old(self, is_due: Callable[[bytes], bool] = lambda _: False) -> None:
+        """Forget what the last commit made useless. A blob stays in memory for as long as it `is_due`."""
+        self.committed_at = self.now
+        self.blobs.sweep(self.view.opened, is_due)
+        self.detector.forget(self.exchanges)
+        self.timers = [timer for timer in self.timers if timer[2].open]
+        heapq.heapify(self.timers)
+
+    def schedule(self, delay: float, scope: "Scope", action: Callable[[], None]) -> None:
+        heapq.heappush(self.timers, (self.now + delay, next(self._order), scope, action))
+
+
+class Scope:
+    """Timers and jobs that are dropped together, such as those of one height."""
+
+    def __init__(self, ctx: Core, parent: "Scope | None" = None) -> None:
+        self._ctx = ctx
+        self._parent = parent
+        self._open = True
+
+    @property
+    def open(self) -> bool:
+        return self._open and (self._parent is None or self._parent.open)
+
+    def close(self) -> None:
+        self._open = False
+
+    def child(self) -> "Scope":
+        return Scope(self._ctx, self)
+
+    def after(self, delay: float, action: Callable[[], None]) -> None:
+        self._ctx.schedule(delay, self, action)
+
+    def allow(self, delay: float, least: Callable[[], float], action: Callable[[], None]) -> None:
+        """Like `after`, for a wait on bytes. The `least` that they take may show only as they travel."""
+        ctx, since = self._ctx, self._ctx.now
+
+        def review() -> None:
+            waited = ctx.now - since
+            if (left := least() - waited) > 1e-3:
+                self.after(min(left, 1 + waited / 8), review)
+            else:
+                action()
+
+        self.after(delay, review)
+
+    def run(
+        self, job: Job[R], then: Callable[[R], None] | None = None, *, even_if_closed: bool = False
+    ) -> None:
+        """A job that has not begun is dropped with the scope. `even_if_closed` still reports one that has.
+
+        If a foreign job fails, `then` gets None where that is among its results, and otherwise is not called.
+        """
+
+        def finish(result: Any) -> None:
+            if isinstance(result, Failed):
+                self._ctx.mishandled(result.error)
+                if not job.deferrable:
+                    return
+                result = None
+            if then and (self.open or even_if_closed):
+                with own_state() if job.vital else nullcontext():
+                    then(result)
+
+        self._ctx.submit(Perform(job, finish, lambda: self.open))
