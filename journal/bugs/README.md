@@ -23,7 +23,6 @@ A limit has an argument that no fix is possible.
 - [Where few train, attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
 - [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
-- [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
 - [A hostile leader could pass its turn for nothing, and so choose draws](early-interludes-choose-draws.md)
 - [Choices among true values still drag the model a little](steering-by-choice.md)
 - [Members without a vote can be most of a step, and all hostile](voteless-are-most-of-a-step.md)

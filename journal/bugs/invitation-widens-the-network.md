@@ -14,11 +14,12 @@
 - Loopback is called only if the owner has given an address there, if this user has that run on loopback, or if a process of swarmgrad listens at the port. The marks outside the folders show the second, also those of 0.3.0 and behind a proxy.
 - A renewed line no longer changes a folder's network. An organizer that had put a private address into the run file could invite for the internet first, and widen that later without any question.
 
-Signing the network, or binding it into the run's id, would stop no attacker, since anybody can found a true run. An option for all private runs was not chosen, because it would break every script for a home network.
+Signing the network, or binding it into the run's id, would stop no attacker, since anybody can found a true run.
 
-**Open.** An unattended `join` still greets up to four contacts on a private network, for 20 seconds. That line is byte for byte what a user's own swarm on another machine gives, and nothing on this machine tells them apart.
+**Third fix.** An unattended `join` still greeted up to four contacts on a private network, for 20 seconds. That line is byte for byte what a user's own swarm on another machine gives, so only the owner can tell them apart. We had avoided an option, because it breaks scripts for a home network. But one word in such a script costs less than calls on a stranger's word.
+It now calls there only with `--private-network`, if the owner has given an address on a private network, or if the folder's run is on one.
 The call cannot carry a command to another service: it is a fixed preamble, a fresh key and a hash of those, and `test_that_call_carries_no_byte_that_the_inviter_chose` keeps it so.
 
 **Cost.** On a terminal, one more question for such runs, and one look-up of the organizer's name. A script that joins a loopback run through a tunnel, or as another user, must add `--listen`.
 
-**Test.** `tests/cli/test_invited_network.py`. For the call on a private network, `test_an_unattended_join_calls_no_private_address_on_an_invitations_word` is expected to fail.
+**Test.** `tests/cli/test_invited_network.py`.

@@ -90,20 +90,18 @@ def naming(network, *places):
     return Invite(bytes(32), network, contacts, None)
 
 
-PRIVATE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a user's own swarm gives the same line"
-)
-
-
-@pytest.mark.parametrize(
-    ("network", "address"), [("machine", "127.0.0.1:1"), pytest.param("private", "10.0.0.1:1", marks=PRIVATE)]
-)
+@pytest.mark.parametrize(("network", "address"), [("machine", "127.0.0.1:1"), ("private", "10.0.0.1:1")])
 def test_an_unattended_join_calls_no_private_address_on_an_invitations_word(unattended, network, address):
     assert not unattended(naming(network, address))
 
 
-def test_no_contact_outside_a_private_network_can_open_it_to_an_unattended_join(unattended):
-    assert unattended(naming("private", "11.0.0.1:1", "10.0.0.1:1", "127.0.0.1:1")) == {"10.0.0.1:1"}
+@pytest.mark.parametrize("words", [["--private-network"], ["--address", "10.0.0.2:1"]])
+def test_no_contact_outside_a_private_network_can_open_it_to_an_unattended_join(unattended, words):
+    assert unattended(naming("private", "11.0.0.1:1", "10.0.0.1:1", "127.0.0.1:1"), *words) == {"10.0.0.1:1"}
+
+
+def test_the_option_for_a_private_network_does_not_open_loopback(unattended):
+    assert not unattended(naming("machine", "127.0.0.1:1"), "--private-network")
 
 
 def test_an_owner_that_listens_on_loopback_has_it_called_and_nothing_else(unattended):

@@ -148,7 +148,7 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
         )
     if settings.invitation and settings.invitation.watching and not settings.watching:
         raise UserError("this invitation is only for watching: use `swarmgrad watch`, or ask for another")
-    data = _run_file(home, invite, settings)
+    data = _run_file(home, invite, settings, private=arguments.private_network)
     run = decode_run(data)
     following = not new and data != home.run_blob().data
     # Only the ledger can tell whether such a key needs a pass.
@@ -266,7 +266,7 @@ def _with_options(settings: Settings, arguments: Namespace) -> Settings:
     return replace(settings, stop_at=None, watching=arguments.watching, **changes)
 
 
-def _run_file(home: Home, invite: Invite | None, settings: Settings) -> bytes:
+def _run_file(home: Home, invite: Invite | None, settings: Settings, *, private: bool) -> bytes:
     if home.run_file.exists():
         blob = home.run_blob()
         if invite is None or invite.run_id == blob.digest:
@@ -286,7 +286,7 @@ def _run_file(home: Home, invite: Invite | None, settings: Settings) -> bytes:
             raise UserError("nothing was dialled, and nothing was changed")
     # Whoever served the run file from outside could have this peer search that network, and hear the result.
     confined = invite.network != "internet" and not is_attended()
-    callees = vouched_contacts(invite, settings, home) if confined else invite.callees
+    callees = vouched_contacts(invite, settings, home, private=private) if confined else invite.callees
     say(f"Asking {contacts} for the run file.")
     identity = home.identity() if home.key_file.exists() else None
     asker = Asker(identity, settings.invitation, "" if home.run_file.exists() else settings.listen)

@@ -56,6 +56,9 @@ def configure(parser: ArgumentParser) -> None:
     add(
         "--temporary", action="store_true", help="accept a folder that a reboot empties, and so loses the key"
     )
+    add(
+        "--private-network", action="store_true", help="call an invitation's private addresses without asking"
+    )
     add("--moved", action="store_true", help="no other copy of this folder has run, and no member is ahead")
     add(
         "--at-step",

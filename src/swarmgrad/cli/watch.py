@@ -10,6 +10,7 @@ SHARED = (
     "disk_gb",
     "archive",
     "steps",
+    "private_network",
     "at_step",
     "trust_founder",
     "dashboard",

@@ -121,7 +121,8 @@ class Host:
             allies = [host.member for host in self.site.liars if host.member is not None]
             words = ["-m", "liar", self.role, self.home, self.site.hosts[0].home, *allies]
         elif not (self.home / "run.bin").exists():
-            words += [self.invitation, *self.address, *(["--any-rates"] if self.role == "join" else [])]
+            words += [self.invitation, *self.address, "--private-network"]
+            words += ["--any-rates"] if self.role == "join" else []
         files = {"TRAP": self.trap, "PACE": self.site.pace}
         files["WITNESS_FILE"] = self.site.record / f"{self.number}.gradients"
         with self._log_lock, (self.site.record / f"{self.number}.{self.life + 1}.out").open("w") as output:

@@ -11,17 +11,27 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.marks import folders_of
 from swarmgrad.node.net import addresses
-from swarmgrad.node.settings import Contact, Settings
+from swarmgrad.node.settings import Contact, Network, Settings
 from swarmgrad.node.setup.bootstrap import PATIENCE_SECONDS
 from swarmgrad.node.setup.invitations import Invite
 
 POLL_SECONDS = 0.5
 
 
-def vouched_contacts(invite: Invite, settings: Settings, home: Home) -> tuple[Contact, ...]:
-    """Services on loopback trust any caller, so the owner or this machine must show that a run is there."""
-    if invite.network != "machine" or _is_on_loopback(settings.address):
+def vouched_contacts(invite: Invite, settings: Settings, home: Home, *, private: bool) -> tuple[Contact, ...]:
+    """Services on loopback or at home may trust any caller, so there must be a sign that a run is there.
+
+    `private` says that the owner has allowed calls on a private network.
+    """
+    if _is_on(invite.network, settings.address):
         return invite.callees
+    if invite.network == "private":
+        if private or _is_of_a_run_on("private", home):
+            return invite.callees
+        raise UserError(
+            "the invitation is for a private network, and nothing was dialled: if you expect that, "
+            "join from a terminal or add --private-network"
+        )
     deadline = time.monotonic() + PATIENCE_SECONDS  # A script may have started both peers at once.
     while not (found := _known_here(invite, home)):
         if time.monotonic() > deadline:
@@ -36,21 +46,21 @@ def vouched_contacts(invite: Invite, settings: Settings, home: Home) -> tuple[Co
 
 def _known_here(invite: Invite, home: Home) -> tuple[Contact, ...]:
     own = (Home(path) for contact in invite.callees for path in folders_of(invite.run_id, contact.key))
-    if any(map(_is_of_a_run_here, (home, *own))):
+    if any(_is_of_a_run_on("machine", each) for each in (home, *own)):
         return invite.callees
     ports = set(_ports_of_peers())
     return tuple(contact for contact in invite.callees if contact.address.rpartition(":")[2] in ports)
 
 
-def _is_on_loopback(address: str) -> bool:
+def _is_on(network: Network, address: str) -> bool:
     with suppress(UserError):
-        return bool(address) and addresses.locate(address) == "machine"
+        return bool(address) and addresses.locate(address) == network
     return False
 
 
-def _is_of_a_run_here(home: Home) -> bool:
+def _is_of_a_run_on(network: Network, home: Home) -> bool:
     with suppress(UserError, OSError):
-        return home.run_file.exists() and addresses.run_network(home.settings(), home.run()) == "machine"
+        return home.run_file.exists() and addresses.run_network(home.settings(), home.run()) == network
     return False
 
 
