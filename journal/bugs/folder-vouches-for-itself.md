@@ -25,16 +25,18 @@ Neither kind is its own witness, and both sit out two heights behind a fence. Th
 **Moving a folder (Z1).** `swarmgrad retire` makes a stopped folder unproven, as a reboot does. An owner runs it before copying, and a service that starts the original later then waits.
 It is not automatic. Retiring at each clean stop would need `--moved` after each Ctrl-C, and a file's time of access shows a backup as well as a move.
 
-**Limit.** A folder that was not retired still vouches for itself, and so does a virtual machine that is restored with its memory. Take the only voter, stopped after block h.
+**Limit.** While a run has only one voter, that voter can begin a second ledger if its folder is copied without `retire`, or if its virtual machine is restored with its memory. To see why no rule can prevent this, suppose that the only voter stops after block h, and compare two histories.
 
-| History | Meanwhile | At its next start it should |
+| History | What happens while it is stopped | What it should do at its next start |
 |---|---|---|
-| A | the folder is copied to a backup, which nobody runs | go on from h, as promised after a crash |
-| B | the folder is copied to another machine, where it saves later steps and stops | not go on from h |
+| A | Its folder is copied to a backup, which nobody runs | Go on from h, as after any crash |
+| B | Its folder is copied to another machine, where the copy saves later steps and then stops | Not go on from h |
 
-The disk, the memory and the clock of the first machine are the same in both. No peer answers in either, and the copy had no process here to tell. So any rule does the same in both.
-One that always waits for the owner would end resuming after a crash, and would put `--moved` into every script, where it guards nothing. Once two such ledgers meet, [the fork is reported](rival-ledger-unnoticed.md).
-A second reader could not refute these histories. Refusing `--moved` to the copy of a folder that was not retired would rule out B, but also every recovery from a dead machine's backup.
+The first machine has the same disk, memory and clock in both histories, and no peer answers it. So any rule does the same in both, and is wrong in one.
+A rule that always waits for the owner would end resuming after a crash. Owners would then put `--moved` into every script, where it guards nothing. A rule that refuses every copy of a folder that was not retired would prevent B, but also every recovery from a dead machine's backup.
+
+This argument holds only for a single voter. With two, the copy needs the other voter's signature, and that voter then refuses a second ledger. Format 6 lets a run shrink to one voter when the others take a break, which is a choice of its seat rule and not a necessity. A ledger that kept two seats would leave this limit only to a run with one member, and to copies from that time. Once two such ledgers meet, [the fork is reported](rival-ledger-unnoticed.md).
+
 An unproven disk still counts as a witness for others ([the rest of K2](old-disks-as-witnesses.md)), since a swarm in which all have rebooted looks the same as one in which all disks went back.
 
 **Tests.** tests/node/test_marks.py, tests/faults/test_old_disks.py and tests/cli/test_restores.py, which has the retired folder. tests/cli/test_one_ledger.py puts real peers through a seeded mix of these faults, and each of its three seeds fails on dad6e3a.

@@ -24,9 +24,10 @@ The real peers also showed that the advised line, from `invite --renew` without 
 **An emptied ledger.** An independent test of that fix found that a folder without a bookmark was not asked if its ledger's file remained, but was empty or garbled. Only the file's existence was checked.
 Now such a folder tries the rescue on a temporary copy, and needs the code if that finds no block (`test_so_does_one_whose_ledger_cannot_be_read`). To ask at any damage would have shut out a lone founder whose blocks can be saved.
 
-**Limit.** A newcomer knows only what its inviter has signed. A founder who alone had the say there also signs the invitations, so it can write a sequel with as many members as the true one, all of its own making.
-Exchange the two ledgers' roles, and the peer holds the same folder and hears the same bytes. So [no rule can choose](past-voters-sign-another-ledger.md), and to refuse both would keep every run from getting its second member.
-For the same reason a lost folder must trust whoever answers its code. An early backup looks like the folder of a member who has slept since, and so does a ledger of which only early blocks can be rescued.
-A second reader could not refute the argument for a newcomer whose line comes from that founder.
+**Limit.** A founder who was the only voter at the block that an invitation names can show that invitation's holder a second ledger. It can fill that ledger with as many members as the true one has, all of its own making.
+The newcomer has the same folder and hears the same bytes whichever ledger is the true one, so [no rule of its own can choose](past-voters-sign-another-ledger.md). If it refused every ledger that follows from a single voter, no run could get its second member.
+For the same reason a lost folder must trust whoever answers its code. An early backup, or a ledger of which only early blocks can be rescued, looks like the folder of a member who has slept since.
+
+This follows from letting a founder train alone and invite people later. A run whose id were fixed only once all its first voters are known would not have this limit. But its founder could not invite anybody before that, and could still give a newcomer the id of another run. A newcomer must trust its inviter for the run's id in any design.
 
 Test: `test_a_liar_that_once_was_the_only_voter_does_not_make_a_lost_disk_resume`. Its case without a new invitation is a strict expected failure, which shows both.

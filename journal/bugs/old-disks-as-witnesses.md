@@ -4,16 +4,16 @@
 
 **What is closed.** [The marks](folder-vouches-for-itself.md) recognise every rollback within one boot and every damaged log, and no unproven disk is its own witness or votes at once. Backups of different ages give each other away, since the later one holds votes that the earlier has forgotten. The earlier then counts as lost (`test_backups_of_different_ages_do_not_resume_together_after_a_reboot`).
 
-**Limit.** No fix is possible for the rest. After a reboot, a restored disk has the same bytes as one that was never touched, and nothing else on the machine remembers. If all voters go back together, each has just what it had at the time of the backups, so a rule that resumes after a power cut at that time resumes now. The only other rule never resumes after a power cut that reaches a third of the voters, and an owner's word on each machine would be no better informed. It would take a counter in hardware, which peers do not have. The README has this as a limit.
+**Limit.** If a whole quorum of voters is restored from backups of the same age while their machines reboot, they take saved steps again. To see why no rule can prevent this, suppose that all voters are at block h when the disks of a quorum are backed up, and compare two histories.
 
-The same holds if only a quorum Q goes back (Z4). All voters are at block h when Q's disks are backed up.
-
-| History | Meanwhile | Q should |
+| History | What happens next | What that quorum should do |
 |---|---|---|
-| A | the power fails for all, and only Q comes back a day later | go on from h, since two-thirds are up |
-| B | all train on. The others then sleep, and Q's machines are restored and boot at that same time | not go on from h |
+| A | The power fails for all, and only that quorum comes back a day later | Go on from h, since enough voters are up |
+| B | All train on. A day later the others sleep, and the quorum's machines are restored and boot | Not go on from h |
 
-Each member of Q has the same disk, an empty memory and the same clock in both, and hears only Q. When a sleeper returns, [the fork is reported](rival-ledger-unnoticed.md).
-A second reader could not refute this. To wait for every voter after a reboot would stop B, but also A, and one hostile voter could then halt the run.
+Each of its machines has the same disk, an empty memory and the same clock in both histories, and hears only the rest of that quorum. So any rule does the same in both, and is wrong in one.
+A rule that waits for every voter after a reboot would prevent B. But it would also stop A, and one absent or hostile voter could then halt the run for good. If all voters are restored, even that rule fails. Only a counter that no restore can set back would tell the histories apart, and volunteers' machines offer none.
+
+It takes at least two machines, because a single voter never vouches for itself after a reboot. When a voter with later steps returns, [the fork is reported](rival-ledger-unnoticed.md).
 
 **Test.** `test_a_swarm_whose_disks_all_go_back_at_a_reboot_does_not_resume_from_there` in tests/faults/test_old_disks.py, which is expected to fail.
