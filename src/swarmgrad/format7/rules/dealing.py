@@ -5,6 +5,7 @@ from swarmgrad.format7.rules.draft import Draft
 from swarmgrad.format7.rules.ring import Crew
 from swarmgrad.format7.rules.state import Try, Work
 from swarmgrad.format7.types.jobs import UpdateJob
+from swarmgrad.numeric.pieces import Shape
 from swarmgrad.protocol.types.run import PeerId
 
 
@@ -27,6 +28,7 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
         least=least,
         pace_ms=max(working.values()),
         crews=tuple(crews),
+        columns=min(len(crews), Shape.of(draft.run.calibration.floats, 1).pieces),
         works=works + trials,
     )
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.format7.rules.events import Event
 from swarmgrad.format7.rules.state import State
-from swarmgrad.format7.types.entries import Result, Shares, Sum
+from swarmgrad.format7.types.entries import Shares, Sum
 from swarmgrad.format7.types.run import Rules
 from swarmgrad.format7.types.signing import Domain
 from swarmgrad.protocol.quorums import quorum
@@ -28,7 +28,6 @@ class Draft:
     """Its height is that of the new block, and its seats are those of that block's voters."""
     maker: PeerId
     events: list[Event] = field(default_factory=list)
-    tallied: set[tuple[int, bytes, Result]] = field(default_factory=set)
 
     def signers_of(self, signed: Sum | Shares) -> frozenset[PeerId]:
         signers = bitmap.unpack(signed.signers) if isinstance(signed, Sum) else signed.signers

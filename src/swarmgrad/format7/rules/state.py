@@ -169,6 +169,8 @@ class Try(Part, kw_only=True):
     pace_ms: int
     """The longest time for a batch that a member of its crews has stated."""
     crews: tuple[Crew, ...]
+    columns: int
+    """The vector is cut into so many, and each of the first crews adds up one."""
     works: list[Work]
     plan: Plan | None = None
     roots: dict[bytes, bytes] = {}

@@ -17,7 +17,6 @@ def enter(draft: Draft, tally: Tally) -> None:
     attempt = next((each for each in evidence.open_tries(state) if each.number == number), None)
     if attempt is None:
         raise Invalid("a tally of a try that is over")
-    require((number, tally.job, result) not in draft.tallied, "two tallies for one result")
     signers = draft.signers_of(tally.signed)
     at = _work_that_gains(attempt, tally, signers) if attempt is state.training.current else None
     right = evidence.certified_root(state, tally.job)
@@ -26,7 +25,6 @@ def enter(draft: Draft, tally: Tally) -> None:
     require(at is not None or convicts, "a tally without news")
     draft.check_bls(signers, draft.domain.share(number, tally.job, result), tally.signed.signature)
 
-    draft.tallied.add((number, tally.job, result))
     if right is not None and is_wrong:
         evidence.convict(draft, signers, number, tally.job, result.value, right)
     if at is not None:

@@ -6,20 +6,8 @@ from swarmgrad.format7.rules import closing, queue, tallies, workers
 from swarmgrad.format7.rules.draft import Draft
 from swarmgrad.format7.rules.state import State, Try, Work
 from swarmgrad.format7.types.jobs import Plan, Update
-from swarmgrad.numeric.pieces import Shape
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.run import PeerId
-
-
-def plan_of(draft: Draft, attempt: Try) -> Plan:
-    """The plan that the updates which are certified by now would give."""
-    updates = tuple(
-        Update(work.job, work.certified.value)
-        for work in attempt.works
-        if work.certified and work.certified.kind == "root" and not work.is_trial
-    )
-    columns = min(len(attempt.crews), Shape.of(draft.run.calibration.floats, 1).pieces)
-    return Plan(updates, columns, draft.state.training.workload.step_batches)
 
 
 def fix_plan_if_complete(draft: Draft) -> None:
@@ -30,8 +18,13 @@ def fix_plan_if_complete(draft: Draft) -> None:
 
 
 def _fix_plan(draft: Draft, attempt: Try) -> None:
-    attempt.plan, attempt.closing = plan_of(draft, attempt), None
-    attempt.phase = "exchange" if attempt.plan.updates else "failed"
+    updates = tuple(
+        Update(work.job, work.certified.value)
+        for work in attempt.works
+        if work.certified and work.certified.kind == "root" and not work.is_trial
+    )
+    attempt.plan = Plan(updates, attempt.columns, draft.state.training.workload.step_batches)
+    attempt.phase, attempt.closing = "exchange" if updates else "failed", None
 
 
 def conclude(draft: Draft) -> bool:
