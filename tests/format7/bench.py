@@ -2,7 +2,7 @@
 
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.format7.rules import ledger, steps
-from swarmgrad.format7.types.blocks import Commit, decode_block
+from swarmgrad.format7.types.blocks import decode_block
 from swarmgrad.format7.types.entries import (
     Announcement,
     Draw,
@@ -21,7 +21,7 @@ from swarmgrad.format7.types.run import FORMAT, Rules, Run, Workload
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.commits import Certificate, Phase
+from swarmgrad.protocol.types.commits import Certificate, Commit, Phase
 from swarmgrad.protocol.types.joining import Invitation
 from swarmgrad.protocol.types.run import Calibration, TaskSpec
 from swarmgrad.protocol.types.signing import member_of
@@ -144,7 +144,7 @@ class Bench:
             raise AssertionError("an entry was left out")
         message = self.domain.vote(view.height, round, Phase.PRECOMMIT, digest(data))
         votes = self.sum(view.voters & set(view.voters if voters is None else voters), message)
-        self.commits.append(Commit(data, Certificate(round, votes.signers, votes.signature)))
+        self.commits.append(Commit(data, None, Certificate(round, votes.signers, votes.signature)))
         self.view = ledger.accept(view, self.commits[-1])
         self.events += self.view.events
         return decode_block(data)

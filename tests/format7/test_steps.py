@@ -8,10 +8,10 @@ from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.format7.rules import ledger
 from swarmgrad.format7.rules.state import State
-from swarmgrad.format7.types.blocks import Commit
 from swarmgrad.format7.types.entries import Model, Publication
 from swarmgrad.format7.types.run import Workload
 from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.records import encode
 
 from .attacks import Lie
@@ -177,9 +177,10 @@ def test_a_block_needs_its_seal_and_a_quorum():
     block = bench.commit(bench.step())
     with pytest.raises(ledger.WrongSeal):
         ledger.apply(before, encode(replace(block, entries=())))
-    with pytest.raises(Invalid, match="no quorum"):
+    with pytest.raises(Invalid, match="too few signers"):
         ledger.accept(
-            before, Commit(bench.commits[-1].block, replace(bench.commits[-1].certificate, signers=b"\7"))
+            before,
+            Commit(bench.commits[-1].block, None, replace(bench.commits[-1].certificate, signers=b"\7")),
         )
 
 

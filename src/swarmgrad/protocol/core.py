@@ -73,7 +73,7 @@ class Core:
         self.options = options
         self.ledger: Ledger[Any] = ledger
         self.training: Training[Any] = training
-        self.wire, self.proofs = wire, Proofs(ledger.decode_block)
+        self.wire, self.proofs = wire, Proofs(ledger.decode_block, ledger.names_keys)
         self.life = Lifecycle(lost=lost)
         self.view: LedgerView = view
         self.me = NOBODY

@@ -19,7 +19,7 @@ from swarmgrad.protocol.types.blocks import Block, decode_block
 from swarmgrad.protocol.types.commits import Certified, Commit, Phase, Seal
 from swarmgrad.protocol.types.joining import Application
 from swarmgrad.protocol.types.messages import Submit, decode_message, read_sent
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import Member, PeerId
 from swarmgrad.protocol.types.statements import Attestation, Charge, Input, Tile
 from swarmgrad.protocol.types.sync_messages import Base, Trust
 
@@ -50,6 +50,9 @@ class _Ledger:
 
     def seal_of(self, view: View) -> Seal:
         return seals.seal_of(view.state)
+
+    def names_keys(self, block: Block, members: Sequence[Member]) -> bool:
+        return trust.names_keys(block, members)
 
     def news(
         self, before: View, after: View, *, jumped: bool = False
@@ -116,6 +119,12 @@ class _Ledger:
 class _Training:
     def routes(self, view: View) -> GridRoutes:
         return routes_of(view)
+
+    def neighbours(self, view: View, peer: PeerId) -> frozenset[PeerId]:
+        return view.grid.neighbours(peer)
+
+    def slice_sizes(self, view: View, columns: int) -> range:
+        return range(size := view.codec(columns).size("slice"), size + 1)
 
     def is_laggard(self, view: View, peer: PeerId) -> bool:
         return peer in view.state.training.speeds.laggards

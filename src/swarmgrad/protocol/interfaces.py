@@ -9,7 +9,8 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.protocol.types.commits import Certified, Commit, Seal
+from swarmgrad.protocol.certificates import CertificateChecks
+from swarmgrad.protocol.types.commits import Certified, Commit
 from swarmgrad.protocol.types.joining import Application
 from swarmgrad.protocol.types.records import Record, Signed, Statement
 from swarmgrad.protocol.types.run import Member, PeerId, Run
@@ -26,12 +27,11 @@ class Aggregate(Protocol):
     @property
     def digests(self) -> tuple[bytes, ...]: ...
 
-    @property
-    def figures(self) -> Mapping[str, float]:
-        """What the log says of the step once it is applied."""
+    def involves(self, peer: PeerId) -> bool:
+        """Whether it shows that this member has taken part in the step."""
 
-    def share_of(self, peer: PeerId) -> float:
-        """The share of the slices that used this peer's gradient."""
+    def figures(self, me: PeerId | None) -> Mapping[str, float | None]:
+        """What the log says once the step is applied. `me` is None for a peer without a seat."""
 
 
 class Header(Protocol):
@@ -48,7 +48,16 @@ class Header(Protocol):
     def parent(self) -> bytes: ...
 
     @property
-    def seal(self) -> Seal | None: ...
+    def seal(self) -> object:
+        """What follows from the block by the rules. It equals `Ledger.seal_of` the view after it."""
+
+    @property
+    def certifiers(self) -> bytes:
+        """A bitmap of its own voters. It is empty if only its parent can tell."""
+
+    @property
+    def seats(self) -> bytes:
+        """A bitmap of the voters of the next block."""
 
     @property
     def entries(self) -> Sequence[object]: ...
@@ -113,17 +122,6 @@ class Members(Protocol):
     @property
     def void_below(self) -> int:
         """The invitations with a lower number are withdrawn too."""
-
-
-class CertificateChecks(Protocol):
-    """The methods that begin with `check` raise `Invalid`, or `Forged` for a bad signature."""
-
-    def verify_bls(self, signers: Collection[PeerId], message: bytes, signature: bytes) -> bool: ...
-
-    def check_bls(self, signers: Collection[PeerId], message: bytes, signature: bytes) -> None: ...
-
-    def check_certified(self, certified: Certified) -> None:
-        """Check that a quorum of the view's voters has cast this vote at the view's height."""
 
 
 class LedgerView(Protocol):
@@ -214,9 +212,6 @@ class LedgerView(Protocol):
 
     def leader(self, round: int) -> PeerId: ...
 
-    def neighbours(self, peer: PeerId) -> frozenset[PeerId]:
-        """The members with whom a seated peer exchanges the blobs of a step."""
-
     def awaits_seat(self, peer: PeerId) -> bool: ...
 
     def has_left(self, peer: PeerId) -> bool:
@@ -248,8 +243,11 @@ class Ledger(Protocol[V]):
     def apply(self, view: V, commit: Commit) -> tuple[Header, LedgerView]:
         """Check a committed block with its proofs, and return it with the view after it."""
 
-    def seal_of(self, view: V) -> Seal:
+    def seal_of(self, view: V) -> object:
         """The seal that the view's last block must have."""
+
+    def names_keys(self, block: Any, members: Sequence[Member]) -> bool:
+        """Whether the seal of a decoded block shows that the members that it seats have these keys."""
 
     def news(self, before: V, after: V, *, jumped: bool = False) -> Iterable[tuple[str, dict[str, Any]]]:
         """The log's events for what one block has done, or for what a jump to a snapshot has passed over."""
@@ -338,6 +336,12 @@ class Training(Protocol[V]):
     """What a format's way of stepping needs of links and data. This is policy, and no block depends on it."""
 
     def routes(self, view: V) -> Routes: ...
+
+    def neighbours(self, view: V, peer: PeerId) -> frozenset[PeerId]:
+        """The members with whom a seated peer exchanges the blobs of a step."""
+
+    def slice_sizes(self, view: V, columns: int) -> range:
+        """The bytes that one slice of an aggregate may have."""
 
     def is_laggard(self, view: V, peer: PeerId) -> bool:
         """Whether the ledger shows that this member keeps others waiting."""

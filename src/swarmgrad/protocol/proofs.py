@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 from math import inf
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -51,16 +52,12 @@ def checkable(commits: Iterable[Commit], members: float) -> list[Commit]:
     return [commit for commit in commits if max(_signers(commit), default=members) < members]
 
 
-def names_own_voters(block: Header) -> bool:
-    """Its seal has the next block's, and their keys if it has changed them."""
-    return block.seal is not None and block.seal.keys is None
-
-
 @dataclass(frozen=True)
 class Proofs:
-    """The checks that must read blocks, in any format."""
+    """The checks that must read blocks, in any format. The two functions are those of its `Ledger`."""
 
     decode_block: Callable[[bytes], Header]
+    names_keys: Callable[[Any, Sequence[Member]], bool]
 
     def _roll_for(self, trust: Trust, base: Commit) -> Roll:
         return (
@@ -70,11 +67,7 @@ class Proofs:
         )
 
     def seated_by(self, commit: Commit) -> list[PeerId]:
-        return bitmap.unpack(seal.voters) if (seal := self.decode_block(commit.block).seal) else []
-
-    def _names_keys(self, handover: Commit, members: Sequence[Member]) -> bool:
-        seal, last = self.decode_block(handover.block).seal, max(self.seated_by(handover), default=0)
-        return seal is not None and seal.keys == digest_of(members[: last + 1])
+        return bitmap.unpack(self.decode_block(commit.block).seats)
 
     def witnesses(self, trust: Trust, offer: Base, members: float = inf) -> list[Commit]:
         """The first descendants that together prove the base, or none. It lists so many `members`."""
@@ -128,7 +121,9 @@ class Proofs:
         require(base.height >= known.height and self.are_linked(commits), "its blocks are out of order")
         members = members_at(base)
         require(lists(known, members), "it has other members")
-        fitting = tuple(commit for commit in offer.handovers if self._names_keys(commit, members))
+        fitting = tuple(
+            commit for commit in offer.handovers if self.names_keys(self.decode_block(commit.block), members)
+        )
         proofs = self.witnesses(trust, replace(offer, handovers=fitting), len(members))
         require(proofs, "too few known members have signed it")
         proofs += checkable(offer.handovers, len(members))

@@ -35,7 +35,7 @@ from swarmgrad.format7.rules.state import (
     Workers,
 )
 from swarmgrad.format7.rules.view import View
-from swarmgrad.format7.types.blocks import MAX_ENTRIES, Block, Commit, Seal, decode_block
+from swarmgrad.format7.types.blocks import MAX_ENTRIES, Block, Seal, Weights, decode_block
 from swarmgrad.format7.types.entries import (
     Amendment,
     Announcement,
@@ -53,7 +53,7 @@ from swarmgrad.format7.types.signing import Domain
 from swarmgrad.protocol.quorums import quorum
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.canonical import canonical
-from swarmgrad.protocol.types.commits import Certificate, Phase
+from swarmgrad.protocol.types.commits import Certificate, Commit, Phase
 from swarmgrad.protocol.types.joining import Application
 from swarmgrad.protocol.types.records import MAX_BLOCK_BYTES, encode, require
 from swarmgrad.protocol.types.run import PeerId
@@ -97,6 +97,8 @@ def apply(view: View, data: bytes, *, is_committed: bool = False) -> View:
     first proposed, and that its tick is no longer than the time that has passed. Once a block `is_committed`,
     honest voters have checked its signatures, and a peer that is catching up can skip them.
     """
+    if known := view.children.get(tip := digest(data)):
+        return known
     block = decode_block(data)
     require(block.height == view.height and block.parent == view.tip, "a block out of order")
     draft = view.draft(block.round, TrustingVerifier() if is_committed else None)
@@ -105,15 +107,20 @@ def apply(view: View, data: bytes, *, is_committed: bool = False) -> View:
         enter(draft, entry)
     if block.seal != _finish(view, draft):
         raise WrongSeal("a seal that names other voters or another state")
-    return View(
-        draft.run, view.rules, view.domain, view.verifier, draft.state, digest(data), (*draft.events,)
-    )
+    after = View(draft.run, view.rules, view.domain, view.verifier, draft.state, tip, (*draft.events,))
+    view.children[tip] = after
+    return after
 
 
 def accept(view: View, commit: Commit, *, trust_voters: bool = False) -> View:
     """Check a committed block with its certificate, and return the view after it."""
-    _check_certificate(view.draft(), view.voters, view.height, digest(commit.block), commit.certificate)
+    check_commit(view, commit)
     return apply(view, commit.block, is_committed=trust_voters)
+
+
+def check_commit(view: View, commit: Commit) -> None:
+    require(commit.audit is None, "a needless proof of audit")
+    view.certificates.check_certificate(Phase.PRECOMMIT, digest(commit.block), commit.certificate)
 
 
 def build(
@@ -180,6 +187,8 @@ def _begin(view: View, draft: Draft, certificate: Certificate | None, seconds: i
     if certificate:
         signers = _check_certificate(draft, state.last_voters, view.state.height, view.tip, certificate)
         clock.hear(state, signers, state.clock)
+        for signer in signers:
+            state.roll.voted[signer] = view.state.height
     clock.advance(state, seconds)
 
 
@@ -188,20 +197,29 @@ def _finish(view: View, draft: Draft) -> Seal:
     roll.expire(draft)
     admission.expire(draft)
     course.advance(draft)
+    if state.training.step > view.step:
+        state.training.stepped_at = state.height
+    if state.training.tries > view.state.training.tries:
+        state.training.opened_at = state.height
     if state.training.checkpoint != view.state.training.checkpoint:
         revisions.review(draft)
     seats.advance(draft)
+    if state.seats.voters != state.last_voters:
+        state.seated_at = state.height
     state.turn = leaders.rank(state.rings.seed, draft.maker)
     return seal_of(state)
 
 
 def seal_of(state: State) -> Seal:
+    last = state.training.last_step if state.training.stepped_at == state.height else None
     return Seal(
+        last_voters=bitmap.pack(() if state.last_voters == state.seats.voters else state.last_voters),
         voters=bitmap.pack(state.seats.voters),
         next_voters=bitmap.pack(state.next_seats.voters),
         banned=bitmap.pack(state.roll.banned),
         members=len(state.roll.members),
         keys=state.roll.keys,
         step=state.training.step,
+        weights=Weights(last.batches, last.divisor, last.counted_before) if last else None,
         state=digest(canonical(state)),
     )

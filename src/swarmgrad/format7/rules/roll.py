@@ -4,6 +4,8 @@ The hostile are a share of the roll together with the unused invitations, since 
 first. So no bound shrinks when members sleep, or when leaders leave them out of blocks.
 """
 
+from collections.abc import Iterable
+
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.format7.rules import clock
 from swarmgrad.format7.rules.draft import Draft
@@ -15,13 +17,21 @@ from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.types.run import Member, PeerId
 
 
+def chain_of(members: Iterable[Member], chain: bytes = bytes(32)) -> bytes:
+    """The chain of hashes over these members' keys, which goes on from an earlier one."""
+    for member in members:
+        chain = derive("keys", chain, member.key, member.bls_key)
+    return chain
+
+
 def add(state: State, member: Member) -> PeerId:
     roll = state.roll
     roll.members.append(member)
-    roll.keys = derive("keys", roll.keys, member.key, member.bls_key)
+    roll.keys = chain_of([member], roll.keys)
     roll.profiles.append(Profile(address=member.address))
     roll.announced.append(0)
     roll.heard.append(state.clock)
+    roll.voted.append(0)
     return PeerId(len(roll.members) - 1)
 
 

@@ -7,6 +7,7 @@ from msgspec import Struct, field
 
 from swarmgrad.format7.rules import odds
 from swarmgrad.format7.rules.ring import Crew, Ring
+from swarmgrad.format7.types.blocks import StepRecord
 from swarmgrad.format7.types.entries import Profile, Proposal, Result
 from swarmgrad.format7.types.jobs import Plan, UpdateJob
 from swarmgrad.format7.types.run import Workload
@@ -52,6 +53,8 @@ class Roll(Part, kw_only=True):
     """A member's next announcement must name this height or a later one."""
     heard: list[int] = []
     """The ledger's time at which each member last signed something that a block shows."""
+    voted: list[int] = []
+    """The last height at which a certificate in the ledger shows each member's vote."""
     former: set[PeerId] = set()
     """Members that have left for good, or have been silent for too long. They may come back."""
     banned: dict[PeerId, int] = {}
@@ -202,21 +205,11 @@ class Queue(Part, kw_only=True):
     """How many different batches have failed for the first time since the last step."""
 
 
-class StepRecord(Struct, frozen=True):
-    """All that a peer needs from the ledger to fetch a step and apply it."""
-
-    number: int
-    roots: tuple[bytes, ...]
-    """The root of each slice."""
-    batches: int
-    divisor: int
-    counted_before: int
-    """The batches of all earlier steps. The optimizer's schedule follows this number."""
-
-
 class Training(Part, kw_only=True):
     step: int
     last_step: StepRecord | None = None
+    stepped_at: int = 0
+    """The block that holds it."""
     counted: int = 0
     """The batches of all steps."""
     published: tuple[int, bytes] | None = None
@@ -227,6 +220,8 @@ class Training(Part, kw_only=True):
     queue: Queue = field(default_factory=Queue)
     tries: int = 0
     """The number of the present try. One without crews has no record, and ends with the next block."""
+    opened_at: int = 0
+    """The block that opened it."""
     current: Try | None = None
     previous: Try | None = None
     """The last try with crews before the present one. Its shares can still convict."""
@@ -266,6 +261,8 @@ class State(Part, kw_only=True):
     """For the next block."""
     next_seats: Seats
     """For the block after that."""
+    seated_at: int = 0
+    """The last block whose voters differ from those of the next."""
     turn: bytes = b""
     """The rank of the last block's maker. The next leaders follow it."""
     revision: int = 1

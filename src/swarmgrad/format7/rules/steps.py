@@ -3,7 +3,8 @@
 from swarmgrad.errors import Invalid
 from swarmgrad.format7.rules import evidence, queue, tallies
 from swarmgrad.format7.rules.draft import Draft
-from swarmgrad.format7.rules.state import StepRecord, Training
+from swarmgrad.format7.rules.state import Training
+from swarmgrad.format7.types.blocks import StepRecord
 from swarmgrad.format7.types.entries import Model, Publication, Result, Step
 from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import Run

@@ -1,29 +1,63 @@
 """What the ledger stores. A block is hashed as it was received."""
 
+from functools import lru_cache
 from typing import Annotated
 
 import msgspec
-from msgspec import Meta
+from msgspec import Meta, Struct
 
-from swarmgrad.format7.types.entries import Entry
+from swarmgrad.format7.types.entries import Entry, Model, Publication, Step
 from swarmgrad.protocol.types.commits import Certificate
 from swarmgrad.protocol.types.records import (
     MAX_BLOCK_BYTES,
     Bitmap,
-    BlockBytes,
     Count,
     Digest,
     Record,
     parse,
     require,
 )
+from swarmgrad.protocol.types.run import PeerId
 
 MAX_ENTRIES = 2048
+
+
+class StepRecord(Struct, frozen=True):
+    """All that a peer needs from the ledger to fetch a step and apply it."""
+
+    number: int
+    roots: tuple[bytes, ...]
+    """The root of each slice."""
+    batches: int
+    divisor: int
+    counted_before: int
+    """The batches of all earlier steps. The optimizer's schedule follows this number."""
+
+    @property
+    def digests(self) -> tuple[bytes, ...]:
+        """A slice's root is the digest of its blob."""
+        return self.roots
+
+    def involves(self, peer: PeerId) -> bool:
+        return False
+
+    def figures(self, me: PeerId | None) -> dict[str, float | None]:
+        return {"batches": self.batches}
+
+
+class Weights(Record, frozen=True):
+    """The fields of a `StepRecord` that its `Step` entry lacks."""
+
+    batches: Count
+    divisor: Count
+    counted_before: Count
 
 
 class Seal(Record, frozen=True):
     """What follows from a block by the rules. With it, a later release can check a ledger without them."""
 
+    last_voters: Bitmap
+    """The voters of this block. It is empty if they are the same as `voters`."""
     voters: Bitmap
     """The voters of the next block."""
     next_voters: Bitmap
@@ -33,6 +67,8 @@ class Seal(Record, frozen=True):
     keys: Digest
     """A chain of hashes over the keys of all those members, in order."""
     step: Count
+    weights: Weights | None
+    """Those of the step in this block, so that a peer can apply it without the state."""
     state: Digest
 
 
@@ -47,17 +83,59 @@ class Block(Record, frozen=True):
     entries: Annotated[tuple[Entry, ...], Meta(max_length=MAX_ENTRIES)]
     seal: Seal
 
+    @property
+    def audited(self) -> bool:
+        """No vote vouches for a step, since a `Step` entry carries its own signatures."""
+        return False
 
-class Commit(Record, frozen=True):
-    """A block with a quorum's votes for it: one record of the ledger."""
+    @property
+    def certifiers(self) -> bytes:
+        return self.seal.last_voters or self.seal.voters
 
-    block: BlockBytes
-    certificate: Certificate
+    @property
+    def seats(self) -> bytes:
+        return self.seal.voters
+
+    @property
+    def step(self) -> int:
+        return self.seal.step
+
+    @property
+    def work(self) -> StepRecord | None:
+        step = next((entry for entry in self.entries if isinstance(entry, Step)), None)
+        if step is None or (weights := self.seal.weights) is None:
+            return None
+        roots = tuple(each.root for each in step.slices)
+        return StepRecord(self.step, roots, weights.batches, weights.divisor, weights.counted_before)
+
+    @property
+    def model(self) -> Model | None:
+        """The model that this block publishes, if any."""
+        published = (
+            entry.before if isinstance(entry, Step) else entry.model
+            for entry in self.entries
+            if isinstance(entry, Step | Publication)
+        )
+        return next(published, None)
+
+    @property
+    def hashed_step(self) -> int:
+        return model.step if (model := self.model) else self.step
+
+    @property
+    def state_hash(self) -> bytes | None:
+        return model.state_hash if (model := self.model) else None
+
+    @property
+    def checkpoint(self) -> bytes | None:
+        return model.checkpoint if (model := self.model) else None
 
 
 _BLOCK = msgspec.msgpack.Decoder(Block)
 
 
+@lru_cache(maxsize=2)
 def decode_block(data: bytes) -> Block:
+    """A block is read as a proposal, by the ledger and as a commit. All of them share one copy."""
     require(len(data) <= MAX_BLOCK_BYTES, "a block that is too large")
     return parse(_BLOCK, data)

@@ -58,6 +58,10 @@ class Profile(Record, frozen=True):
     """The digest of the amendment that it agrees to."""
     resume: Count = 0
     """The height at which a pause began that it wants to end."""
+    punches: bool = False
+    """Whether it can punch links to other members, although it has no address."""
+    nonce: Annotated[bytes, Meta(max_length=8)] = b""
+    """Drawn at a start that followed a lost disk. No earlier life can have voted after the block with it."""
 
 
 class Announcement(Record, tag="announcement", frozen=True):

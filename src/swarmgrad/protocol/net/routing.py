@@ -71,7 +71,9 @@ class Router:
         if peer not in view.membership.offering or peer not in view.seated:
             return []
         return sorted(
-            view.membership.offering & ctx.links & (ctx.links if view.meshed else view.neighbours(peer))
+            view.membership.offering
+            & ctx.links
+            & (ctx.links if view.meshed else ctx.training.neighbours(view, peer))
         )
 
     def is_dialled(self, peer: PeerId) -> bool:
@@ -79,7 +81,9 @@ class Router:
         ctx, view = self._ctx, self._ctx.view
         if view.dialable.isdisjoint((ctx.me, peer)) or self._stand_ins():
             return False
-        return peer in self.routes.links(ctx.me) or (ctx.seated and peer in view.neighbours(ctx.me))
+        return peer in self.routes.links(ctx.me) or (
+            ctx.seated and peer in ctx.training.neighbours(view, ctx.me)
+        )
 
     def refill(self) -> None:
         self._quota.refill()

@@ -11,10 +11,10 @@ from typing import NamedTuple
 
 from swarmgrad.crypto.threshold import SharedKey
 from swarmgrad.protocol.consensus.stage import Stage
-from swarmgrad.protocol.rules.parts.certificates import Forged
 from swarmgrad.protocol.rules.parts.lines import Lines, Standard
 from swarmgrad.protocol.rules.parts.pledges import Lot
 from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.records import Forged
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import CoinPart, Toss
 

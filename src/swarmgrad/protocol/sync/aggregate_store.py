@@ -57,8 +57,8 @@ class AggregateStore:
                 deposit.scope.run(SaveBlobs("aggregate", step, list(deposit.blobs.values())), finish)
 
         def fetch(stored: Sequence[Blob | None]) -> None:
-            size = ctx.view.codec(len(work.digests)).size("slice")
-            deposit.blobs = {b.digest: b for b in stored if b and b.digest in columns and b.size == size}
+            sizes = ctx.training.slice_sizes(ctx.view, len(work.digests))
+            deposit.blobs = {b.digest: b for b in stored if b and b.digest in columns and b.size in sizes}
             if len(deposit.blobs) == len(columns):
                 return finish(None)
             behind = step <= ctx.view.step
@@ -66,7 +66,7 @@ class AggregateStore:
                 sources, delay = (
                     hint(columns[digest], digest) if hint and not ctx.blobs.held(digest) else ([], 0)
                 )
-                self._get(digest, size, deposit.scope, collect, sources, delay=delay, bulk=behind)
+                self._get(digest, sizes, deposit.scope, collect, sources, delay=delay, bulk=behind)
             return None
 
         return fetch([]) if hint else deposit.scope.run(ReadBlobs(list(columns)), fetch)

@@ -17,7 +17,7 @@ class Freshness:
     """It goes by the wall clock, since the protocol's own stands still in a suspend."""
 
     def __init__(self, ctx: Core, age: float, elapsed: Callable[[], float] | None) -> None:
-        """The arguments are those of `RecoveredState`."""
+        """The arguments are those of `Memory`."""
         self._ctx, self._elapsed = ctx, elapsed or self._running_seconds
         self._informed_at, self._looked_at, self._started_at = -age, 0.0, inf
         self._awake_at, self._height = -inf, ctx.view.height

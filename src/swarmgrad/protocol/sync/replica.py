@@ -304,14 +304,8 @@ class Replica:
             self._distrust(step - 1, step)
             return self.advance()
         self.model = model
-        share, name = work.share_of(ctx.me) if ctx.seated else None, model.state_hash.hex()
-        ctx.reach(
-            Milestone.APPLIED,
-            step,
-            state_hash=name,
-            share=share,
-            **work.figures,
-        )
+        figures = work.figures(ctx.me if ctx.seated else None)
+        ctx.reach(Milestone.APPLIED, step, state_hash=model.state_hash.hex(), **figures)
         self._aggregate_store.forget(lambda old, _: old <= step)
         self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.checkpoint[0])))
         if stripes.due(ctx.view.run, step):

@@ -68,7 +68,7 @@ def certifiers(ctx: Core, view: LedgerView, commit: Commit) -> bytes:
     block = ctx.ledger.decode_block(commit.block)
     if block.height == 1:
         return bitmap.pack(ctx.ledger.genesis(view).voters)
-    return block.seal.voters if block.seal and proofs.names_own_voters(block) else b""
+    return block.certifiers
 
 
 class _Transfer:

@@ -114,10 +114,16 @@ class Work(Record, frozen=True):
     def digests(self) -> tuple[bytes, ...]:
         return tuple(result.outcome.digest for result in self.slices)
 
-    @property
-    def figures(self) -> dict[str, float]:
+    def involves(self, peer: PeerId) -> bool:
+        return self.share_of(peer) > 0
+
+    def figures(self, me: PeerId | None) -> dict[str, float | None]:
         used = sum(bitmap.count(result.contributors) for result in self.slices) / len(self.slices)
-        return {"gradients": used, "radius": max(self.radii)}
+        return {
+            "gradients": used,
+            "share": None if me is None else self.share_of(me),
+            "radius": max(self.radii),
+        }
 
     def share_of(self, peer: PeerId) -> float:
         """The share of the slices that used this peer's gradient."""
@@ -191,6 +197,15 @@ class Block(Record, frozen=True):
     """The summed word of members that the parent's certificate, which closes at a quorum, does not show."""
     seal: Seal | None = None
     """Only a draft has none. `ledger.sealed` adds it."""
+
+    @property
+    def seats(self) -> bytes:
+        return self.seal.voters if self.seal else b""
+
+    @property
+    def certifiers(self) -> bytes:
+        """A seal names keys only if its block may have changed the voters."""
+        return self.seal.voters if self.seal and self.seal.keys is None else b""
 
     @property
     def audited(self) -> bool:

@@ -90,7 +90,7 @@ class Vote(Statement, frozen=True):
 
 
 class Seal(Record, frozen=True):
-    """What follows from a block by the rules. `node.inspect.sealed` reads a ledger by this alone."""
+    """What follows from a block by the rules. `node.formats.format6` reads a ledger by this alone."""
 
     voters: Bitmap
     """Of the next block."""

@@ -1,19 +1,20 @@
 """Whom a state of format 6 trusts, and the decoding of a snapshot. `protocol.proofs` proves one."""
 
+from collections.abc import Sequence
+
 import msgspec
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.protocol.interfaces import Header
-from swarmgrad.protocol.proofs import TRUST_DAYS, Proofs, digest_of, lists, names_own_voters, signers_needed
+from swarmgrad.protocol.proofs import TRUST_DAYS, Proofs, digest_of, lists, signers_needed
 from swarmgrad.protocol.rules.parts.grid import tolerated
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import decode_block, encode, parse, require
+from swarmgrad.protocol.types.blocks import Block, decode_block, encode, parse, require
 from swarmgrad.protocol.types.messages import Base, Roll, Trust
 from swarmgrad.protocol.types.run import Member, Rules
 
@@ -29,7 +30,14 @@ class _Keys(Struct):
 
 
 _KEYS, _STATE = msgspec.msgpack.Decoder(_Keys), msgspec.msgpack.Decoder(State)
-_PROOFS = Proofs(decode_block)
+
+
+def names_keys(block: Block, members: Sequence[Member]) -> bool:
+    last = max(bitmap.unpack(block.seats), default=0)
+    return block.seal is not None and block.seal.keys == digest_of(members[: last + 1])
+
+
+_PROOFS = Proofs(decode_block, names_keys)
 are_linked, witnesses = _PROOFS.are_linked, _PROOFS.witnesses
 
 
@@ -54,9 +62,9 @@ def proved(view: View, trust: Trust, offer: Base, data: bytes) -> State:
     """The state in `data`, if it is that after the offer's first block, and the others prove that block."""
     base, tip = decode_block(offer.commits[0].block), digest(offer.commits[0].block)
 
-    def members_at(block: Header) -> list[Member]:
+    def members_at(_: object) -> list[Member]:
         hashed = digest(data.replace(encode(tip), encode(None)))
-        require(block.seal and block.seal.state == hashed, "its block names another state")
+        require(base.seal and base.seal.state == hashed, "its block names another state")
         return parse(_KEYS, data).membership.members
 
     _PROOFS.check_base(view, trust, offer, members_at)

@@ -125,9 +125,6 @@ class View:
     def seated(self) -> Collection[PeerId]:
         return self.grid.place
 
-    def neighbours(self, peer: PeerId) -> frozenset[PeerId]:
-        return self.grid.neighbours(peer)
-
     def has_left(self, peer: PeerId) -> bool:
         return roll.has_left(self.state, peer)
 
@@ -592,7 +589,8 @@ class View:
 
     @cached_property
     def certificates(self) -> Certificates:
-        return Certificates(self.domain, self.verifier, self.state.membership.members, self.grid, self.height)
+        members = self.state.membership.members
+        return Certificates(self.domain, self.verifier, members, self.voters, self.height, grid=self.grid)
 
     def check_signed(self, signed: Signed) -> None:
         require(signed.signer < len(self.state.membership.members), "an unknown signer")
