@@ -41,7 +41,9 @@ def lost(tmp_path):
 
 def enrol(home, *line):
     join.configure(parser := ArgumentParser())
-    enrolment.enrol(parser.parse_args([*map(str, line), "--home", str(home.path), "--temporary"]))
+    enrolment.enrol(
+        parser.parse_args([*map(str, line), "--home", str(home.path), "--temporary", "--private-network"])
+    )
     assert home.run_file.exists()
 
 

@@ -99,7 +99,7 @@ def test_peers_behind_nat_take_full_part_while_addresses_change(internet, collec
     collective.found("198.51.100.1:7433", min_peers=6)
     peers = {"organizer": collective.join("organizer", "--temporary", prefix=internet.inside("organizer"))}
     for number, (name, invite) in enumerate(zip(public[1:] + hidden, collective.invite(5), strict=True), 2):
-        address = ["--address", f"198.51.100.{number}:7433"] if name in public else []
+        address = ["--address", f"198.51.100.{number}:7433"] if name in public else ["--private-network"]
         peers[name] = collective.join(name, invite, "--temporary", *address, prefix=internet.inside(name))
     witness = peers["a"].takes_part()
     witness.until(lambda: takes_full_part(witness, 6, 0))
@@ -131,7 +131,7 @@ def test_peers_behind_nat_take_full_part_while_addresses_change(internet, collec
 
 def test_a_lost_folder_comes_back_with_a_line_that_answers_its_code(internet, collective):
     def join(name, *words):
-        return collective.join(name, *words, "--temporary", prefix=internet.inside(name))
+        return collective.join(name, *words, "--temporary", "--private-network", prefix=internet.inside(name))
 
     for number, name in enumerate(["organizer", "a", "b", "c"], 1):
         internet.host(name, number)
