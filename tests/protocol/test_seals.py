@@ -18,7 +18,7 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import SNAPSHOT, commits, remember
-from swarmgrad.node.inspect.sealed import links
+from swarmgrad.node.formats.format6.seals import links
 from swarmgrad.protocol import leader
 from swarmgrad.protocol.containment import Damaged
 from swarmgrad.protocol.rules import ledger

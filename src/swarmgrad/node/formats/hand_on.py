@@ -50,6 +50,11 @@ class HandOn:
     """How many shards of the data have been dealt, over all epochs."""
     unused: bytes = b""
     """The batches that were dealt and not used: zlib of the gaps between their sorted numbers, as `>u4`."""
+    place_step: int | None = None
+    """The step whose place in the data `dealt` and `unused` give, if the source cannot tell that of `step`.
+
+    If it is earlier, the batches of the steps in between are dealt again. If it is later, they are left out.
+    """
     credit: bytes = b""
     """For each member, the batches that it has trained on, as `<f8`."""
     checked: bytes = b""

@@ -1,6 +1,5 @@
 """Checks a peer's folder from its oldest state, or from genesis. Any fault raises `Invalid`."""
 
-from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import dataclass, field
 
@@ -11,10 +10,12 @@ from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute import bases
 from swarmgrad.node.compute.checkpoints import Checkpoint, Cutter
-from swarmgrad.node.compute.history import PAGE, SNAPSHOT, WAL_RECORD
+from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD
 from swarmgrad.node.events import lost_until
+from swarmgrad.node.formats.format6.folder import Folder
+from swarmgrad.node.formats.format6.seals import Link
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect import holdings, sealed, stretches
+from swarmgrad.node.inspect import holdings, stretches
 from swarmgrad.node.inspect.offline import TRIES, Reader
 from swarmgrad.node.inspect.retrial import Ban, retry
 from swarmgrad.node.storage.numbers import ENDED, read_number
@@ -51,7 +52,7 @@ class Report:
     bans: list[Ban] = field(default_factory=list)
     unseen_bans: dict[int, int] = field(default_factory=dict)
     """By peer, the height of each ban whose blocks the folder never had."""
-    earlier: list[sealed.Link] = field(default_factory=list)
+    earlier: list[Link] = field(default_factory=list)
     """The last of each earlier run of today's format."""
     obstacle: str = ""
     """Why the initial parameters could not be computed here."""
@@ -92,30 +93,10 @@ def _check_earlier(folder: Home, report: Report) -> int:
         require(ended <= last, f"the ledger ends at block {last}, but had reached block {ended}")
     if format_of(bytes(blob.data)) != FORMAT:
         return check_packs(folder.packs)
-    with closing(Store(folder.path, readonly=True)) as store:
-        report.earlier.append(_check_seals(bytes(blob.data), store))
+    with closing(Folder(folder.path, verifier=Verifier())) as old:
+        old.check_ledger()
+        report.earlier.append(old.link)
     return holdings.check_files(folder, folder.run())
-
-
-def _check_seals(run_file: bytes, store: Store) -> sealed.Link:
-    """Returns the last."""
-    snapshot, first, links = store.get(SNAPSHOT), store.first(), None
-    saved = sealed.height_of(snapshot) if snapshot else 0
-    if first > 1:
-        base = next((height for height in bases.heights(store) if height >= first), saved)
-        state = bases.unchecked(store, base) or snapshot or b""
-        links = sealed.links_from(run_file, state, _records(store, base), Verifier())
-    for link in links or sealed.links(run_file, _records(store, 1), Verifier()):
-        if snapshot and link.height == saved:
-            require(link.names(snapshot), "the stored snapshot is not the state that its block names")
-    saved = max(saved, _voted_after(store))
-    require(saved <= link.height, f"the ledger ends at block {link.height}, but had reached block {saved}")
-    return link
-
-
-def _records(store: Store, start: int) -> Iterator[bytes]:
-    for first in range(start, store.height() + 1, PAGE):
-        yield from store.records(first, PAGE)
 
 
 def _voted_after(store: Store) -> int:
