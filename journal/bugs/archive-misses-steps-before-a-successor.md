@@ -13,8 +13,10 @@
 **One refusal was final.** An independent test of the fix interrupted that `join` and ran it again. A member serves one blob to one peer three times a minute, so the founder refused, and the archive gave up all 62 steps.
 Now it stores what has come and asks again after a minute, for as long as that brings more.
 
-**Open.** It does not ask again after the swap, so steps that no member in reach sends during `join` stay missing. It names those.
+**What remained.** It does not ask again after the swap, so steps that no member in reach sends during `join` stay missing. It names those.
 An archive that has missed a whole successor with steps gets neither that run's nor the last of its own, since a peer serves only those of the run just before. It names only the latter.
 Both need a running peer to fetch and serve the ledgers of earlier runs, which has not been tried. `test_so_does_one_that_has_missed_a_whole_successor` in `tests/cli/test_following_from_behind.py` is expected to fail.
 
-**Test.** `test_an_archive_stores_the_steps_that_it_has_missed` in `tests/cli/test_following_from_behind.py`.
+**Root fix.** [A successor now claims nothing](../successors-claim-nothing.md), and the fetching is deleted. An archive that is behind is told so and stays in its run, unless its owner adds `--trust-founder`. It can go back to the old run at any time, and catch up from any member that does so too. It promises no steps of a run that it was never in.
+
+**Test.** `test_an_archive_that_is_behind_follows_only_when_told_to_and_can_still_complete_its_run` in `tests/cli/test_new_runs.py`.

@@ -13,3 +13,5 @@
 **Cost.** The check believes the founder's height, as [the other checks of heirs do](successor-outvotes-the-heirs.md).
 
 **Test.** `test_a_follower_whose_last_blocks_are_damaged_is_asked` in `tests/cli/test_last_vote.py`.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

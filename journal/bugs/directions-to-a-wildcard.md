@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_newcomer_keeps_the_address_at_which_it_has_reached_the_organizer` in tests/cli/test_inherited_invitations.py.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

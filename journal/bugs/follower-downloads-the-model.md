@@ -20,3 +20,5 @@ Replaying from the old run's last checkpoint would have taken a second download 
 After `migrate --follow`, a member that was behind has no model until its peer has run, and `export` says so.
 
 **Test.** `test_a_member_a_little_behind_follows_without_downloading_the_model` in `tests/cli/test_stragglers.py`, and `tests/cli/test_following_from_behind.py` for a crashed voter and a founder who lies.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

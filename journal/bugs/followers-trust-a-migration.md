@@ -13,7 +13,9 @@
 **Catching up (Z46).** Members who have migrated now serve the old run's blocks and slices. Unless enough of them vouch for one successor, `join` fetches what its old folder lacks, checks each certificate by that format's rules, and stores it there (`node/migration/last_blocks`). It then founds the successor itself, so the sender's run file counts for nothing.
 `test_a_voter_that_died_in_its_vote_takes_one_members_certified_step` shows it for formats 3 to 5, with false blocks and slices. The first version failed on real peers: after a crash, the open reader made SQLite's log read-only.
 
-**Open.** `migrate --follow`, and `join` with a migration's line, fetch no old blocks. They say that they cannot check the model, and ask. So does a folder that has already founded an earlier successor. The reader of format 3 checks only the quorum of an audit certificate.
+**What remained.** `migrate --follow`, and `join` with a migration's line, fetch no old blocks. They say that they cannot check the model, and ask. So does a folder that has already founded an earlier successor. The reader of format 3 checks only the quorum of an audit certificate.
 Fetching the old blocks there too was not tried. `test_a_follower_that_is_behind_takes_no_false_model` in `tests/migration/test_migrate.py` is a strict expected failure.
 
-**Test.** `test_a_follower_is_shown_what_a_migration_should_not_have_changed` in tests/migration/test_migrate.py.
+**Root fix.** [A successor now claims nothing](../successors-claim-nothing.md), and the automatic migration is deleted. A follower that cannot check the model is refused, with its own step and the new run's, unless its owner adds `--trust-founder`.
+
+**Test.** `test_a_follower_that_is_behind_takes_no_false_model` and `test_a_follower_is_shown_what_a_migration_should_not_have_changed` in `tests/migration/test_migrate.py`.

@@ -11,3 +11,5 @@
 **What remains.** If the old folder is moved or deleted, the member downloads the model as before, and is told so.
 
 **Test.** `test_a_member_a_little_behind_follows_without_downloading_the_model[elsewhere]` in `tests/cli/test_stragglers.py`.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

@@ -10,3 +10,5 @@ A real member that held the last step did so too, and trained on, with the `--at
 **Fix.** `--at-step` only gives up steps, and an unproved model takes `--trust-founder`. A first fix only added a warning to the refusals, which an owner who is handed the whole command never sees.
 
 **Test.** `test_a_founder_cannot_pass_off_trust_in_its_model_as_giving_up_one_step` in `tests/cli/test_successor_proofs.py`.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

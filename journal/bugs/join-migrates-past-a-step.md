@@ -11,3 +11,5 @@
 **Cost.** After a general crash during a vote, owners must compare their steps and run `migrate` if no member that can be dialled has committed the block. Otherwise the rest [fetch it from that one](followers-trust-a-migration.md).
 
 **Test.** `test_a_voter_whose_vote_may_have_committed_a_step_neither_founds_nor_follows_before_it` in `tests/migration/test_automatic.py`, for formats 3 to 5.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

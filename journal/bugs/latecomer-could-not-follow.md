@@ -11,3 +11,5 @@
 **Cost.** Such a folder's start waits up to 10 s for a silent organizer.
 
 **Test.** `test_one_who_came_too_late_for_a_run_follows_its_successor_from_the_same_folder` in tests/cli/test_inherited_invitations.py.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

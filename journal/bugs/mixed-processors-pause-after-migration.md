@@ -9,4 +9,4 @@
 **Open.** It still takes an upgrade step. The organizer founds a successor with `arithmetic = "float64"`, and the members join with the line that `init` prints. The same four peers then went from step 169 to beyond 328.
 Two ways to one run were weighed, and not built. If all follow the organizer, the other kind fails its test and the quorum is lost all the same. If the run file has no references, unlike machines get marked for honest gradients. Only float64 lets both kinds work, and its references also differ in their last digits, so one member must found it.
 
-**Test.** `test_the_migration_of_an_unlike_processor_is_not_followed_and_the_cure_is_named`, and the expected failure `test_unlike_processors_migrate_a_plain_run_alike`, in `tests/migration/test_automatic.py`.
+**Test.** The expected failure `test_unlike_processors_migrate_a_plain_run_alike` in `tests/migration/test_same_run.py`. Peers no longer look for other migrations, so they no longer name the cure. The manual does.

@@ -11,3 +11,5 @@
 **Cost.** After that, a member who can neither compute nor replay the model needs `--at-step`.
 
 **Test.** `test_a_roll_that_is_too_old_to_prove_a_snapshot_proves_no_successor` in `tests/cli/test_successor_proofs.py`.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

@@ -13,3 +13,5 @@ Now another contact is tried beside an attempt that has lasted 20 s, and the nex
 An independent test of that change found that the search gave up on an overtaken contact whose attempt ended over 20 s after the others had failed. So a liar that served one step and lacked the next hid the proof. The search now goes on with that contact.
 
 **Test.** `test_one_lying_contact_does_not_hide_the_proof_of_a_model` in `tests/cli/test_successor_proofs.py`, and `test_a_slow_contact_is_overtaken` and the last test in `tests/node/test_caller.py`.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

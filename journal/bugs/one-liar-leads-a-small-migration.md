@@ -18,3 +18,5 @@ An organizer that answered the request for a run file by naming yet another succ
 A member that was the only voter of a folder's last block is such a quorum, as it is [for any ledger](past-voters-sign-another-ledger.md).
 
 **Tests.** Those of six members in `tests/migration/test_automatic.py`.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

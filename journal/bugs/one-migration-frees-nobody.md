@@ -11,3 +11,5 @@
 **Cost.** Each of those owners must act, until the successor has a quorum.
 
 **Test.** `test_a_voter_that_follows_nobody_at_its_own_step_tells_its_owner_to_migrate_too` in `tests/migration/test_automatic.py` checks only the advice.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

@@ -9,3 +9,5 @@
 **Fix.** The follower passes its own key. That costs nothing.
 
 **Test.** `test_a_withdrawal_outlasts_a_detour_through_another_organizers_successor` in `tests/cli/test_successor_withdrawals.py`.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

@@ -9,3 +9,5 @@
 **Fix.** After a minute no further block is asked of that member. The blocks are kept, and the search begins again.
 
 **Test.** `test_a_slow_member_holds_a_folder_for_one_turn_and_not_for_all_its_blocks` in `tests/migration/test_automatic.py`.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

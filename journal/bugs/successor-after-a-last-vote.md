@@ -12,3 +12,5 @@ Nobody is asked if the successor needs the vote of every member who was present 
 **Cost.** After a crash, an owner may be asked about a step that nobody has. A step that only members named in `--without` hold goes with them.
 
 **Test.** tests/cli/test_last_vote.py.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

@@ -19,3 +19,5 @@ We did not follow the path in `founded_from` instead. That folder may have moved
 An earlier run of an older format is still left to the checks of its migration.
 
 **Tests.** `test_nor_does_one_whose_ancestor_is_out_of_sight` and `test_so_does_one_in_another_folder` in tests/cli/test_last_vote.py.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

@@ -21,7 +21,7 @@ A third test went round that too, on real peers. A founder handed its successor 
 
 **Cost.** It is asked even if those heirs took no step.
 
-**Open.** Nothing proves the height. A founder who names too late a one, or runs 0.3.0, gets only the first check. The heir keeps its steps, and refuses to follow.
+**What remained.** Nothing proves the height. A founder who names too late a one, or runs 0.3.0, gets only the first check. The heir keeps its steps, and refuses to follow.
 
 **An attempt,** of about 30 lines, took no height on trust. A member always counted the voters of its last block. If that would have had it asked, it fetched the founder's later blocks (`last_steps`), checked their certificates, and counted the voters of the last one without a step.
 The false height was then refused, and the first of six real peers to leave still followed an honest founder unasked. It was not merged, for these reasons:
@@ -30,4 +30,6 @@ The false height was then refused, and the first of six real peers to leave stil
 - It adds a fetch to the usual way of following, and asks honest members whose contacts lack those blocks, or who are in a successor without a step.
 - `test_nobody_is_asked_about_voters_whom_the_founder_saw_go` has to be replaced, and there was no time for the whole suite or for an independent test.
 
-**Tests.** From `test_one_who_handed_the_run_over_is_asked_before_its_heirs_are_outvoted` on, in tests/cli/test_last_vote.py. `test_a_founder_cannot_hide_an_heir_behind_a_false_height` is expected to fail.
+**Root fix.** [A successor now claims nothing](../successors-claim-nothing.md), and all of these checks are deleted. The heir is told how many of its steps the new run lacks. Every member keeps the old run, and can go back to it with `swarmgrad switch`.
+
+**Test.** `test_an_heir_is_told_what_a_successor_lacks_and_keeps_those_steps_if_it_follows` in `tests/cli/test_new_runs.py`.

@@ -13,3 +13,5 @@
 **Cost.** One more round trip. Release 0.3.0 cannot fetch such a file, and says that no contact sends it.
 
 **Test.** `test_a_revoked_line_learns_no_address_from_a_successor` in tests/cli/test_successor_withdrawals.py.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

@@ -10,6 +10,8 @@
 
 **Cost.** A successor needs as many members awake as its earlier run did.
 
-**Open.** Each member founds a migration for itself, so its run file must keep its bytes, and it begins at revision 1. It allows only for the hostile among its members until it goes over to revision 2, which takes two checkpoints. Holding back its steps would also hold back those checkpoints. Nor does it count [members who were waiting](successor-forgets-the-waiting.md) until they call.
+**What remained.** Each member founds a migration for itself, so its run file must keep its bytes, and it begins at revision 1. It allows only for the hostile among its members until it goes over to revision 2, which takes two checkpoints. Holding back its steps would also hold back those checkpoints. Nor does it count [members who were waiting](successor-forgets-the-waiting.md) until they call.
 
-**Test.** `test_a_successor_allows_for_as_many_hostile_as_its_earlier_run` and those after it in tests/protocol/test_invited.py. `test_a_migration_allows_for_as_many_hostile_from_its_first_step` is expected to fail.
+**Root fix.** [A successor now claims nothing](../successors-claim-nothing.md). A migration begins at revision 2, and like any successor records the invited as planned peers, with a census and the members who were waiting.
+
+**Test.** `test_a_migration_allows_for_as_many_hostile_from_its_first_block` in `tests/migration/test_same_run.py`, and `tests/protocol/test_counting_the_invited.py`.

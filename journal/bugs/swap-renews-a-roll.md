@@ -11,3 +11,5 @@
 **Cost.** A watcher has no votes to date its roll by. If it joined over 30 days ago and the successor has replaced its bookmark, a snapshot after an undo needs a renewed line.
 
 **Test.** `test_a_successor_without_a_step_does_not_change_the_age_of_a_roll` in `tests/cli/test_successor_proofs.py`.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

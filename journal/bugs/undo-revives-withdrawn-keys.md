@@ -12,3 +12,5 @@ An independent test of the fixes still lost a withdrawal by following another me
 **Cost.** None.
 
 **Tests.** `test_two_undos_bring_no_line_or_key_back`, `test_a_withdrawal_outlasts_a_detour_through_another_organizers_successor` and `test_a_successor_that_is_entered_again_knows_what_was_withdrawn_meanwhile` in tests/cli/test_successor_withdrawals.py.
+
+**Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.

@@ -12,7 +12,6 @@ from swarmgrad.node.amending.drafting import drafts, read_change
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.setup.runfile import RunFile
-from swarmgrad.node.succession import continuation
 from swarmgrad.node.succession.changes import settings_of
 from swarmgrad.node.succession.swap import share_shards
 from swarmgrad.protocol.rules import revisions
@@ -113,18 +112,6 @@ def test_a_migrated_run_of_rounds_does_not_guess_its_files_units(desk):
         ("steps = 80\n[task]\nlocal_steps = 8", 80),
     ):
         assert desk.charter(text, migrated).steps == steps
-
-
-def test_a_follower_is_shown_the_amendments_that_it_catches_up_with(desk, monkeypatch):
-    desk.found(text := 'steps = 10\n[task]\nname = "synthetic"\n')
-    amended, heir = desk.amended(f"{text}[optimizer]\nlearning_rate = 0.77"), Home(desk.folder / "heir")
-    desk.cli("init", desk.file, "--from", desk.home.path, "--home", heir.path)
-    monkeypatch.setattr("swarmgrad.node.compute.history.History.model_at", lambda *_: None)
-    monkeypatch.setattr(continuation, "catch_up", lambda *given: setattr(given[2], "run", amended))
-    continuation.follow(
-        desk.home, heir.run().encode(), (told := []).extend, desk.home.settings(), trusted=True
-    )
-    assert any("becomes 0.77" in line for line in told)
 
 
 def test_sgd_can_lose_its_momentum_and_is_told_why_it_cannot_gain_one(desk):

@@ -16,7 +16,7 @@ from swarmgrad.node.inspect import offline
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.storage.store import Store, file_bytes
-from swarmgrad.node.succession.continuation import follow
+from swarmgrad.node.succession.following import follow
 
 
 def test_two_exports_of_one_step_are_the_same_file_and_leave_nothing_else(collective, cli, tmp_path):
@@ -174,8 +174,8 @@ def test_the_untrained_model_does_not_stand_in_for_good_steps_that_are_pruned(co
     assert "holds no good step" in cli("export", peer.home, collective.folder / "m", fails=True)
     again = "init", collective.folder / "run.toml", "--from", peer.home
     assert "give up all its steps with --at-step 0" in collective.command(*again).stderr
-    assert "gives up steps 1 to 50" in collective.succeed(*again, "--at-step", 0)
-    with pytest.raises(UserError, match="add --at-step 0"):
+    assert "lacks 50 of this peer's steps" in collective.succeed(*again, "--at-step", 0)
+    with pytest.raises(UserError, match="with --at-step 0"):
         follow(member, Home(peer.home).run_file.read_bytes(), print)
 
 

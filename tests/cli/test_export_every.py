@@ -133,7 +133,7 @@ def test_a_successor_exports_the_steps_that_it_takes_again_and_keeps_those_given
 
 
 @pytest.mark.parametrize("again", [False, True], ids=["back in the run", "in a second successor"])
-def test_exports_go_on_after_a_successor_that_was_undone(collective, cli, tmp_path, again):
+def test_exports_go_on_after_a_successor_that_was_left(collective, cli, tmp_path, again):
     collective.found(steps=30)
     options = "--export-every", 10, (folder := tmp_path / "models")
     assert collective.join("organizer", *options, "--steps", 15).wait() == 0
@@ -141,7 +141,7 @@ def test_exports_go_on_after_a_successor_that_was_undone(collective, cli, tmp_pa
     old = home.run_blob().digest.hex()
     cli("init", tmp_path / "run.toml", "--from", home.path)
     Exporter(home, 10, folder, [], str(tmp_path), print)._save()  # As a missed export does.
-    cli("init", "--undo", "--home", home.path)
+    cli("switch", old, "--home", home.path)
     if again:
         cli("init", tmp_path / "run.toml", "--from", home.path)
     peer, new = collective.join("organizer", *options), home.run_blob().digest.hex()

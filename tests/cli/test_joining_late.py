@@ -60,7 +60,7 @@ def test_a_newcomer_joins_from_a_snapshot_returns_by_another_and_follows_a_succe
     founded = collective.succeed("init", collective.folder / "run.toml", "--home", home, "--from", home)
     collective.join("organizer")
     line = next(word for word in founded.split() if word.startswith("swarmgrad1-"))
-    collective.join("late", line).takes_part().advances()
+    collective.join("late", line, "--trust-founder").takes_part().advances()
 
 
 def test_a_lost_ledger_comes_back_by_its_bookmark_when_the_invitation_is_too_old(collective):

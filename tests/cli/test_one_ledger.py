@@ -157,7 +157,7 @@ class History:
         self.invitations = self.collective.invite()
         self.start("organizer")
         for name in NAMES[1:]:
-            self.start(name, re.search(r"swarmgrad join (swarmgrad\S+)", said)[1])
+            self.start(name, re.search(r"swarmgrad join (swarmgrad\S+)", said)[1], "--trust-founder")
         self.all_train()
         assert all(peer.events("resumed")[0]["step"] >= saved for peer in self.running.values())
 

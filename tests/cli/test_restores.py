@@ -110,25 +110,15 @@ def test_a_retired_folder_of_the_only_voter_does_not_go_on(collective):
         kill(organizer)
 
 
-def test_a_successor_that_was_undone_is_retired_with_its_folder(collective, cli):
+def test_a_successor_that_was_left_is_retired_with_its_folder(collective, cli):
     collective.found(min_peers=1)
     assert collective.join("organizer", "--steps", 5).wait() == 0
     home = Home(collective.folder / "organizer")
     cli("init", collective.folder / "run.toml", "--from", home.path)
     successor = home.run_file.read_bytes()
-    cli("init", "--undo", "--home", home.path)
+    cli("switch", home.run().origin.run_id.hex(), "--home", home.path)
     cli("retire", home.path)
     swap(home, successor, ())  # As when it follows its copy there.
-    assert waits(collective.join("organizer"))
-
-
-def test_a_folder_does_not_go_on_alone_beside_its_successor_in_another(collective, cli):
-    collective.found(min_peers=1)
-    old = collective.join("organizer", "--steps", 5)
-    assert old.wait() == 0
-    new = "--home", collective.folder / "heir", "--address", collective.address()
-    cli("init", collective.folder / "run.toml", "--from", old.home, *new)
-    collective.join("heir").advances()
     assert waits(collective.join("organizer"))
 
 
@@ -183,51 +173,7 @@ def test_founding_again_from_the_same_key_or_backup_gives_another_id(collective)
     assert len({*ids, Home(home).run_blob().digest}) == 4
 
 
-@pytest.mark.parametrize("rebooted", [False, True])
-def test_a_folder_that_is_known_to_be_old_founds_only_on_its_owners_word(collective, cli, rebooted):
-    collective.found(min_peers=1)
-    organizer = collective.join("organizer", "--steps", 2)
-    assert organizer.wait() == 0
-    backup, step = shutil.copytree(organizer.home, collective.folder / "backup"), organizer.step
-    assert collective.join("organizer", "--steps", step + 5).wait() == 0
-    restore_in_place(backup, organizer.home)
-    if rebooted:
-        organizer = collective.join("organizer")
-        assert waits(organizer)
-        kill(organizer)
-        reboot(organizer.home)
-    init = "init", collective.folder / "run.toml", "--from", organizer.home
-    assert f"--at-step {step}" in cli(*init, fails=True)
-    cli(*init, "--at-step", step)
-
-
-def found_and_restore(collective, cli, place):
-    """The command that founds a second successor from a backup of just before the first."""
-    collective.found(min_peers=1)
-    organizer = collective.join("organizer", "--steps", 2)
-    assert organizer.wait() == 0
-    backup = shutil.copytree(organizer.home, collective.folder / "backup")
-    init = "init", collective.folder / "run.toml", "--from", organizer.home
-    cli(*init, "--home", collective.folder / place)
-    restore_in_place(backup, organizer.home)
-    return init, organizer
-
-
-@pytest.mark.parametrize("place", ["organizer", "elsewhere"])
-def test_so_does_a_backup_from_just_before_a_successor(collective, cli, place):
-    init, organizer = found_and_restore(collective, cli, place)
-    assert f"--at-step {organizer.step}" in cli(*init, fails=True)
-    cli(*init, "--at-step", organizer.step)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the outer mark shows a restore")
-def test_so_does_one_that_is_restored_at_a_reboot(collective, cli):
-    init, organizer = found_and_restore(collective, cli, "organizer")
-    reboot(organizer.home)
-    cli(*init, fails=True)
-
-
-def test_a_successor_and_its_undoing_do_not_bless_a_copy(collective):
+def test_a_successor_and_a_switch_back_do_not_bless_a_copy(collective):
     collective.found(min_peers=1)
     home = collective.folder / "organizer"
     backup = shutil.copytree(home, collective.folder / "backup")
@@ -236,5 +182,5 @@ def test_a_successor_and_its_undoing_do_not_bless_a_copy(collective):
     shutil.rmtree(home)
     shutil.copytree(backup, home)
     collective.succeed("init", collective.folder / "run.toml", "--from", home, "--at-step", 0)
-    collective.succeed("init", "--undo", "--home", home)
+    collective.succeed("switch", Home(home).run().origin.run_id.hex(), "--home", home)
     assert waits(collective.join("organizer"))

@@ -17,7 +17,7 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.storage.mapped import Mapper
 from swarmgrad.node.storage.store import file_bytes
-from swarmgrad.node.succession.continuation import follow
+from swarmgrad.node.succession.following import follow
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.types.run import Origin
 
@@ -105,7 +105,7 @@ def test_a_successor_stays_within_the_disk_of_the_run_before(collective):
     link = re.search(r"swarmgrad join (swarmgrad1-\S+)", told)[1]
     follow(home, Home(folder / "organizer").run_file.read_bytes(), print)
     assert history() <= limit
-    collective.succeed("init", "--undo", "--home", home.path)
+    collective.succeed("switch", home.run().origin.run_id.hex(), "--home", home.path)
     assert "No fault found" in collective.succeed("verify", home.path)
     with closing(Reader(home)) as reader:
         assert reader.latest_model(reader.view()).step == 14

@@ -1,7 +1,6 @@
 """Real peers that are behind, away or without their disk, and those that stay for them."""
 
 import os
-import re
 import shutil
 import signal
 import sys
@@ -69,27 +68,6 @@ def test_a_peer_on_a_break_at_the_end_gets_the_last_step(collective):
         member = collective.join("a")
         member.until(lambda: member.events("finished") or member.events("unreachable"))
     assert member.events("finished")
-
-
-@pytest.mark.parametrize("place", ["organizer", "elsewhere"])
-def test_a_member_a_little_behind_follows_without_downloading_the_model(collective, place):
-    with setting_up():
-        collective.found(min_peers=2, task={"name": "synthetic", "floats": 200_000})
-        (invitation,) = collective.invite()
-        organizer = collective.join("organizer")
-        organizer.until(lambda: organizer.events("started"))
-        member = collective.join("a", invitation, "--steps", 2)
-        assert member.wait() == 0
-        organizer.until(lambda: organizer.step > member.step + 2)
-        organizer.leave()
-        (more := collective.folder / "more.toml").write_text(
-            'name = "test"\nsteps = 200000\n' + NO_CHECKPOINT
-        )
-        told = collective.succeed("init", more, "--from", organizer.home, "--home", collective.folder / place)
-        organizer = collective.join(place)
-        organizer.until(lambda: organizer.events("started"))
-        member = collective.join("a", re.search(r"swarmgrad1-\S+", told)[0]).takes_part()
-    assert not member.events("downloading") and "cannot check" not in member.output
 
 
 def test_both_owners_learn_what_to_do_if_a_member_comes_back_too_late(collective):

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from swarmgrad.node.home import Home
-from swarmgrad.node.succession.continuation import follow
+from swarmgrad.node.succession.following import follow
 
 CENTRED = """
 import numpy as np, torch
@@ -71,6 +71,6 @@ def test_its_founder_and_its_followers_are_told_of_the_pending_amendment_that_it
     member.leave()
     organizer.leave()
     told = collective.succeed("init", collective.folder / "run.toml", "--from", organizer.home)
-    follow(Home(member.home), Home(organizer.home).run_file.read_bytes(), (shown := []).extend)
+    follow(Home(member.home), Home(organizer.home).run_file.read_bytes(), (shown := []).extend, trusted=True)
     line = "it drops amendment 1, which was pending: the run ends"
     assert line in told and line in shown

@@ -1,12 +1,13 @@
-"""Successors that are repeated, undone or founded from a damaged folder lose nothing."""
+"""Successors that are repeated, left again or founded from a damaged folder lose nothing."""
 
 import errno
+import itertools
 import os
 import re
 import shutil
 import sqlite3
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 
 import numpy as np
 import pytest
@@ -15,18 +16,15 @@ from msgspec.structs import replace
 from swarmgrad.cli import init
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
-from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect import salvage
 from swarmgrad.node.inspect.holdings import repair
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.setup.invitations import Invite
 from swarmgrad.node.storage.store import Store
-from swarmgrad.node.succession import continuation, last_steps, room, swap
-from swarmgrad.node.succession.continuation import follow
+from swarmgrad.node.succession import swap
+from swarmgrad.node.succession.following import follow
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.types.blocks import decode_block, decode_commit
 from swarmgrad.protocol.types.run import decode_run
 from swarmgrad.protocol.types.signing import Domain
 
@@ -73,8 +71,8 @@ class Folders:
         peers = [self.collective.join(home.path.name) for home in homes]
         assert [peer.wait() for peer in peers] == [0] * len(homes), peers[0].output
 
-    def undo(self, home):
-        self.cli("init", "--undo", "--home", home.path)
+    def go_back(self, home):
+        self.cli("switch", home.run().origin.run_id.hex(), "--home", home.path)
 
 
 def started(collective, cli, **options):
@@ -122,13 +120,13 @@ def test_a_member_that_lacks_the_same_steps_follows_on_its_owners_word(pair):
     next(pair.organizer.packs.glob("aggregate.5.*")).unlink()
     successor = pair.successor(pair.organizer, "--at-step", 4)
     for at_step in None, 3, 5:
-        with pytest.raises(UserError, match="have the others follow this peer"):
+        with pytest.raises(UserError, match=r"lacks 8 of this peer.s steps .* with --at-step 4"):
             follow(pair.member, successor, print, at_step=at_step)
     next(pair.member.packs.glob("aggregate.5.*")).unlink()
-    with pytest.raises(UserError, match="add --at-step 4"):
+    with pytest.raises(UserError, match="with --at-step 4"):
         follow(pair.member, successor, print)
     follow(pair.member, successor, (told := []).extend, at_step=4)
-    assert pair.member.run().start == 4 and "it gives up steps 5 to 12" in " ".join(told)
+    assert pair.member.run().start == 4 and "(steps 5 to 12)" in " ".join(told)
 
 
 def spoil_ledger(home, statement):
@@ -142,9 +140,13 @@ def spoil_ledger(home, statement):
 def test_a_member_with_a_damaged_ledger_follows_only_a_successor_that_keeps_its_steps(pair, damage):
     run = decode_run(pair.successor(pair.organizer))
     spoil_ledger(pair.member, damage)
-    with pytest.raises(UserError, match="gives up steps 12 to 12"):
+    with pytest.raises(UserError, match=r"lacks 1 of this peer.s steps \(step 12\)"):
         follow(pair.member, replace(run, origin=replace(run.origin, step=11)).encode(), print)
-    follow(pair.member, run.encode(), print)
+    with pytest.raises(
+        UserError, match=r"cannot check, as it does not hold that model.* with --trust-founder"
+    ):
+        follow(pair.member, run.encode(), print)
+    follow(pair.member, run.encode(), print, trusted=True)
     assert pair.member.run() == run
 
 
@@ -155,10 +157,10 @@ def test_damage_before_the_snapshot_hides_no_step_from_a_follower(collective, cl
     folders = Folders(collective, cli)
     run = decode_run(folders.successor(folders.organizer, text="steps = 200"))
     spoil_ledger(folders.member, "UPDATE ledger SET value = x'00' WHERE height = 3")
-    with pytest.raises(UserError, match="has saved step 150: have the others follow this peer"):
+    with pytest.raises(UserError, match="lacks 141 of this peer"):
         follow(folders.member, replace(run, origin=replace(run.origin, step=9)).encode(), print)
     follow(folders.member, run.encode(), (told := []).extend)
-    assert told[0] == "it starts from step 150"
+    assert told[0] == "it starts from step 150, whose model this peer has checked"
 
 
 @pytest.mark.parametrize("damage", ["a record", "a page"])
@@ -171,19 +173,12 @@ def test_a_member_with_a_full_folder_and_a_damaged_database_follows(pair, damage
     assert pair.member.run_file.read_bytes() == successor
 
 
-def test_a_folder_that_has_skipped_steps_still_verifies_after_an_undo(pair):
+def test_a_folder_that_has_skipped_steps_still_verifies_after_it_switches_back(pair):
     next(pair.member.packs.glob("aggregate.5.*")).unlink()
     repair(pair.member, pair.member.run())
-    follow(pair.member, pair.successor(pair.organizer), print)
-    pair.undo(pair.member)
+    follow(pair.member, pair.successor(pair.organizer), print, trusted=True)
+    pair.go_back(pair.member)
     assert "No fault found" in pair.cli("verify", pair.member.path)
-
-
-def test_a_successor_that_has_trained_is_not_undone_although_its_ledger_is_gone(pair):
-    follow(pair.member, pair.successor(pair.organizer), print)
-    pair.train(pair.organizer, pair.member)
-    spoil_ledger(pair.member, "DELETE FROM ledger")
-    assert "would lose those steps" in pair.cli("init", "--undo", "--home", pair.member.path, fails=True)
 
 
 def test_a_follower_is_told_if_few_members_will_decide(pair):
@@ -233,7 +228,7 @@ def test_a_newcomer_that_never_had_a_seat_gets_none_from_a_successor(collective,
 
     (file := collective.folder / "more.toml").write_text('name = "test"\nsteps = 1_000_000\n')
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(continuation.Reader, "latest", with_a_newcomer)
+        patch.setattr(Reader, "latest", with_a_newcomer)
         cli("init", file, "--from", organizer.home)
     assert ledger.genesis(Home(organizer.home).run(), bytes(32), None).grid.voters == {0}
 
@@ -243,7 +238,7 @@ def test_a_member_two_successors_on_follows_no_sibling_that_loses_its_steps(pair
     follow(pair.member, pair.successor(pair.organizer), print)
     pair.train(pair.organizer, pair.member)
     follow(pair.member, pair.successor(pair.organizer, text="steps = 50"), print)
-    with pytest.raises(UserError, match="would lose"):
+    with pytest.raises(UserError, match="lacks 18 of this peer"):
         follow(pair.member, Home(sibling).run_file.read_bytes(), print)
     assert state_of(pair.member).training.step == 30
 
@@ -252,7 +247,7 @@ def test_a_member_follows_across_a_successor_that_it_never_saw(pair):
     pair.successor(pair.organizer, text="steps = 20")
     first = pair.member.run_blob()
     follow(pair.member, second := pair.successor(pair.organizer), print)
-    pair.undo(pair.member)
+    pair.cli("switch", first.digest.hex(), "--home", pair.member.path)
     assert pair.member.run_blob() == first
     follow(pair.member, second, print)
     pair.train(pair.organizer, pair.member)
@@ -263,7 +258,7 @@ def test_steps_that_a_missed_successor_dropped_are_not_lost_to_its_successor(pai
     next(pair.organizer.packs.glob("aggregate.5.*")).unlink()
     pair.successor(pair.organizer, "--at-step", 4, "--without", 1)
     pair.train(pair.organizer)
-    with pytest.raises(UserError, match="starts from step 4, and this peer has saved step 12"):
+    with pytest.raises(UserError, match=r"lacks 8 of this peer.* with --at-step 4 --trust-founder"):
         follow(pair.member, pair.successor(pair.organizer, text="steps = 50"), print)
 
 
@@ -295,31 +290,15 @@ def test_a_second_init_in_a_folder_is_refused_while_the_first_is_at_work(collect
     assert second[0].returncode and "another command" in second[0].stderr
 
 
-def test_an_organizer_that_follows_has_its_data_again_after_an_undo(reading):
+def test_an_organizer_that_follows_has_its_data_again_after_it_switches_back(reading):
     organizer = reading.organizer
     organizer.save_settings(replace(organizer.settings(), disk_bytes=1))  # Following must make room.
     shards = {path.name: path.read_bytes() for path in organizer.shards.iterdir()}
     text = f"steps = 30\n{with_data(reading.folder, 'new', 50)}"
     follow(organizer, reading.successor(reading.member, text=text), print)
     shutil.rmtree(organizer.shards)  # As its peer does, which now keeps a volunteer's share.
-    reading.undo(organizer)
+    reading.go_back(organizer)
     assert {path.name: path.read_bytes() for path in organizer.shards.iterdir()} == shards
-
-
-def test_a_diverged_run_gives_up_only_the_steps_after_its_last_good_one(pair, monkeypatch):
-    run = decode_run(pair.successor(pair.organizer))
-    monkeypatch.setattr(salvage.Course, "to_continue", lambda course, *_, **__: next(course.models_from(9)))
-
-    def starting_at(step):
-        with closing(Reader(pair.member)) as reader:
-            model = reader.history.model_at(step)
-        first = checkpoints.initial(model.parameters, step, model.arrays[1:])[0].digest
-        return replace(run, origin=replace(run.origin, step=step), checkpoint=first).encode()
-
-    with pytest.raises(UserError, match="has saved step 9"):
-        follow(pair.member, starting_at(3), print)
-    follow(pair.member, starting_at(9), (told := []).extend)
-    assert any("gives up steps 10 to 12" in line for line in told)
 
 
 def test_following_prunes_by_the_limit_that_it_is_given(collective, cli):
@@ -402,7 +381,7 @@ def test_a_member_on_probation_is_on_probation_in_the_successor(pair, monkeypatc
         found.view.state.membership.probation[1] = 3
         return found
 
-    monkeypatch.setattr(continuation.Reader, "latest", with_a_probationer)
+    monkeypatch.setattr(Reader, "latest", with_a_probationer)
     (file := pair.folder / "more.toml").write_text('name = "test"\nsteps = 30\n')
     pair.cli("init", file, "--from", pair.organizer.path)
     state = ledger.genesis(pair.organizer.run(), bytes(32), None).state
@@ -425,33 +404,78 @@ def test_a_successor_from_the_same_file_joins_its_batches_as_before(collective):
 
 def test_the_cap_on_invitations_counts_those_of_earlier_runs(pair):
     capped = decode_run(pair.successor(pair.organizer, text="steps = 30\n[rules]\nmax_invitations = 2"))
-    with pytest.raises(UserError, match="lacks members"):
-        follow(pair.member, replace(capped, origin=replace(capped.origin, admitted=0)).encode(), print)
+    follow(
+        pair.member, replace(capped, origin=replace(capped.origin, admitted=0)).encode(), (told := []).extend
+    )
+    assert "it counts 0 used invitations, and this peer's ledger 1" in told
     pair.successor(pair.organizer, text="steps = 40\n[rules]\nmax_invitations = 2")
     assert "which leaves 1 " in pair.cli("invite", "--home", pair.organizer.path, "--count", 2, fails=True)
 
 
-def served(home, run):
-    """The steps of the earlier run that the founder's peer can give to a member who is behind."""
-    steps = last_steps.LastSteps(home, run)
-    held = [height for height in range(1, 100) if steps.serve(last_steps.block_name(height, 1))]
-    blocks = (decode_commit(bytes(steps.serve(last_steps.block_name(each)).data)).block for each in held)
-    return [decode_block(block).step for block in blocks]
-
-
-def test_a_full_founder_prunes_only_what_the_successor_needs_of_the_room(collective, cli, monkeypatch):
+def test_a_full_folder_prunes_its_old_runs_down_to_their_last_steps_and_no_further(collective, cli):
     pair = started(collective, cli, checkpoint_steps=4)
-    with closing(Store(pair.organizer.path, readonly=True)) as store:
-        limit = store.size() - sum(size for _, size in store.packs("aggregate")[:2])
-    monkeypatch.setattr(room, "history_needed", lambda *_: 0)
-    pair.organizer.save_settings(replace(pair.organizer.settings(), archive=False, disk_bytes=limit))
-    (file := pair.folder / "more.toml").write_text('name = "test"\nsteps = 30\n')
-    cli("init", file, "--from", pair.organizer.path)
-    steps = served(pair.organizer, pair.organizer.run())
-    assert 1 not in steps and steps[-8:] == list(range(5, 13))
+    first = pair.member.run_blob().digest.hex()
+    follow(pair.member, pair.successor(pair.organizer, text="steps = 30\nrules.checkpoint_steps = 4"), print)
+    pair.train(pair.organizer, pair.member)
+    second, full = pair.member.run_blob().digest.hex(), replace(pair.member.settings(), disk_bytes=1)
+    follow(pair.member, pair.successor(pair.organizer, text="steps = 40"), print, full)
+    for name, begin, last in (first, 1, 12), (second, 13, 30):
+        kept = pair.member.path / "earlier" / name[:12]
+        assert not list(kept.glob(f"packs/aggregate.{begin}.*")) and "No fault found" in cli("verify", kept)
+        assert f"Wrote step {last}," in cli("export", kept, pair.folder / f"{name}.safetensors")
 
 
-def test_a_founder_serves_the_last_steps_across_a_successor_that_took_none(pair):
-    for _ in range(2):
-        run = decode_run(pair.successor(pair.organizer))
-        assert served(pair.organizer, run) == list(range(1, 13))
+def test_a_kept_run_still_has_its_task_after_the_data_was_replaced(reading):
+    old = reading.member.run_blob().digest.hex()[:12]
+    text = f"steps = 30\n{with_data(reading.folder, 'new', 50)}"
+    follow(reading.member, reading.successor(reading.organizer, text=text), print)
+    shutil.rmtree(reading.member.shards)
+    told = reading.cli("export", reading.member.path / "earlier" / old, reading.folder / "old.safetensors")
+    assert "Wrote step 12," in told
+
+
+def test_a_folder_verifies_after_its_owner_has_deleted_a_kept_run(pair):
+    follow(pair.member, pair.successor(pair.organizer), print)
+    pair.train(pair.organizer, pair.member)
+    second = pair.member.run_blob().digest.hex()
+    follow(pair.member, pair.successor(pair.organizer, text="steps = 40"), print)
+    shutil.rmtree(pair.member.path / "earlier" / second[:12])
+    assert "No fault found" in pair.cli("verify", pair.member.path)
+
+
+class Cut(BaseException):
+    pass
+
+
+@pytest.mark.parametrize("command", ["init", "switch"])
+def test_an_interruption_at_any_write_leaves_the_old_run_whole(reading, monkeypatch, command):
+    old, home = reading.organizer.run_blob().digest.hex(), Home(reading.folder / "copy")
+    (file := reading.folder / "more.toml").write_text('name = "test"\nsteps = 30\n')
+    back = "switch", old, "--home", home.path
+    words = back if command == "switch" else ("init", file, "--from", home.path)
+    before = reading.cli("export", reading.organizer.path, model := reading.folder / "m.safetensors")
+    if command == "switch":
+        reading.successor(reading.organizer)
+
+    def cutting(call, calls, limit):
+        def maybe(*arguments, **options):
+            if next(calls) == limit:
+                raise Cut
+            return call(*arguments, **options)
+
+        return maybe
+
+    for limit in itertools.count():
+        shutil.rmtree(home.path, ignore_errors=True)
+        shutil.copytree(reading.organizer.path, home.path)
+        calls, finished = itertools.count(), False
+        with monkeypatch.context() as patch, suppress(Cut):
+            for name in "fsync", "rename", "replace", "link", "rmdir":
+                patch.setattr(os, name, cutting(getattr(os, name), calls, limit))
+            finished = bool(reading.cli(*words))
+        reading.cli(*back)
+        assert reading.cli("export", home.path, model) == before
+        assert "No fault found" in reading.cli("verify", home.path)
+        if finished:
+            break
+    assert limit > 10

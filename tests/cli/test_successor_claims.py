@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import stored_view
-from swarmgrad.node.succession.continuation import follow
+from swarmgrad.node.succession.following import follow
 
 MADE_UP = bytes(32)
 
@@ -52,23 +52,6 @@ def test_no_made_up_ancestry_swaps_the_model_of_a_saved_step(finished, tmp_path,
     assert member.run_blob().digest == true.origin.run_id
 
 
-@pytest.mark.parametrize("which", ["its own", "the members'", "a new one"])
-def test_a_watcher_follows_with_any_line_of_the_same_organizer(collective, which):
-    def watchers_line():
-        return collective.succeed("invite", "--watch", "--home", collective.folder / "organizer").strip()
-
-    collective.found(steps=8)
-    own, organizer = watchers_line(), collective.join("organizer", "--stay")
-    assert collective.start("watch", "w", own).wait() == 0
-    organizer.leave()
-    lines = {"its own": own, "the members'": continued(collective), "a new one": watchers_line()}
-    organizer = collective.join("organizer", "--stay")
-    organizer.until(lambda: organizer.events("finished"))
-    watcher = collective.start("watch", "w", lines[which])
-    assert watcher.wait() == 0 and Home(watcher.home).run().start == 8, watcher.output
-    assert watcher.events("finished")
-
-
 @pytest.mark.parametrize("holds_it", [False, True])
 def test_an_amendment_that_a_member_never_accepted_is_shown_with_the_successor(collective, holds_it):
     collective.found(min_peers=2)
@@ -89,28 +72,12 @@ def test_an_amendment_that_a_member_never_accepted_is_shown_with_the_successor(c
     line = continued(collective, f"steps = 100_000\n{rate}\n[rules]\nmin_peers = 2")
     organizer = collective.join("organizer")
     organizer.until(lambda: organizer.events("started"))
-    member = collective.join("a", line)
+    member = collective.join("a", line, "--trust-founder")
     member.until(lambda: member.events("started"))
     assert re.search(r"optimizer.learning_rate: \S+ becomes 0.0007", member.output)
 
 
-def test_a_watcher_goes_on_with_its_run_if_it_cannot_follow_the_organizers_successor(collective):
-    collective.found(min_peers=2)
-    organizer = collective.join("organizer")
-    member = collective.join("a", *collective.invite(), "--address", collective.address())
-    member.advances()
-    line = collective.succeed("invite", "--watch", "--home", organizer.home).strip()
-    (watcher := collective.start("watch", "w", line)).advances()
-    organizer.leave()
-    continued(collective, "steps = 200_000")
-    (organizer := collective.join("organizer")).until(lambda: organizer.events("paused"))
-    watcher.until(lambda: watcher.step > Home(organizer.home).run().start)
-    watcher.leave()
-    (watcher := collective.start("watch", "w")).advances()
-    assert "does not follow" in watcher.output and not Home(watcher.home).run().origin
-
-
-def test_a_watcher_can_follow_a_successor_that_gives_up_steps(collective):
+def test_a_watcher_can_follow_a_successor_that_lacks_its_steps(collective):
     collective.found(steps=20)
     assert collective.join("organizer", "--steps", 5).wait() == 0
     backup = shutil.copytree(home := collective.folder / "organizer", collective.folder / "backup")
@@ -123,5 +90,6 @@ def test_a_watcher_can_follow_a_successor_that_gives_up_steps(collective):
     backup.rename(home)
     continued(collective, "steps = 200_000", "--at-step", stored_view(Home(home)).state.training.step)
     collective.join("organizer").advances()
-    watcher = collective.start("watch", "w", "--at-step", Home(home).run().start)
+    line = collective.succeed("invite", "--watch", "--home", home).strip()
+    watcher = collective.start("watch", "w", line, "--at-step", Home(home).run().start)
     watcher.until(lambda: watcher.step > 20)

@@ -13,7 +13,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.succession import swap
-from swarmgrad.node.succession.continuation import follow
+from swarmgrad.node.succession.following import follow
 
 RAMP = """
 import numpy as np
@@ -73,6 +73,9 @@ class Lone:
     def successor(self, *words, **changes):
         return self.init("--from", self.home.path, *words, **changes)
 
+    def go_back(self):
+        self.collective.succeed("switch", self.home.run().origin.run_id.hex(), "--home", self.home.path)
+
     def train(self, *words):
         return self.collective.join("organizer", *words).wait()
 
@@ -103,10 +106,10 @@ def test_a_spike_costs_no_step_without_the_owners_word(lone):
     with pytest.raises(AssertionError, match=r"blown up.*--at-step 10.*--at-step 20"):
         lone.successor()
     assert lone.home.run_file.read_bytes() == before
-    assert "gives up" not in lone.successor("--at-step", 20) and lone.home.run().start == 20
-    lone.collective.succeed("init", "--undo", "--home", lone.home.path)
-    assert "gives up steps 11 to 20" in lone.successor("--at-step", 10)
-    with pytest.raises(UserError, match="add --at-step 10"):
+    assert "lacks" not in lone.successor("--at-step", 20) and lone.home.run().start == 20
+    lone.go_back()
+    assert "(steps 11 to 20" in lone.successor("--at-step", 10)
+    with pytest.raises(UserError, match="with --at-step 10"):
         follow(member, lone.home.run_file.read_bytes(), print)
 
 
@@ -118,11 +121,11 @@ def test_a_member_that_stopped_as_the_loss_rose_follows_a_diverged_run_on_its_ow
     last = last_logged_step(lone.home)
     if not logged:
         lone.home.events_file.unlink()
-    assert "gives up steps 11 to " in lone.successor() and last > 42
-    with pytest.raises(UserError, match="add --at-step 10"):
+    assert "(steps 11 to " in lone.successor() and last > 42
+    with pytest.raises(UserError, match="with --at-step 10"):
         follow(member, lone.home.run_file.read_bytes(), print)
     follow(member, lone.home.run_file.read_bytes(), (told := []).extend, at_step=10)
-    assert member.run().start == 10 and "it gives up steps 11 to 14" in " ".join(told)
+    assert member.run().start == 10 and "it lacks 4 of this peer's steps (steps 11 to 14)" in " ".join(told)
 
 
 def test_the_batches_of_steps_that_are_given_up_are_dealt_again(lone):
@@ -142,12 +145,12 @@ def test_epochs_of_new_data_count_from_the_best_step_of_a_diverged_run(lone):
     assert (lone.home.run().start, lone.home.run().steps) == (10, 80)
 
 
-def test_a_successor_shows_its_own_loss_and_an_undo_the_earlier_one(lone):
+def test_a_successor_shows_its_own_loss_and_a_switch_the_earlier_one(lone):
     assert lone.train() == 2
     before = lone.status()
     lone.successor()
     assert lone.status()["condition"] == "stopped"
-    lone.collective.succeed("init", "--undo", "--home", lone.home.path)
+    lone.go_back()
     assert lone.status()["losses"] == before["losses"]
     lone.successor(rate=1e-6, steps=15)  # Only at a run's end does a peer wait for its last measurement.
     assert lone.train() == 0
@@ -166,7 +169,7 @@ def test_the_swap_itself_shares_out_the_disk_for_the_new_data(lone):
 
 
 @pytest.mark.parametrize("successors", [1, 2])
-def test_an_undo_that_met_a_full_disk_goes_back_one_run_when_it_is_repeated(lone, cli, successors):
+def test_a_switch_that_met_a_full_disk_is_finished_when_it_is_repeated(lone, cli, successors):
     def fail(*_):
         raise OSError(errno.ENOSPC, "No space left on device")
 
@@ -174,28 +177,10 @@ def test_an_undo_that_met_a_full_disk_goes_back_one_run_when_it_is_repeated(lone
         before = lone.home.run_blob()
         lone.successor()
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(swap, "write_durably", fail)
-        assert "No space" in cli("init", "--undo", "--home", lone.home.path, fails=True)
-    assert "is back in run" in cli("init", "--undo", "--home", lone.home.path)
+        patch.setattr(swap, "_move_store", fail)
+        assert "No space" in cli("switch", before.digest.hex(), "--home", lone.home.path, fails=True)
+    assert "is now in run" in cli("switch", before.digest.hex(), "--home", lone.home.path)
     assert lone.home.run_blob() == before
-
-
-def test_an_undo_that_was_killed_as_it_tidied_up_goes_no_further_when_it_is_repeated(lone, cli):
-    runs, undo = [], ("init", "--undo", "--home", lone.home.path)
-    for _ in range(2):
-        runs.append(lone.home.run_blob())
-        lone.successor()
-    for _killed in "init --from", "init --undo":
-        (lone.home.path / swap.READY).mkdir()
-        cli(*undo)
-        assert lone.home.run_blob() == runs[1]
-    cli(*undo)
-    assert lone.home.run_blob() == runs[0]
-
-
-def test_an_undo_says_if_it_may_take_another(lone, cli):
-    lone.successor(), lone.successor()
-    assert ["once more" in cli("init", "--undo", "--home", lone.home.path) for _ in range(2)] == [True, False]
 
 
 def test_the_draft_of_a_successor_that_was_killed_takes_no_room_once_the_peer_runs(lone):

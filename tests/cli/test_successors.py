@@ -12,7 +12,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.setup.runfile import RunFile
-from swarmgrad.node.succession.continuation import follow
+from swarmgrad.node.succession.following import follow
 
 
 def state_of(home):
@@ -81,7 +81,7 @@ def test_a_successor_with_another_model_or_an_earlier_step_is_refused(finished):
     before = home.run_blob()
     for false, complaint in (
         (replace(run, checkpoint=bytes(32)), "another model"),
-        (replace(run, origin=replace(run.origin, step=11)), "has saved step 12"),
+        (replace(run, origin=replace(run.origin, step=11)), "another model at step 11"),
         (replace(run, founders=run.founders[:2]), "lacks members"),
         (replace(run, origin=None), "another run"),
     ):
@@ -120,36 +120,6 @@ def test_the_command_that_joined_still_resumes_after_two_successors(collective):
         again.process.kill()
         again.wait()
     assert state_of(collective.folder / "a")[0].training.step == 12
-
-
-def test_a_successor_that_the_members_have_outrun_can_be_undone(collective):
-    """The organizer stops first and the others train on, so they must refuse its successor."""
-    collective.found(min_peers=2)
-    folder, (invitation,) = collective.folder, collective.invite()
-    organizer = collective.join("organizer")
-    member = collective.join("a", invitation, "--address", collective.address()).takes_part()
-    member.advances(10)
-    organizer.leave()
-    member.advances()
-    member.leave()
-    (folder / "more.toml").write_text('name = "test"\nsteps = 200000\n')
-    link = continue_run(collective)
-    organizer = collective.join("organizer")
-    refused = collective.join("a", link)
-    assert refused.wait() == 2 and "init --undo" in refused.output
-    organizer.leave()
-
-    collective.succeed("init", "--undo", "--home", folder / "organizer")
-    member, organizer = collective.join("a"), collective.join("organizer").takes_part()
-    organizer.advances(10)
-    member.leave()
-    organizer.leave()
-    assert "No fault found" in collective.succeed("verify", folder / "organizer")
-    link = continue_run(collective)
-    organizer = collective.join("organizer")
-    collective.join("a", link).advances()
-    organizer.leave()
-    assert "would lose" in collective.command("init", "--undo", "--home", folder / "organizer").stderr
 
 
 def test_a_repeated_without_names_all_of_its_members():

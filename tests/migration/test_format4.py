@@ -23,8 +23,8 @@ from swarmgrad.node.migration.format4.folder import Folder
 from swarmgrad.node.migration.format4.successor import Format4
 from swarmgrad.node.migration.procedure import check_old_ledgers, migrate, needs_migration
 from swarmgrad.node.storage.store import Store
-from swarmgrad.node.succession.checks import continues
-from swarmgrad.node.succession.swap import CLEARED, READY, earlier
+from swarmgrad.node.succession.lineage import continues, earlier
+from swarmgrad.node.succession.swap import CLEARED, READY
 from swarmgrad.protocol.types.run import origin_of
 
 
@@ -93,17 +93,6 @@ def test_the_first_invitation_still_names_a_run_that_was_succeeded_and_then_migr
     assert continues(home, first) and first in home.run().origin.lineage
 
 
-@pytest.mark.parametrize("release", [4])
-def test_invitations_that_a_missed_run_of_format_4_forgot_keep_nobody_from_following(released):
-    home = first_peer(released, "synthetic")
-    with closing(Format4(home, home.shards)) as old:
-        run = old.successor()[0]
-        later = replace(
-            run, origin=replace(run.origin, run_id=b"missed", ancestors=((run.origin.run_id, 21),))
-        )
-        assert (old.knowledge(run).admitted, old.knowledge(later).admitted) == (1, 0)
-
-
 def test_a_swap_that_the_old_release_left_unfinished_is_finished_first(released):
     home = first_peer(released, "successor")
     old, ready = earlier(home, origin_of(home.run_file.read_bytes()).run_id), home.path / READY
@@ -122,7 +111,7 @@ def test_voters_that_left_together_and_still_took_the_last_step_keep_their_seats
     with closing(Format4(home, home.shards)) as old:
         for state in old._old.at_last_step, old._old.state:
             state.away, state.away_since = {0, 1} - staying, dict.fromkeys({0, 1} - staying, 0)
-        assert old.successor()[0].origin.absent == ()
+        assert old._roll().absent == []
 
 
 def test_a_trial_that_is_open_lapses_and_bans_nobody(released):
@@ -147,7 +136,7 @@ def test_a_voter_that_had_left_loses_its_seat_if_the_others_were_a_quorum(releas
     with closing(Format4(home, home.shards)) as old:
         last = old._old.at_last_step
         last.away, last.away_since = {1}, {1: 10}
-        assert 1 in last.voters and 1 in old.successor()[0].origin.absent
+        assert 1 in last.voters and 1 in old._roll().absent
 
 
 def test_the_absentees_keep_the_order_in_which_they_left(released):
@@ -156,7 +145,7 @@ def test_the_absentees_keep_the_order_in_which_they_left(released):
         last = old._old.at_last_step
         last.away, last.away_since = {1, 2, 3}, {1: 10, 2: 30, 3: 20}
         last.voters -= last.away
-        assert old.successor()[0].origin.absent[:3] == (2, 3, 1)
+        assert old._roll().absent[:3] == [2, 3, 1]
 
 
 @pytest.fixture
@@ -187,7 +176,7 @@ def test_the_owner_chooses_whether_a_migration_keeps_a_spike(spike, choice):
 
 def test_a_migration_names_the_steps_that_it_gives_up(released, capsys):
     assert main(["migrate", str((home := first_peer(released, "diverged")).path)]) == 0
-    assert f"gives up steps {home.run().start + 1} to 12" in capsys.readouterr().out
+    assert f"(steps {home.run().start + 1} to 12" in capsys.readouterr().out
 
 
 def test_a_member_that_saw_no_divergence_follows_a_migration_on_its_owners_word(released, spike, monkeypatch):
@@ -195,10 +184,10 @@ def test_a_member_that_saw_no_divergence_follows_a_migration_on_its_owners_word(
         patch.setattr(salvage, "PATIENCE_STEPS", 2)
         migrate(spike)
     member, start = Home(released / "synthetic" / "peers" / "1"), spike.run().start
-    with pytest.raises(UserError, match=f"add --at-step {start}"):
+    with pytest.raises(UserError, match=f"with --at-step {start}"):
         migrate(member, spike.run_file.read_bytes())
     migrate(member, spike.run_file.read_bytes(), (told := []).extend, start)
-    assert member.run() == spike.run() and f"it gives up steps {start + 1} to 21" in " ".join(told)
+    assert member.run() == spike.run() and f"(steps {start + 1} to 21" in " ".join(told)
 
 
 def test_a_migration_that_keeps_a_spike_still_exports_the_step_before_it(spike, tmp_path, capsys):
@@ -214,7 +203,7 @@ def test_steps_that_a_missed_run_gave_up_are_not_held_against_its_successor(rele
     with closing(Format4(home, home.shards)) as old:
         run = old.successor()[0]
     origin = replace(run.origin, run_id=b"missed", step=20, ancestors=((run.origin.run_id, 18),))
-    migrate(home, replace(run, origin=origin).encode(), at_step=18)
+    migrate(home, replace(run, origin=origin).encode(), at_step=18, trusted=True)
     assert home.run().start == 20
 
 

@@ -51,18 +51,20 @@ def test_what_a_successor_had_inherited_is_passed_on(released):
     with closing(Format4(home, home.shards)) as old:
         run = old._old.run
         old._old.run = replace(run, origin=replace(run.origin, data_since=3, admitted=5))
+        old.roll = old._roll()
         successor = old.successor()[0]
-        assert (successor.data_since, successor.admitted, old.knowledge(successor).admitted) == (3, 5, 5)
+        assert (successor.data_since, successor.admitted) == (3, 5)
 
 
 def test_the_batches_of_steps_that_a_migration_gives_up_are_dealt_again(released):
-    def used(origin):
-        unused = len(zlib.decompress(origin.state["returned"])) // 4
-        return (origin.state["dealt"] << old._old.run.task.dataset.shard_level) - unused
+    def used(step):
+        given = old._hand_on(old._old.model(step))
+        unused = len(zlib.decompress(given.unused)) // 4
+        return (given.dealt << old._old.run.task.dataset.shard_level) - unused
 
     home = peer(released, "inexact_text")
     with closing(Format4(home, home.shards)) as old:
-        assert used(old._origin(0)) < used(old._origin(2)) < used(old._origin(old.steps))
+        assert used(0) < used(2) < used(old.steps)
 
 
 def test_exact_rounds_go_on_as_they_were(released):
@@ -101,7 +103,7 @@ def test_rounds_that_are_not_exact_become_single_steps_that_lower_the_loss(relea
         patch.setattr(Folder, "__init__", unfinished)
         migrate(home), migrate(follower, home.run_file.read_bytes(), told.extend)
     assert "single steps up to step 26" in capsys.readouterr().out
-    assert told[0] == "it starts from step 6" and "single steps up to step 26" in told[1]
+    assert told[0].startswith("it starts from step 6,") and "single steps up to step 26" in told[1]
     assert not home.run().task.has_rounds and home.run().optimizer.name == local.name
     subprocess.run(
         [sys.executable, "-m", "swarmgrad", "local", "--dir", released / name, "--steps", "26"], check=True

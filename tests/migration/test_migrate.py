@@ -41,8 +41,7 @@ from swarmgrad.node.setup.capacity import data_limit, data_needed, least_disk
 from swarmgrad.node.setup.invitations import read_invite
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession import swap
-from swarmgrad.node.succession.checks import continues
-from swarmgrad.node.succession.swap import earlier
+from swarmgrad.node.succession.lineage import continues, earlier
 from swarmgrad.numeric.specs import Span
 from swarmgrad.protocol.types.run import MAX_SHARD_BYTES
 
@@ -84,7 +83,7 @@ def test_a_released_swarm_migrates_peer_by_peer_and_trains_on(released, release,
     key = homes[0].key_file.read_bytes()
     for home in homes:
         # A banned peer has later blocks than its model, so it can only follow.
-        follow = ["--follow", str(homes[0].run_file)] * (home.path.name == "6")
+        follow = ["--follow", str(homes[0].run_file), "--trust-founder"] * (home.path.name == "6")
         assert main(["migrate", str(home.path), *follow]) == 0
     assert homes[0].run_blob() == homes[1].run_blob() and homes[0].key_file.read_bytes() == key
     assert_exports_as_released(released, name)
@@ -138,7 +137,7 @@ def test_the_optimizer_the_members_and_the_bans_are_kept(released):
 @every_format
 def test_a_follower_that_is_behind_is_told_how_to_get_a_model_to_export(released, capsys):
     late, early = peer(released, 0), peer(released, 3)
-    migrate(late), migrate(early, late.run_file.read_bytes())
+    migrate(late), migrate(early, late.run_file.read_bytes(), trusted=True)
     assert main(["export", str(early.path), str(target := released / "model.safetensors")]) == 2
     assert "holds no model yet: let the peer run" in capsys.readouterr().err and not target.exists()
 
@@ -148,9 +147,9 @@ def test_a_peer_that_stopped_early_follows_a_later_one_and_never_the_reverse(rel
     late, early = peer(released, 0), peer(released, 3)
     migrate(late), migrate(early)
     assert early.run().start < 21
-    with pytest.raises(UserError, match="has saved step 21"):
+    with pytest.raises(UserError, match=r"lacks \d+ of this peer.s steps \(steps \d+ to 21\)"):
         migrate(late, early.run_file.read_bytes())
-    assert main(["migrate", str(early.path), "--follow", str(late.run_file)]) == 0
+    assert main(["migrate", str(early.path), "--follow", str(late.run_file), "--trust-founder"]) == 0
     assert early.run_blob() == late.run_blob() and check_old_ledgers(early)[0].steps < 21
 
 
@@ -185,7 +184,7 @@ def test_a_follower_is_shown_what_a_migration_should_not_have_changed(released):
             migrate(home, successor.encode(), refuse)
         return str(refusal.value)
 
-    assert told(run) == "it starts from step 21"
+    assert told(run) == "it starts from step 21, whose model this peer has checked"
     assert "another organizer" in told(replace(run, inviter=bytes(32)))
     assert "becomes 'other:task'" in told(replace(run, task=replace(run.task, name="other:task")))
     for shown, change in {
@@ -207,17 +206,18 @@ def test_a_follower_is_shown_what_a_migration_should_not_have_changed(released):
 @pytest.mark.parametrize(("release", "name"), [*((3, name) for name in LAST_STEP), ("3_rounds", "custom")])
 def test_an_honest_migration_of_format_3_changes_no_setting(released, name):
     migrate(founder := peer(released, 0, name))
-    with open_old(home := peer(released, 1, name), home) as old:
-        assert not list(old.changes(founder.run()))
+    with closing(open_old(home := peer(released, 1, name), home)) as old:
+        remarks = "it goes on without local rounds", "its clipping radius is"
+        assert all(line.startswith(remarks[0]) for line in old.changes(founder.run()))
         for shard in home.shards.glob("*"):
             shard.unlink()
-        assert not list(old.changes(founder.run()))
+        assert all(line.startswith(remarks) for line in old.changes(founder.run()))
 
 
 def test_a_follower_of_format_3_is_shown_a_radius_that_clips_nothing(released):
     migrate(founder := peer(released, 0))
     loose = replace(founder.run().calibration, radius=1e12, radius_floor=1e12, radius_cap=1e12)
-    with open_old(home := peer(released, 1), home) as old:
+    with closing(open_old(home := peer(released, 1), home)) as old:
         assert list(old.changes(replace(founder.run(), calibration=loose)))
 
 
@@ -236,11 +236,11 @@ def test_a_folder_with_a_damaged_old_block_can_follow_a_member_that_loses_none_o
         database.execute("UPDATE ledger SET value = zeroblob(9) WHERE height = 2")
     damaged.events_file.unlink(missing_ok=True)
     migrate(late), migrate(early)
-    with pytest.raises(UserError, match=r"block 2 .* is damaged: add --follow"):
+    with pytest.raises(UserError, match=r"block 2 .* is damaged: follow a member"):
         migrate(damaged)
-    with pytest.raises(UserError, match="has saved step 21"):
+    with pytest.raises(UserError, match="to 21"):
         migrate(damaged, early.run_file.read_bytes())
-    migrate(damaged, late.run_file.read_bytes())
+    migrate(damaged, late.run_file.read_bytes(), trusted=True)
     assert damaged.run_blob() == late.run_blob()
     with pytest.raises(Invalid, match=r"block 2 .* is damaged"):
         check_old_ledgers(damaged)
@@ -334,7 +334,7 @@ def test_a_folder_that_lacks_a_saved_step_founds_no_successor_but_may_follow_one
     with pytest.raises(UserError, match="only up to step 18, and has saved step 21"):
         migrate(damaged)
     assert contents(damaged.path) == before
-    migrate(sound), migrate(damaged, sound.run_file.read_bytes())
+    migrate(sound), migrate(damaged, sound.run_file.read_bytes(), trusted=True)
     assert damaged.run().start == 21
 
 
@@ -436,10 +436,10 @@ def test_a_blown_up_run_of_format_3_goes_back_if_its_owner_chooses(released, hig
     assert bold.run().start == 21 and "Wrote step 18," in capsys.readouterr().out
     migrate(home, at_step=18)
     migrate(member, home.run_file.read_bytes(), (told := []).extend, 18)
-    assert member.run().start == 18 and "it starts from step 18" in told
+    assert member.run().start == 18 and told[0].startswith("it starts from step 18, whose")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it fetches no old blocks")
+@every_format
 def test_a_follower_that_is_behind_takes_no_false_model(released):
     late, level, early = peer(released, 0), peer(released, 1), peer(released, 3)
     migrate(late)
@@ -447,5 +447,8 @@ def test_a_follower_that_is_behind_takes_no_false_model(released):
     with suppress(UserError):
         migrate(level, false)
     assert needs_migration(level)
-    with pytest.raises(UserError):
+    with pytest.raises(
+        UserError, match=r"step 21, which this peer cannot check, as its own last step is \d+"
+    ):
         migrate(early, false)
+    assert needs_migration(early)

@@ -1,7 +1,7 @@
 """What a member is told of a successor or an amendment."""
 
 import pytest
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import asdict, replace
 
 from swarmgrad.errors import UserError
@@ -179,3 +179,13 @@ def test_a_late_point_of_a_schedule_is_shown(runs):
     old, new = (edited(runs[0], "optimizer.schedule", (*points, (1e5, last))) for last in (0.1, 77.25))
     (line,) = changed_settings(old, new)
     assert "(100000.0, 0.1)" in line and "(100000.0, 77.25)" in line
+
+
+def test_a_setting_that_founding_turns_on_or_that_was_unset_is_told_in_words():
+    run = Simulation([Profile()]).run
+    old = replace(run, task=replace(run.task, revised=UNSET, arithmetic=None))
+    new = replace(run, task=replace(run.task, revised=True, arithmetic="exact"))
+    assert list(changed_settings(old, new)) == [
+        "task.arithmetic: unset becomes 'exact'",
+        "its task gets the corrections of newer runs to smaller batches, averages and experts",
+    ]

@@ -21,7 +21,8 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.marks import INNER, Marks
 from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.storage.store import DATABASE, Store
-from swarmgrad.node.succession.swap import earlier, install, swap
+from swarmgrad.node.succession.lineage import earlier
+from swarmgrad.node.succession.swap import install, swap
 from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.run import Origin

@@ -326,14 +326,13 @@ def test_unfinished_downloads_never_displace_the_last_whole_model(swarm, home):
         assert reader.latest().model.step == STEPS
 
 
-def test_an_earlier_runs_history_gives_way_to_a_download(tmp_path):
+def test_a_running_peer_deletes_nothing_of_an_earlier_run(tmp_path):
     run = Simulation([Profile()], seed=1, steps=STEPS, rules=Rules(checkpoint_steps=8)).run
     (pack := tmp_path / EARLIER / "run" / "packs" / "aggregate.1.pack").parent.mkdir(parents=True)
     pack.write_bytes(b"a step")
     with closing(Store(tmp_path)) as store:
         keeper = Keeper(store, run, History(store, run, lambda: None), disk_bytes=0)
         keeper.tidy(0)
-        assert pack.exists(), "an undo needs it until the successor has taken a step"
         assert keeper.restore(16, bytes(32)) == [bytes(32)]
         keeper.tidy(0)
-    assert not pack.exists()
+    assert pack.exists()

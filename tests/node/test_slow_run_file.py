@@ -22,7 +22,6 @@ async def test_a_run_file_may_outlast_the_patience_but_endless_junk_may_not(monk
     monkeypatch.setattr(bootstrap, "format_of", lambda _: FORMAT)
     file = Blob.of(bytes(MB // 2))
     server = await Peer(1, file.digest, upload_bytes_per_s=MB / 8).listen()
-    monkeypatch.setattr(bootstrap, "inviter_of", lambda _: server.key)
 
     def answer(key, *_):
         for blob in [Blob.of(b"j" * file.size)] * 100 if junk else [file]:

@@ -5,7 +5,6 @@ It keeps its own truth: who is hostile, who is awake, who belongs and who holds 
 
 import copy
 from contextlib import suppress
-from types import SimpleNamespace
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -15,8 +14,6 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.node.setup import register
-from swarmgrad.node.succession.continuation import _origin
-from swarmgrad.node.succession.passes import passes_of
 from swarmgrad.protocol.disputes.mempool import news_of_invitations
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership
@@ -25,6 +22,8 @@ from swarmgrad.protocol.rules.state import roll, trust
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Certificate, Delegation
 from swarmgrad.protocol.types.statements import Invitations, Presence
+
+from .successors import founded_from, stored_origin
 
 ORGANIZER, HOUR, DAY = 0, 3600, 86_400
 EXPIRY = DAY // 4
@@ -341,14 +340,13 @@ class Society:
         self.state.amendments.paused_at = 0 if self.state.amendments.paused_at else self.state.height
 
     def found_successor(self, revision=2, without=()):
+        """As earlier releases did, whose successors honour the old invitations."""
         self.block()
         if ORGANIZER not in self.awake & roll.members(self.state) or len(self.view.run.passes) > 1:
             raise Impossible
         run = replace(self.view.run, revision=revision)
-        earlier = SimpleNamespace(run=run, run_id=self.view.domain.run_id)
-        passes = passes_of(self.view)
         self.belong.difference_update(without)
-        origin = replace(_origin(earlier, self.state, 0, run, ORGANIZER, without), passes=passes)
+        origin = stored_origin(self.view, run, without)
         waiting = self.belong & self.state.membership.waiting
         self._found(
             replace(run, origin=origin, founders=tuple(self.state.membership.members)), self.state.tip
@@ -357,6 +355,17 @@ class Society:
             self.belong -= waiting - self.awake
         self.block()
         self._check_tickets()
+
+    def found_anew(self, without=()):
+        """As this release does. The invitations lapse, and with them this model's own count."""
+        run = replace(self.view.run, revision=2)
+        self.belong.difference_update(without)
+        self.hostile.difference_update(without)
+        self.tickets = []
+        self._found(
+            founded_from(self.view.run, self.view.domain.run_id, self.state, 0, run, without), self.state.tip
+        )
+        self._judge = lambda *_: None
 
     def recover(self):
         """The hostile fall silent, and all honest members wake."""

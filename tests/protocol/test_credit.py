@@ -1,7 +1,6 @@
 """Credit is for work that was done, in training and in checking."""
 
 from collections import Counter
-from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
@@ -10,7 +9,6 @@ from msgspec.structs import replace
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.succession.changes import changed_records
-from swarmgrad.node.succession.continuation import _origin
 from swarmgrad.protocol.disputes.juror import Juror
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts.debts import Lane, Source
@@ -21,6 +19,8 @@ from swarmgrad.protocol.step.proofs import Proofs
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Verdict
 from swarmgrad.protocol.types.statements import Input
+
+from .successors import founded_from
 
 
 def earned(state):
@@ -139,7 +139,7 @@ def test_a_successor_keeps_tokens_and_teams_and_a_follower_is_told_of_forged_cre
         replace(swarm.run, task=replace(swarm.run.task, options={"batch": batch, "context": 16}))
         for batch in (4, 8)
     )
-    origin = _origin(SimpleNamespace(run=before, run_id=swarm.run_id), old, old.training.step, after, 0, ())
+    origin = founded_from(before, swarm.run_id, old, old.training.step, after).origin
     new = ledger.genesis(after := replace(after, origin=origin), bytes(32), FakeVerifier()).state
     assert earned(new) == [[amount / 2 for amount in each] for each in earned(old)] == [[2] * 3] * 2
     assert (new.membership.names, new.membership.teams) == ({2: "Ada"}, {2: "Owls"})

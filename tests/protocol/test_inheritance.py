@@ -1,6 +1,5 @@
 """What a successor keeps of each member's record."""
 
-from types import SimpleNamespace
 from typing import get_args
 
 import numpy as np
@@ -11,10 +10,11 @@ from swarmgrad.errors import UserError
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.succession.changes import changed_records
-from swarmgrad.node.succession.continuation import _origin
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.state import Mark, Membership, Role, State, Training, Trials
 from swarmgrad.protocol.types.run import Origin, decode_run
+
+from .successors import founded_from
 
 
 def successor(swarm, origin):
@@ -24,8 +24,8 @@ def successor(swarm, origin):
 def test_a_liar_keeps_its_mark_and_a_follower_is_told_if_it_does_not():
     swarm = WatchedSwarm(7, hostile=[6], attack="sign-flip")
     assert swarm.run_until(lambda: swarm.checker.view.state.trials.marks, 120)
-    old, reader = swarm.checker.view.state, SimpleNamespace(run=swarm.run, run_id=swarm.run_id)
-    new = successor(swarm, origin := _origin(reader, old, old.training.step, swarm.run, 0, ()))
+    old = swarm.checker.view.state
+    new = successor(swarm, origin := founded_from(swarm.run, swarm.run_id, old, old.training.step).origin)
     assert new.state.trials.marks == {6: Mark(0, old.training.step)}
     assert new.state.trials.convicted == old.trials.convicted != {}
     assert not list(changed_records(swarm.run, new.run, old))
@@ -36,17 +36,17 @@ def test_a_liar_keeps_its_mark_and_a_follower_is_told_if_it_does_not():
 def test_a_liars_term_ends_with_the_run_and_its_count_does_not():
     swarm = WatchedSwarm(7, hostile=[6], attack="sign-flip")
     assert swarm.run_until(lambda: swarm.checker.view.state.suspended("author"), 120)
-    old, reader = swarm.checker.view.state, SimpleNamespace(run=swarm.run, run_id=swarm.run_id)
-    new = successor(swarm, _origin(reader, old, old.training.step, swarm.run, 0, ())).state
+    old = swarm.checker.view.state
+    new = successor(swarm, founded_from(swarm.run, swarm.run_id, old, old.training.step).origin).state
     assert not new.suspended("author")
     assert new.trials.vetoed[6].count == new.trials.suspensions["author"][6].count == 1
 
 
 def test_a_successor_goes_on_from_any_place_in_the_data_and_a_follower_is_told_if_it_goes_back():
     swarm = WatchedSwarm(2)
-    old, reader = swarm.checker.view.state.draft(), SimpleNamespace(run=swarm.run, run_id=swarm.run_id)
+    old = swarm.checker.view.state.draft()
     old.training.dealt = 54_321
-    new = successor(swarm, origin := _origin(reader, old, 0, swarm.run, 0, ()))
+    new = successor(swarm, origin := founded_from(swarm.run, swarm.run_id, old, 0).origin)
     assert new.state.training.dealt == 54_321 and not list(changed_records(swarm.run, new.run, old))
     forged = successor(swarm, replace(origin, state={"dealt": 1000})).run
     assert "goes back in the data" in next(changed_records(swarm.run, forged, old))

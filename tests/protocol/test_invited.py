@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from swarmgrad.errors import UserError
 from swarmgrad.node.setup import register
 from swarmgrad.node.succession.changes import changed_records
-from swarmgrad.node.succession.outset import rules_to_go_on
+from swarmgrad.node.succession.founding import rules_to_go_on
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import admission
 from swarmgrad.protocol.rules.state import roll
@@ -292,15 +292,10 @@ def test_at_the_first_revision_no_honest_leader_lets_two_leavers_lower_the_floor
 
 
 def migrated():
-    """As each member founds it: at the first revision, and with the invitations but no census."""
+    """As earlier releases founded it: at the first revision, and with the invitations but no census."""
     people = ten_of_nineteen(1)
     people.found_successor(revision=1)
     return people
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/successor-uncounts-the-invited.md")
-def test_a_migration_allows_for_as_many_hostile_from_its_first_step():
-    assert migrated().view.hostile == 2
 
 
 def test_a_migration_allows_for_as_many_hostile_once_it_has_upgraded():

@@ -1,13 +1,12 @@
 """A successor's spare seats go to those who left last, as its earlier run's did."""
 
-from types import SimpleNamespace
-
 import pytest
 from msgspec.structs import replace
 
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.succession.continuation import _origin
 from swarmgrad.protocol.rules import ledger
+
+from .successors import founded_from
 
 
 @pytest.mark.parametrize("sleepers", [(1, 2, 3), (7, 8, 9)])
@@ -19,7 +18,6 @@ def test_a_successor_does_not_wait_for_members_who_left_long_ago(sleepers):
     late = [peer for peer in range(1, 10) if peer not in sleepers][:3]
     state.membership.away = {*sleepers, *late}
     state.membership.away_since = dict.fromkeys(sleepers, 100) | {peer: 5000 + peer for peer in late}
-    earlier = SimpleNamespace(run=view.run, run_id=view.domain.run_id)
-    origin = _origin(earlier, state, state.training.step, view.run, 0, ())
+    origin = founded_from(view.run, view.domain.run_id, state, state.training.step).origin
     successor = ledger.genesis(replace(view.run, origin=origin), bytes(32), view.verifier)
     assert set(successor.state.membership.layout.seats) == set(range(10)) - set(sleepers)

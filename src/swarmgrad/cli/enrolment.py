@@ -2,27 +2,25 @@
 
 from argparse import Namespace
 from contextlib import suppress
-from functools import partial
 from math import ceil
 from typing import Any
 
 from msgspec.structs import replace
 
 from swarmgrad.cli.preview import costs
+from swarmgrad.cli.succession import ask_to_follow
 from swarmgrad.errors import UserError
 from swarmgrad.node.amending.answers import mark_joined
-from swarmgrad.node.amending.consent import as_accepted
 from swarmgrad.node.bookmark import Bookmark
 from swarmgrad.node.breaks import parse_hours
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import repair
 from swarmgrad.node.inspect.offline import stored_view
-from swarmgrad.node.migration.automatic import migrate_if_safe
-from swarmgrad.node.migration.procedure import follow_migration, needs_migration
+from swarmgrad.node.migration.procedure import open_source
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
-from swarmgrad.node.setup.bootstrap import Asker, Superseded, ask_for_directions, fetch_run
+from swarmgrad.node.setup.bootstrap import Asker, fetch_run
 from swarmgrad.node.setup.first_call import vouched_contacts
 from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.setup.invitations import (
@@ -37,8 +35,8 @@ from swarmgrad.node.setup.invitations import (
 )
 from swarmgrad.node.storage.rescue import is_lost
 from swarmgrad.node.storage.store import DATABASE
-from swarmgrad.node.succession.checks import continues, predecessor
-from swarmgrad.node.succession.continuation import follow
+from swarmgrad.node.succession.following import follow
+from swarmgrad.node.succession.lineage import continues
 from swarmgrad.node.succession.swap import exclusive, vacant
 from swarmgrad.numeric import aggregation
 from swarmgrad.protocol.rules.state.view import View
@@ -55,21 +53,8 @@ _PLACES = {"machine": "this machine", "private": "a private network", "internet"
 def enrol(arguments: Namespace) -> None:
     home: Home = arguments.home
     invite = read_invite(" ".join(arguments.invite)) if arguments.invite else None
-    successor = None
-    if home.run_file.exists() and home.settings_file.exists():
-        resuming = not invite or invite.run_id == home.run_blob().digest or continues(home, invite.run_id)
-        if resuming:
-            migrate_if_safe(home)
-            successor = _unannounced_successor(home, invite)
     with exclusive(home) if home.run_file.exists() else vacant(home):
-        try:
-            if not (successor and _moves_on(home, arguments, successor)):
-                _prepare(home, arguments, invite)
-        except Superseded as news:
-            say("That run has a successor, to which its organizer has sent this peer.")
-            _prepare(
-                home, arguments, invite and replace(news.invite, secret=invite.secret, network=invite.network)
-            )
+        _prepare(home, arguments, invite)
     if arguments.repair:
         repair(home, view.run if (view := stored_view(home)) else home.run())
         say("Checked every pack and data shard, and dropped whatever was damaged.")
@@ -82,40 +67,15 @@ def _view_from_outside(home: Home) -> View | None:
     return None if listed else view
 
 
-def _unannounced_successor(home: Home, invite: Invite | None) -> Invite | None:
-    """Nobody sends a new line to watchers or to those who came too late, so they ask the organizer."""
-    if not (settings := home.settings()).watching:
-        view = _view_from_outside(home) if settings.invitation else None
-        if view is None or view.state.training.step < view.run.steps:
-            return None
-    run, known = home.run(), (*settings.contacts, *(invite.callees if invite else ()))
-    organizer = [each for each in known if each.key == run.inviter]
-    with addresses.runner(network := addresses.run_network(settings, run)) as runner:
-        told = runner.run(ask_for_directions(home.run_blob().digest, organizer)).get(run.inviter)
-    return replace(told.invite, secret=invite and invite.secret, network=network) if told else None
-
-
-def _moves_on(home: Home, arguments: Namespace, successor: Invite) -> bool:
-    """The members may have trained on without their organizer, so the watcher's own run stays open to it."""
-    try:
-        _prepare(home, arguments, successor)
-    except UserError as error:
-        who = "watcher" if arguments.watching else "peer"
-        say(f"The organizer has founded a successor, which this {who} does not follow: {error}.")
-        return False
-    return True
-
-
 def _has_too_small_a_share(home: Home, run: Run, settings: Settings) -> bool:
     share = capacity.data_limit(run, home.identity().key, settings)
     return share is not None and share < capacity.data_needed(run)
 
 
 def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
-    earlier_pass = None
     if invite and continues(home, invite.run_id):
         # The command that first joined goes on resuming, as a service needs it to.
-        earlier_pass = invite.entry_pass
+        say("That line is for a run which this folder has left. `swarmgrad switch` can go back to it.")
         invite = None
     new = not home.run_file.exists()
     limited = arguments.archive is not None or arguments.disk_gb is not None
@@ -129,19 +89,18 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
         raise UserError(f"{home.path} is a member's folder: resume it with `join`, or choose another --home")
     if arguments.for_good and settings.watching:
         raise UserError("there is nothing to leave: this folder only watches the run")
-    settings = replace(_with_options(settings, arguments), invitation=settings.invitation or earlier_pass)
+    settings = _with_options(settings, arguments)
     resuming = invite and not new and invite.run_id == home.run_blob().digest
     coded = invite is not None and bears_code(home, invite)
     awaiting = not new and _awaits_coded_block(home, settings)
     if invite and resuming and awaiting and not coded:
         invite = with_saved_block(home, invite, settings)
     if invite:
-        keeps_pass = resuming or settings.watching or _view_from_outside(home)
         settings = replace(
             settings,
             network=(resuming and settings.network) or invite.network,
             contacts=invite.callees,
-            invitation=invite.entry_pass or (settings.invitation if keeps_pass else None),
+            invitation=invite.entry_pass or (settings.invitation if resuming else None),
             anchor=invite.anchor,
             trust=invite.trust,
             invited_at=invite.made_at,
@@ -183,7 +142,8 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
     _check_installation(run, settings.device)
 
     if following:
-        _follow(home, data, run, settings, arguments)
+        at_step, trusted = arguments.at_step, arguments.trust_founder
+        follow(home, data, ask_to_follow, settings, at_step, trusted=trusted, open_source=open_source)
     home.save_settings(settings)  # First, since a key that is found alone counts as a member's.
     if new:
         home.create_identity()
@@ -217,22 +177,6 @@ def _is_founder(home: Home, run: Run) -> bool:
     if me and listed - {me.bls_key}:
         raise UserError("that run lets another key cast this member's votes: do not join it")
     return bool(listed)
-
-
-def ask_to_follow(changes: list[str]) -> None:
-    say("This run continues the one that your peer was in:")
-    for change in changes:
-        say(f"  {change}")
-    if not confirm("Follow it?"):
-        raise UserError("this peer stays in its run, and nothing was changed")
-
-
-def _follow(home: Home, data: bytes, run: Run, settings: Settings, arguments: Namespace) -> None:
-    if needs_migration(predecessor(home, run)):
-        follow_migration(home, data, ask_to_follow, arguments.at_step)
-    else:
-        accepted, trusted = partial(as_accepted, home, settings), arguments.trust_founder
-        follow(home, data, ask_to_follow, settings, arguments.at_step, accepted, trusted=trusted)
 
 
 def _with_options(settings: Settings, arguments: Namespace) -> Settings:

@@ -18,7 +18,7 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.migration.last_good import last_good_model, model_of_step
 from swarmgrad.node.storage.drafts import atomically, is_vacant
 from swarmgrad.node.storage.shelf import Shelf
-from swarmgrad.node.succession.checks import lineage_of
+from swarmgrad.node.succession.lineage import lineage_of
 from swarmgrad.numeric.model import Model
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.registry import BUILT_IN

@@ -20,8 +20,7 @@ from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.storage.files import write_durably
-from swarmgrad.node.succession.checks import lineage_of
-from swarmgrad.node.succession.swap import held_runs
+from swarmgrad.node.succession.lineage import held_runs, lineage_of
 
 RECORD = ".swarmgrad-exports.json"
 NICENESS = 10

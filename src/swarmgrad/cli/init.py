@@ -4,7 +4,6 @@ import dataclasses
 import os
 import secrets
 import shlex
-import time
 from argparse import ArgumentParser, Namespace
 from contextlib import closing, nullcontext
 from functools import cache, partial
@@ -14,7 +13,9 @@ from msgspec.structs import replace
 
 from swarmgrad.arguments import between
 from swarmgrad.cli.options import DEFAULT_HOME, add_addresses, add_home, home_at
+from swarmgrad.cli.succession import introduce
 from swarmgrad.errors import UserError
+from swarmgrad.node import marks
 from swarmgrad.node.amending.consent import as_accepted
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
@@ -23,12 +24,11 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.setup.forecast import UNCERTAINTY, Expectation, Forecast
 from swarmgrad.node.setup.founding import Charter, check_statistics, found, settle
-from swarmgrad.node.setup.invitations import Invite, terms
+from swarmgrad.node.setup.invitations import terms
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
 from swarmgrad.node.succession.changes import changed_roll, changed_settings, dropped_amendment
-from swarmgrad.node.succession.continuation import copy_peer, found_successor
+from swarmgrad.node.succession.founding import copy_peer, found_successor
 from swarmgrad.node.succession.swap import exclusive, vacant
-from swarmgrad.node.succession.undoing import undo, undo_target
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks.founding.stopwatch import Stopwatch
@@ -51,7 +51,7 @@ def configure(parser: ArgumentParser) -> None:
     add_addresses(parser)
     parser.add_argument(
         "--from", dest="earlier", type=Path, metavar="HOME",
-        help="continue that peer's run, with its model, members and bans; in place, unless --home is given",
+        help="found a new run with that peer's model, members and bans; in place, unless --home is given",
     )  # fmt: skip
     parser.add_argument(
         "--without", type=between(0, 1 << 30), nargs="+", action="extend", default=[], metavar="PEER",
@@ -59,19 +59,14 @@ def configure(parser: ArgumentParser) -> None:
     )  # fmt: skip
     parser.add_argument(
         "--at-step", type=between(0, 1 << 40), metavar="K",
-        help="with --from or --undo: go on after step K, if later steps are lost or the loss has blown up",
+        help="with --from: start after step K, if later steps are lost or the loss has blown up",
     )  # fmt: skip
-    parser.add_argument(
-        "--undo", action="store_true", help="go back to the earlier run, if its successor has taken no step"
-    )
     parser.set_defaults(home=None)
 
 
 def run(arguments: Namespace) -> None:
     if arguments.example:
         return _write_example(arguments.file)
-    if arguments.undo:
-        return _undo(arguments.home or home_at(DEFAULT_HOME), arguments.at_step)
     if arguments.without and not arguments.earlier:
         raise UserError("--without names members of an earlier run: add --from")
     if arguments.at_step is not None and not arguments.earlier:
@@ -80,6 +75,7 @@ def run(arguments: Namespace) -> None:
     home: Home = arguments.home or old or home_at(DEFAULT_HOME)
     if old and home.path.resolve() == old.path:
         home = old
+    marks.check_room()
     stopwatch = Stopwatch()
     with nullcontext() if home == old else vacant(home):
         settings = _with_address(old.settings() if old else Settings(), arguments)
@@ -112,23 +108,14 @@ def _continue(old: Home, home: Home, settings: Settings, arguments: Namespace) -
             "name other data under [task], or agree to it with `swarmgrad amend --accept`"
         )
     with stages() as tell:
-        founded = found_successor(
+        founded, roll = found_successor(
             old, home, charter_after, settings, arguments.without, arguments.at_step, tell
         )
     say("Compared with the earlier run:")
-    everybody = len(founded.founders)
-    changes = *changed_settings(accepted, founded), *changed_roll(founded, everybody, everybody)
+    changes = *changed_settings(accepted, founded), *changed_roll(founded, roll)
     for change in (*changes, *dropped_amendment(view, founded.start)):
         say(f"  {change}")
     return founded, charter_after(founded.start)
-
-
-def _undo(home: Home, at_step: int | None) -> None:
-    home.run()  # It refuses a folder without a run.
-    undo(home, at_step)
-    say(f"{home.path} is back in run {home.run_blob().digest.hex()[:12]}. Catch up with `swarmgrad join`.")
-    if older := undo_target(home):
-        say(f"That run has no step here either. If the members are in {older.hex()[:12]}, --undo once more.")
 
 
 def _with_address(settings: Settings, arguments: Namespace) -> Settings:
@@ -183,12 +170,7 @@ def _describe(founded: Run, home: Home, settings: Settings, expected: Expectatio
         where = "on this machine" if network == "machine" else "in your network"
         say(f"At {address}, only peers {where} can join.")
     say(terms(founded))
-    if founded.origin:
-        link = Invite(
-            home.run_blob().digest, network, ((founded.inviter, address),), None, made_at=int(time.time())
-        )
-        say(f"It starts after step {founded.start:,}. Members stop their peers, and follow with:")
-        say(f"swarmgrad join {link}")
+    introduce(home)
     say(f"Invite the volunteers: swarmgrad invite --count N{option}")
     say(f"Then start your peer:  swarmgrad join{option}")
 

@@ -20,7 +20,7 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.overview.watcher import find_process
 from swarmgrad.node.setup import invitations, register
 from swarmgrad.node.setup.invitations import Invite, Secret, SignUpKey, new_secret, read_invite
-from swarmgrad.node.succession.checks import continues
+from swarmgrad.node.succession.lineage import continues
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.signup import blank_invite
@@ -82,7 +82,10 @@ def run(arguments: Namespace) -> None:
     if old and _is_inherited(view, old):
         secrets = [old.secret]
     elif old and continues(home, old.run_id):
-        say("That invitation is for an earlier run, so this line works only for a member's key.", sys.stderr)
+        say(
+            "That invitation lapsed with an earlier run, so this line works only for a member's key.",
+            sys.stderr,
+        )
     elif arguments.renew:
         old = _read(home, view, arguments.renew)
         secrets = [old.secret]

@@ -64,9 +64,11 @@ def configure(parser: ArgumentParser) -> None:
         "--at-step",
         type=between(0, 1 << 40),
         metavar="K",
-        help="follow a successor that gives up this folder's steps after K",
+        help="follow a successor that lacks this folder's steps after K",
     )
-    add("--trust-founder", action="store_true", help="follow a successor whose model nobody has proved")
+    add(
+        "--trust-founder", action="store_true", help="follow a successor whose model this folder cannot check"
+    )
     add(
         "--stay",
         action=BooleanOptionalAction,

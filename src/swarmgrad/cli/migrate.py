@@ -4,8 +4,8 @@ from argparse import ArgumentParser, Namespace
 from pathlib import Path
 
 from swarmgrad.arguments import between
-from swarmgrad.cli.enrolment import ask_to_follow
 from swarmgrad.cli.options import add_folder
+from swarmgrad.cli.succession import ask_to_follow, introduce
 from swarmgrad.errors import UserError
 from swarmgrad.lab.local.swarm import homes_in
 from swarmgrad.node.home import Home
@@ -24,8 +24,11 @@ def configure(parser: ArgumentParser) -> None:
     )
     parser.add_argument(
         "--at-step", type=between(0, 1 << 40), metavar="K",
-        help="go on after step K, if the loss has blown up or the run to follow gives up later steps",
+        help="start after step K, if the loss has blown up or the run to follow lacks later steps",
     )  # fmt: skip
+    parser.add_argument(
+        "--trust-founder", action="store_true", help="follow a run whose model this folder cannot check"
+    )
     parser.epilog = "HOME may also be the folder of a whole `swarmgrad local` run."
 
 
@@ -36,13 +39,13 @@ def run(arguments: Namespace) -> None:
         if arguments.follow:
             raise UserError(f"--follow is for one peer at a time: name its folder, such as {home.path}")
         migrate_together(homes, arguments.at_step)
-    elif not migrate(home, followed, ask_to_follow, arguments.at_step):
+    elif not migrate(home, followed, ask_to_follow, arguments.at_step, trusted=arguments.trust_founder):
         return say(f"{home.path} needs no migration.")
     founded, name = home.run(), home.run_blob().digest.hex()[:12]
-    say(f"Migrated {founded.name!r}. It continues after step {founded.start:,} as run {name}.")
+    say(f"Migrated {founded.name!r} to the new run {name}.")
     say(f"The old ledger and packs are in {home.path / EARLIER}, where `swarmgrad verify` checks them.")
     say("A run's only voter then waits until you join once with --moved, and tells you what to check first.")
-    return say(
-        "Members train together only if they have the same run. If another's differs, take the run.bin with "
-        "the latest step, and migrate again with --follow."
-    )
+    if len(homes) == 1 and not followed:
+        say("Members who migrate at the same step get the same run. The others follow the one that is ahead.")
+        introduce(home)
+    return None

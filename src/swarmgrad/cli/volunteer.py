@@ -31,7 +31,6 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.inspect.shrinking import shrink
 from swarmgrad.node.memory import keep_freed_memory
-from swarmgrad.node.migration.automatic import migrate_if_safe
 from swarmgrad.node.net.addresses import run_network, runner, split_address
 from swarmgrad.node.net.gauge import ALLOW_BBR, may_use_bbr
 from swarmgrad.node.setup.capacity import history_needed
@@ -59,8 +58,6 @@ def take_part(arguments: Namespace) -> NoReturn:
             sys.stdin = open("/dev/tty")  # noqa: SIM115
     if not arguments.returning:
         _once_there_is_room(lambda: enrol(arguments))
-    else:
-        _once_there_is_room(lambda: migrate_if_safe(home))
     if arguments.stay is None:
         arguments.stay = not arguments.for_good and stays_by_default(home)
     keep_freed_memory()

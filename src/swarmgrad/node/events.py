@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -14,6 +14,7 @@ from swarmgrad.node.sectors import open_despite_errors, read_despite_errors
 
 ROTATE_BYTES, VOLUNTEERS_BYTES = 64 << 20, 2 << 20
 SUMMARY_BYTES = 256 << 10
+T = TypeVar("T")
 _LASTING = re.compile(rb'^\{"event":"(?:loss|continued|rival)".*', re.MULTILINE)
 _HOLDINGS = re.compile(
     rb'^\{"event":"(applied|replayed|committed|started|repaired|pruned|continued)",'
@@ -49,6 +50,26 @@ def lost_until(path: Path) -> int:
     events = list(parse_events(read_despite_errors(path)))
     continued = any(event.get("event") == "continued" for event in events)
     return 0 if continued else next(iter(numbers(events, "started", "height")), 0)
+
+
+def events_of_run(path: Path, run_id: bytes) -> Iterator[Event]:
+    """The recent events of the folder's present run, newest first, also from before it last left that run."""
+    is_own = True
+    for event in reversed(recent_events(path)):
+        if event.get("event") == "continued":
+            is_own = event.get("left") == run_id.hex()
+        elif is_own:
+            yield event
+
+
+def switch_runs(kept: dict[str, T], continued: Event, present: T) -> T | None:
+    """Keep what is known of the run that the event leaves. Returns what was kept of one that it returns to.
+
+    Earlier releases named neither run, and returned only to the last one.
+    """
+    found = kept.pop(str(continued.get("run")), None) if continued.get("undone") else None
+    kept[str(continued.get("left"))] = present
+    return found
 
 
 def last_request(path: Path, height: int) -> int:

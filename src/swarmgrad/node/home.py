@@ -60,11 +60,6 @@ class Home:
         return self.path / "usage.json"
 
     @property
-    def founded_from_file(self) -> Path:
-        """The path of the earlier run's folder, if a successor was founded in a folder of its own."""
-        return self.path / "founded-from"
-
-    @property
     def code_file(self) -> Path:
         """Random bytes, while a key that has lost its folder waits for a new line or for its block."""
         return self.path / "code"

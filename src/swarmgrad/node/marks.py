@@ -234,14 +234,6 @@ class Marks:
         return inner is not None and outer is not None and inner < outer.vote
 
     @property
-    def was_left(self) -> bool:
-        """Whether the outer mark shows that the folder in this place has left the run, or was retired."""
-        if (outer := self._outer) is None:
-            return False
-        here = outer.folder in (self._folder, self._aside) or outer.path == bytes(self._home.path.absolute())
-        return here and (outer.folder[0] < 0 or outer.unproven_through == ANY_HEIGHT)
-
-    @property
     def is_outdated(self) -> bool:
         """Whether the key may have gone on without this folder's ledger, by the outer mark."""
         if (outer := self._outer) is None:

@@ -12,7 +12,6 @@ from swarmgrad.node.amending.consent import reason_to_sit_out
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.events import Event, last_request
 from swarmgrad.node.home import Home
-from swarmgrad.node.migration import automatic
 from swarmgrad.node.setup import register
 from swarmgrad.node.shell import Parts, Shell
 from swarmgrad.node.storage.numbers import ASKED, read_number, write_number
@@ -74,12 +73,11 @@ class Steward:
             asked = max(logged, read_number(self._home.path / DATABASE, ASKED))
             # Before the peer starts, or it would first ask for its seat back.
             self.shell.first_events.append(fx.Leave(for_good=True, requested_at=asked))
-        watching = [asyncio.create_task(each) for each in (self._watch(), self._look_for_the_others())]
+        watching = asyncio.create_task(self._watch())
         try:
             await self.shell.run()
         finally:
-            for task in watching:
-                task.cancel()
+            watching.cancel()
             self.shell.engine.store.fold_log()
             if self._breaks:
                 self._breaks.save(self.shell.transport.sent_bytes)
@@ -117,15 +115,6 @@ class Steward:
         self.shell.feed(fx.Readdressed(address))
         with suppress(DiskError):
             self._home.save_settings(replace(self._home.settings(), address=address))
-
-    async def _look_for_the_others(self) -> None:
-        """While a migrated run has no block. Only a new start can move the folder to another."""
-        ask_owner = automatic.asking_owner(self._home, lambda text: self.shell.note("offered", advice=text))
-        while not self._for_good and (search := automatic.search_from(self._home, self._ctx.view)):
-            await asyncio.sleep(automatic.RETRY_SECONDS)
-            if await search.better(ask_owner) and not self._ctx.view.state.height:
-                self._break_reason = "other members have migrated to another run"
-                self.shell.stop()
 
     def _reason_in_amendments(self) -> str:
         ctx, enacted = self._ctx, self._ctx.view.state.amendments.enacted

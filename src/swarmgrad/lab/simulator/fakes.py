@@ -219,9 +219,6 @@ class MemoryStore(Store):
             if name[0] != kind or name[1] >= below or name[1] in kept
         }
 
-    def delete_earlier_history(self) -> None:
-        pass
-
     def size(self) -> int:
         return sum(blob.size for pack in self._blobs.values() for blob in pack.values())
 

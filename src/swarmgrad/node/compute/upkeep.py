@@ -40,7 +40,7 @@ class Keeper:
         self.saved: View | None = None
         """After the last block that this process has stored."""
         self._unsaved: tuple[int, list[Blob]] | None = None
-        self._latest, self._has_stepped = run.start, False
+        self._latest = run.start
         """The checkpoint that I am writing or fetching."""
         self._downloading = False
         self._recorded = read_lowest(store)
@@ -60,7 +60,6 @@ class Keeper:
 
     def take(self, model: Model) -> bytes | None:
         """Call after each step. Returns the manifest's digest if this one completes a checkpoint."""
-        self._has_stepped = True
         blobs = [piece for pieces in self._cutter.take(model).values() for piece in pieces]
         if complete := ledger.checkpoint_is_due(self._run, model.step):
             blobs.append(self._cutter.manifest(model.step))
@@ -128,8 +127,6 @@ class Keeper:
             keep_from = max(
                 [keep_from, *(step for step, _ in store.packs("checkpoint") if step < self._latest)]
             )
-        if self._has_stepped and store.size() + coming > self.disk_bytes:
-            store.delete_earlier_history()
         steps = [step for step, _ in store.packs("checkpoint")]
         kept = {kind: set(packs) for kind, packs in self._contest.lowest.packs(run).items()}
         whole = next(filter(self._is_whole, reversed(steps)), None) if self._downloading else None
@@ -166,7 +163,7 @@ class Keeper:
 
     def restore(self, step: int, manifest: bytes) -> Model | list[bytes]:
         """The model, or the pieces that the store lacks for it: none, if it lacks only aggregates."""
-        self._unsaved, self._latest, self._has_stepped = None, step, True
+        self._unsaved, self._latest = None, step
         self.leftovers.published(step, manifest)
         target = Checkpoint(self._store, self._run, step, manifest)
         # First, since it is the load that finds a damaged piece.

@@ -38,12 +38,14 @@ def milestones(home: Home) -> list[Milestone]:
 
 
 def _milestones_by_run(home: Home) -> list[list[Milestone]]:
-    """Oldest first. What came before an undo may be the present run's, and is left out."""
+    """Oldest first. What came before a return to a kept run may be the present run's, and is left out."""
     found: list[list[Milestone]] = [[]]
     for path in (older(home.events_file), home.events_file):
         with suppress(FileNotFoundError):
             for event in parse_events(read_despite_errors(path)):
                 if event.get("event") == "continued":
+                    if "left" in event and not (home.path / EARLIER / str(event["left"])[:12]).exists():
+                        found[-1] = []  # Its owner has deleted that run.
                     found = [[]] if event.get("undone") else [*found, []]
                 elif event.get("event") in _MILESTONES:
                     try:
@@ -155,6 +157,9 @@ def repair(home: Home, run: Run) -> int:
         for path in wrong:
             # It may be the only copy of its other batches.
             path.replace(path.with_suffix(".damaged")) if is_source else path.unlink()
+        for path in home.path.glob(f"{EARLIER}/*/{home.shards.name}/[0-9a-f]*"):
+            if not path.suffix and not is_right(bytes.fromhex(path.name), read_despite_errors(path)):
+                path.replace(path.with_suffix(".damaged"))
         home.packs.mkdir(exist_ok=True)
         cast_suspicion(home.path / DATABASE)
         stores = [Packs(folder.packs, readonly=False) for folder in (home, *earlier_runs(home))]

@@ -11,7 +11,6 @@ from typing import Generic, Protocol, TypeVar
 from swarmgrad.errors import Diverged, UserError
 from swarmgrad.node.compute.divergence import PATIENCE_STEPS, has_grown, is_finite
 from swarmgrad.node.compute.lowest import Lowest, read_lowest
-from swarmgrad.node.inspect.holdings import has_given_up
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.numeric.model import Model
 from swarmgrad.tasks.base import Task, Vector
@@ -143,11 +142,3 @@ def course_of(reader: Reader, task: Task | None) -> Course[Model]:
 
 def model_to_found_on(reader: Reader, latest: Model, at_step: int | None, *, gave_up: bool = False) -> Model:
     return course_of(reader, reader.task).to_found_on(latest, at_step, gave_up=gave_up)
-
-
-def step_to_keep(reader: Reader, latest: Model, saved_step: int) -> int:
-    """The last step that a successor must have. Only those after a diverged run's best one may go."""
-    good = latest
-    with suppress(Diverged):  # Then only the owner can say how many may go.
-        good = course_of(reader, reader.task).to_continue(latest, gave_up=has_given_up(reader.home))
-    return saved_step if good is latest else good.step

@@ -36,13 +36,6 @@ def height_reached(folder: Path) -> int:
     return int(max([*heights, decode(promises, _Promises).height - 1 if promises else 0]))
 
 
-def voted_beyond(folder: Path, blocks: int) -> bool:
-    """Whether its peer has cast the last vote for a later block, which others may then have committed."""
-    with closing(Store(folder, readonly=True)) as store:
-        promises = decode(data, _Promises) if (data := store.get("promises")) else _Promises(0)
-    return bool(promises.height > blocks + 1 or (promises.height > blocks and promises.precommitted >= 0))
-
-
 def stop_at_damage(store: Store, block_type: type[Record]) -> Damage | None:
     """Afterwards `store` ends before its first damaged block."""
     sound = store.sound_heights()

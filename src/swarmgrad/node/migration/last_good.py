@@ -9,7 +9,7 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.salvage import course_of
 from swarmgrad.node.migration.format3.successor import Format3
 from swarmgrad.node.migration.format4.folder import Folder
-from swarmgrad.node.succession.checks import held_ancestors, lineage_of
+from swarmgrad.node.succession.lineage import held_ancestors, lineage_of
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.types.run import FORMAT, format_of
 from swarmgrad.tasks.base import Task
@@ -27,7 +27,7 @@ def last_good_model(reader: Reader, latest: Model, task: Task | None) -> tuple[b
 
 
 def model_of_step(reader: Reader, step: int) -> tuple[bytes, Model]:
-    """With the id of its run. A step that a successor has given up is not this run's."""
+    """With the id of its run. A step that a successor has left out is not this run's."""
     kept = lineage_of(reader.home)
     for folder in held_ancestors(reader.home) if step < reader.run.start else ():
         run_id = folder.run_blob().digest

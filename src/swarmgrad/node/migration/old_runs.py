@@ -1,38 +1,37 @@
 """What a migration needs of a run of an earlier format."""
 
-from abc import ABC, abstractmethod
-from collections.abc import Iterable, Sequence
+from abc import abstractmethod
+from collections.abc import Iterator
 from math import inf, isfinite
 
 from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
+from swarmgrad.node.formats.hand_on import Roll
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.migration.damage import Damage
-from swarmgrad.node.succession.checks import Knowledge
-from swarmgrad.protocol.types.run import Member, Rules, Run
+from swarmgrad.node.succession.origin import with_places
+from swarmgrad.node.succession.source import Source
+from swarmgrad.protocol.types.run import Rules, Run
 from swarmgrad.tasks.base import Task, Vector
 
+REVISION = 2
+"""The rules under which a migrated run begins. Revision 1 does not count the invited from the first block."""
+FOLLOW = "follow a member who has migrated, with `swarmgrad join` and its line"
 
-class OldRun(ABC):
-    """Opening one checks every certificate of its ledger, and changes nothing."""
+
+class OldRun(Source):
+    """Opening one checks every certificate of its ledger."""
 
     format: int
     steps: int
     """The ledger's last step."""
     blocks: int
-    floats: int
     has_rounds: bool
-    members: Sequence[Member]
-    """All but the banned."""
-    voters: set[bytes]
-    """The keys of those with seats after the last block."""
     damage: Damage | None
     """If there is some, all else that is known comes from the blocks before it."""
-    doubts: Sequence[str] = ()
-    """What `changes` could not compare, in words."""
 
     @abstractmethod
     def successor(self, at_step: int | None = None) -> tuple[Run, list[Blob]]:
@@ -41,29 +40,22 @@ class OldRun(ABC):
         `at_step` is the owner's choice, where a loss that has blown up leaves one.
         """
 
-    @abstractmethod
-    def accept(self, record: bytes) -> tuple[int, Sequence[bytes]]:
-        """Check the certificates of a further block. Returns its step, and the digests of its slices."""
+    def end_of_rounds(self, successor: Run) -> Iterator[str]:
+        if self.has_rounds and not successor.task.has_rounds:
+            yield f"it goes on without local rounds, in single steps up to step {successor.steps:,}"
 
-    @abstractmethod
-    def knowledge(self, successor: Run) -> Knowledge:
-        """What the folder has to check another member's successor against."""
-
-    @abstractmethod
-    def changes(self, successor: Run) -> Iterable[str]:
-        """The settings that `successor` changes and a migration would not, in words."""
-
-    @abstractmethod
-    def prune(self, first_loss: float) -> None:
-        """If the last step is good, delete the history before the last checkpoint that replays to it."""
-
-    @abstractmethod
-    def close(self) -> None: ...
+    def may_prune_for(self, successor: Run) -> bool:
+        """A run that is damaged, or that has later steps than its successor, may need its older ones."""
+        return not self.damage and successor.start >= self.steps
 
 
-def rules_after(rules: Rules, step: int) -> Rules:
-    """Only a run's very first step waits for a number of peers."""
-    return replace(rules, min_peers=1, planned_peers=1) if step else rules
+def saved_step(home: Home, steps: int, damage: Damage | None) -> int:
+    return max(steps, damage.saved if damage else 0, last_logged_step(home))
+
+
+def rules_after(rules: Rules, step: int, roll: Roll) -> Rules:
+    """Only a run's very first step waits for the organizer's number of peers."""
+    return with_places(replace(rules, min_peers=1, planned_peers=1) if step else rules, roll)
 
 
 def measure_first_loss(task: Task, untrained: Vector | None) -> float:
@@ -82,6 +74,6 @@ def check_reached(home: Home, held: int | None, saved: int) -> None:
     if held != saved:
         model = "holds no model" if held is None else f"holds the model only up to step {held:,}"
         raise ModelIsBehind(
-            f"{home.path} {model}, and has saved step {saved:,}: add --follow with the run.bin of a "
-            "migrated member, or first catch up with the earlier release"
+            f"{home.path} {model}, and has saved step {saved:,}: {FOLLOW}, "
+            "or first catch up with the earlier release"
         )

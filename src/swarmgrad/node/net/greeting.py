@@ -12,7 +12,7 @@ keeps the first 54 bytes.
 import hmac
 import itertools
 import struct
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -36,10 +36,8 @@ _PROVING_BYTES = KEY_BYTES + TAG_BYTES + _PROOF.size + TAG_BYTES
 class Credentials:
     """What all the links of one process have in common."""
 
-    def __init__(self, identity: Identity, run_id: bytes, aliases: Iterable[bytes] = ()) -> None:
+    def __init__(self, identity: Identity, run_id: bytes) -> None:
         self.key = identity.key
-        self.aliases = [Credentials(identity, alias) for alias in aliases]
-        """For callers that know only an earlier run."""
         self.run_id = run_id
         self.version = VERSION
         self.static = X25519PrivateKey.generate()
@@ -77,11 +75,7 @@ class Greeting:
 
     def _read_opening(self, data: bytes) -> None:
         # The prologue alone would not do: it authenticates the answer but does not hide it.
-        for known in self._credentials, *self._credentials.aliases:
-            self._credentials = known
-            if hmac.compare_digest(data[-_KNOCK_BYTES:], self._knock(data[:-_KNOCK_BYTES])):
-                break
-        else:
+        if not hmac.compare_digest(data[-_KNOCK_BYTES:], self._knock(data[:-_KNOCK_BYTES])):
             raise Invalid("the caller does not know this run")
         self.knocked = True
         self.output = self._preamble

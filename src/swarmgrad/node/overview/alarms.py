@@ -1,6 +1,6 @@
 """What a peer's owner must hear of, although the peer goes on."""
 
-from swarmgrad.node.events import Event
+from swarmgrad.node.events import Event, switch_runs
 
 LISTED_RIVALS = 3
 ERROR_SECONDS = 600
@@ -9,15 +9,17 @@ ERROR_SECONDS = 600
 
 class Alarms:
     def __init__(self) -> None:
-        self._rivals: list[dict[str, tuple[int, str]]] = [{}]
-        """For each run that the folder has been in, by their signers."""
+        self._rivals: dict[str, tuple[int, str]] = {}
+        """By their signers."""
+        self._left: dict[str, dict[str, tuple[int, str]]] = {}
+        """The rivals of the runs that the folder has left."""
         self._dropped = self._error = ""
         self._error_time = 0.0
 
     def observe(self, event: Event) -> None:
         match event["event"]:
             case "rival":
-                self._rivals[-1][str(event["peers"])] = int(event["height"]), str(event["reason"])
+                self._rivals[str(event["peers"])] = int(event["height"]), str(event["reason"])
             case "unfollowed":
                 self._dropped = str(event["reason"])
             case "mishandled":
@@ -27,10 +29,10 @@ class Alarms:
                 recent = float(event["time"]) < self._error_time + ERROR_SECONDS
                 self._dropped, self._error = "", self._error if recent else ""
             case "continued":
-                self._rivals = (self._rivals[:-1] or [{}]) if event.get("undone") else [*self._rivals, {}]
+                self._rivals = switch_runs(self._left, event, self._rivals) or {}
                 self._dropped = self._error = ""
 
     def standing(self) -> list[str]:
         """The highest rivals come first, since those who had the say early on can sign any number."""
-        rivals = sorted(self._rivals[-1].values(), reverse=True)[:LISTED_RIVALS]
+        rivals = sorted(self._rivals.values(), reverse=True)[:LISTED_RIVALS]
         return [*(reason for _, reason in rivals), *filter(None, [self._dropped, self._error])]

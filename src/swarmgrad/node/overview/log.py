@@ -13,7 +13,7 @@ from typing import BinaryIO
 import msgspec
 from msgspec.structs import replace
 
-from swarmgrad.node.events import Event, older, parse_events, summary
+from swarmgrad.node.events import Event, older, parse_events, summary, switch_runs
 from swarmgrad.node.overview.alarms import Alarms
 from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import Condition, Happening, Resources, Step
@@ -101,8 +101,8 @@ class Log:
         self.loss: float | None = None
         self.curve = Curve()
         self.metrics: dict[str, Curve] = {}
-        self._left: list[tuple[float | None, Curve, dict[str, Curve]]] = []
-        """What each run that gave way to a successor had shown, for `init --undo`."""
+        self._left: dict[str, tuple[float | None, Curve, dict[str, Curve]]] = {}
+        """What each run that the folder has left had shown, by its id, for `swarmgrad switch`."""
         self.steps: deque[Step] = deque(maxlen=RECENT_STEPS)
         self.happenings: deque[Happening] = deque(maxlen=HAPPENINGS)
         self.resources: Resources | None = None
@@ -198,7 +198,7 @@ class Log:
         self.own_work.observe(event)
         self.alarms.observe(event)
         if name == "continued":
-            self._change_run(int(event["step"]), undone=bool(event.get("undone")))
+            self._change_run(int(event["step"]), event)
         if name == "started":
             self.pid = event.get("pid")
         if name in ("paused", "unreachable", "unpaused", "started", "committed", "resumed", "downloading"):
@@ -234,13 +234,13 @@ class Log:
             if name == "banned" and event.get("jury"):
                 self.juries[event["peer"]] = int(event["jury"])
 
-    def _change_run(self, start: int, *, undone: bool) -> None:
+    def _change_run(self, start: int, event: Event) -> None:
         """A successor shares only the steps up to its start with the run before, and not how that ended."""
         self._condition, self._paused, self.refusal = ("starting", ""), "", ""
-        if undone and self._left:
-            self.loss, self.curve, self.metrics = self._left.pop()
+        shown = switch_runs(self._left, event, (self.loss, self.curve, self.metrics))
+        if shown:
+            self.loss, self.curve, self.metrics = shown
             return
-        self._left.append((self.loss, self.curve, self.metrics))
         self.curve = self.curve.until(start)
         curves = {metric: curve.until(start) for metric, curve in self.metrics.items()}
         self.metrics = {metric: curve for metric, curve in curves.items() if curve.points()}

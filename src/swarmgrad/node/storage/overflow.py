@@ -156,9 +156,6 @@ class Overflow(Store):
             held.written -= doomed
             return held.deleted.update(doomed & {(kind, n) for n, _ in self._disk.packs(kind)})
 
-    def delete_earlier_history(self) -> None:
-        self._disk.delete_earlier_history()
-
     @property
     def gaps(self) -> tuple[int, ...]:  # type: ignore[override]
         return self._disk.gaps

@@ -15,7 +15,7 @@ from swarmgrad.node.storage.rescue import open_or_rescue
 
 DATABASE = "ledger.sqlite"
 EARLIER = "earlier"
-"""The folder that keeps the runs which a peer's run has succeeded."""
+"""The folder that keeps the runs which a peer has left."""
 READY = ".successor"
 """The folder of a run that is about to take the present one's place."""
 
@@ -188,13 +188,8 @@ class Store:
 
     def size(self) -> int:
         """Bytes on disk, with the log beside the store, earlier runs, and the room for mapped arrays."""
-        others = file_bytes(self._directory, "*") + file_bytes(self._directory, f"{EARLIER}/*/**/*")
+        others = file_bytes(self._directory, "*") + earlier_bytes(self._directory)
         return self._packs.size() + self.mapper.limit + self.bundles.limit + others
-
-    @disk_errors()
-    def delete_earlier_history(self) -> None:
-        self._require_writable()
-        delete_earlier_history(self._directory)
 
     def close(self) -> None:
         self._opened.close()
@@ -212,11 +207,9 @@ def file_bytes(directory: Path, pattern: str) -> int:
     return total
 
 
-def delete_earlier_history(directory: Path) -> None:
-    """Earlier runs keep their ledgers and their evidence."""
-    for pattern in "packs/aggregate.*", "packs/checkpoint.*", "packs/initial.*", "packs/bundle.*", "shards/*":
-        for path in directory.glob(f"{EARLIER}/*/{pattern}"):
-            path.unlink(missing_ok=True)
+def earlier_bytes(directory: Path) -> int:
+    """The ledgers and packs of the runs that a folder has left. Their shards are data, and count apart."""
+    return sum(file_bytes(directory, f"{EARLIER}/*/{pattern}") for pattern in ("*", "packs/*"))
 
 
 def _make_directory(directory: Path) -> None:

@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.formats.hand_on import Roll
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.plugins import helpers_in
 from swarmgrad.protocol.rules import amending, ledger
@@ -59,6 +60,12 @@ _EXEMPT = {
 }
 UNLISTED = frozenset(" ".join([_WORDED, _DERIVED, *_EXEMPT.values()]).split())
 """Any other field of a run, such as a new one, is listed with both its values."""
+_CORRECTIONS = {
+    "task.revised": "its task gets the corrections of newer runs to smaller batches, averages and experts",
+    "task.decides_in_float32": "its task compares and truncates numbers as float32 would, like newer runs",
+    "task.sorts_listings": "its task finds a folder's files in the order of their names, like newer runs",
+}
+"""Founding turns these on by itself, so their names would mean nothing to a volunteer."""
 _TABLES = "task", "calibration", "optimizer", "precision", "rules", "origin"
 
 
@@ -97,16 +104,13 @@ def flaws(run: Run) -> Iterator[str]:
         yield "its optimizer's spans are not those of its groups and tensors"
 
 
-def starting_point(run: Run, *, checked: bool) -> str:
-    return f"it starts from step {run.start:,}" + ("" if checked else ", which this peer cannot check")
-
-
 def _difference(key: str, was: Any, becomes: Any) -> str:
     if isinstance(was, tuple | list) and isinstance(becomes, tuple | list) and len(repr(was)) > SHORT_VALUE:
         start = sum(takewhile(bool, map(eq, was, becomes)))
         was, becomes = was[start:], becomes[start:]
         key += f", from entry {start + 1}" * bool(start)
-    return f"{key}: {was!r} becomes {becomes!r}"
+    was, becomes = ("unset" if value is None else repr(value) for value in (was, becomes))
+    return f"{key}: {was} becomes {becomes}"
 
 
 def _changed_measures(old: Calibration, new: Calibration) -> Iterator[str]:
@@ -131,8 +135,8 @@ def _changed_batches(old: Dataset | None, new: Dataset | None) -> Iterator[str]:
 def changed_settings(old: Run, new: Run) -> Iterator[str]:
     before, after = settings_of(old), settings_of(new)
     for key in {**before, **after}:
-        if before.get(key) != after.get(key):
-            yield _difference(key, before.get(key), after.get(key))
+        if (was := before.get(key)) != (becomes := after.get(key)):
+            yield _CORRECTIONS[key] if key in _CORRECTIONS and becomes else _difference(key, was, becomes)
     if old.task.tensors and old.task.tensors != new.task.tensors:
         yield "the model's table of tensors is new"
     if replaces_model(old.task, new.task):
@@ -222,9 +226,9 @@ def changed_records(old: Run, new: Run, own: State) -> Iterator[str]:
         yield f"it tests machines less strictly, by its {' and '.join(weaker)}"
     left = bequest(old, own, new.task, new.seed, new.start)
     mine, given = _first_state(replace(new, origin=replace(new.origin, state=left))), _first_state(new)
-    bounds = mine.membership.layout.hostile, roll.hostile(new.rules, own) if roll.expected(own) else 0
-    if (hostile := given.membership.layout.hostile) < max(bounds):
-        yield f"it allows for {hostile} hostile members, and this peer's ledger for {max(bounds)}"
+    bound = roll.hostile(new.rules, own) if roll.expected(own) else 0
+    if (hostile := given.membership.layout.hostile) < bound:
+        yield f"it allows for {hostile} hostile members, and this peer's ledger for {bound}"
     by_member = [name for name, value in inherited(given).items() if isinstance(value, dict)]
     for name in by_member:
         ours, theirs = (_entries(inherited(each)[name]) for each in (mine, given))
@@ -244,12 +248,14 @@ def changed_records(old: Run, new: Run, own: State) -> Iterator[str]:
             yield f"its credit differs from this peer's ledger for {name_peers(members)}"
 
 
-def changed_roll(new: Run, members: int, banned: int) -> Iterator[str]:
-    """`members` and `banned` count those that the volunteer's own ledger has."""
-    if len(new.founders) > members:
-        yield f"it has {len(new.founders) - members} members whom this peer has not seen join"
-    if new.origin and len(new.origin.banned) > banned:
-        yield f"it bans {len(new.origin.banned) - banned} members whom this peer has not seen banned"
+def changed_roll(new: Run, known: Roll) -> Iterator[str]:
+    """How its members differ from those that the volunteer's own ledger has."""
+    if (more := len(new.founders) - len(known.members)) > 0:
+        yield f"it has {more} members whom this peer has not seen join"
+    if new.origin and (more := len(new.origin.banned) - len(known.banned)) > 0:
+        yield f"it bans {more} members whom this peer has not seen banned"
+    if new.admitted < known.admitted:
+        yield f"it counts {new.admitted} used invitations, and this peer's ledger {known.admitted}"
     untried = _first_state(new).membership.probation
     if new.origin and (off_roll := {*new.origin.former, *untried} - {*new.origin.banned}):
         yield f"it does not wait for {name_peers(off_roll)}, who may come back"

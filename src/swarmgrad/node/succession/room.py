@@ -1,69 +1,30 @@
-"""Making room for a successor within the volunteer's disk limit."""
+"""Fitting a successor into the volunteer's disk limit, beside the runs that the folder keeps."""
 
-from bisect import bisect_left
-from contextlib import closing
+from contextlib import closing, suppress
 
-from msgspec.structs import replace
-
-from swarmgrad.node.compute.lowest import read_lowest
-from swarmgrad.node.compute.upkeep import first_needed
-from swarmgrad.node.events import EventLog
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.settings import Settings
-from swarmgrad.node.setup.capacity import history_needed
-from swarmgrad.node.storage.packs import Packs
-from swarmgrad.node.storage.pruning import mark_pruned
-from swarmgrad.node.storage.store import DATABASE, Store, delete_earlier_history
+from swarmgrad.node.setup.capacity import amount, history_needed
+from swarmgrad.node.storage.store import EARLIER, earlier_bytes, file_bytes
+from swarmgrad.node.succession.lineage import held_runs
+from swarmgrad.node.succession.source import Opener
 from swarmgrad.protocol.types.run import Run
+from swarmgrad.terminal import say
 
 
-def has_room(taken: int, successor: Run, settings: Settings) -> bool:
-    """For its first step, after which the earlier run's history gives way."""
-    needed = history_needed(replace(successor, steps=successor.start + 1), settings)
-    return settings.archive or taken + needed <= settings.disk_bytes
+def make_room(home: Home, successor: Run, settings: Settings, open_source: Opener) -> None:
+    """Prune old steps if the limit calls for it. Every run keeps its ledger and its last step regardless."""
 
+    def excess() -> int:
+        taken = file_bytes(home.path, "*") + file_bytes(home.packs, "*") + earlier_bytes(home.path)
+        return 0 if settings.archive else taken + history_needed(successor, settings) - settings.disk_bytes
 
-def make_room(home: Home, successor: Run, settings: Settings) -> None:
-    """Prune no more than that takes, since members who are behind need the last steps.
-
-    The checkpoint behind the successor's start stays in any case, for `init --undo`.
-    The peer prunes the rest once the successor has taken a step. The caller holds the folder's locks.
-    """
-    with closing(Reader(home)) as reader:
-        if has_room(reader.store.size(), successor, settings):
-            return
-        run, history = reader.run, reader.history
-        steps = [step for step in history.checkpoint_steps() if run.start < step <= successor.start]
-        trained, kept = reader.saved_step() > run.start, read_lowest(reader.store).packs(run)
-        whole = reader.despite_damage(
-            lambda: [step for step in steps if (held := history.published(step)) and not held.missing()]
-        )
-    if trained:
-        delete_earlier_history(home.path)
-    with closing(Store(home.path, readonly=True)) as store:
-        taken, packs = store.size(), {kind: store.packs(kind) for kind in first_needed(run, run.start)}
-
-    def is_enough(checkpoint: int) -> bool:
-        freed = (
-            size
-            for kind, below in first_needed(run, checkpoint).items()
-            for number, size in packs[kind]
-            if number < below and number not in kept.get(kind, ())
-        )
-        return has_room(taken - sum(freed), successor, settings)
-
-    if whole and not has_room(taken, successor, settings):
-        first = bisect_left(whole, True, hi=len(whole) - 1, key=is_enough)
-        prune_to(home, first_needed(run, whole[first]), kept)
-
-
-def prune_to(home: Home, firsts: dict[str, int], kept: dict[str, range]) -> None:
-    """Delete the history before a checkpoint, and leave the database as it is."""
-    with closing(EventLog(home.events_file)) as log:
-        log.write("pruned", {"step": firsts["checkpoint"]})
-    packs = Packs(home.packs, readonly=False)
-    for kind, below in firsts.items():
-        mark_pruned(home.path / DATABASE, kind, below)
-        packs.delete(kind, below, kept.get(kind, ()))
-    packs.delete_spares()
+    for folder in *held_runs(home), home:
+        if excess() > 0:
+            # A run that cannot be read may need all of its packs, so it keeps them.
+            with suppress(Invalid, UserError), closing(open_source(folder, home)) as source:
+                source.prune(successor)
+    if (more := excess()) > 0:
+        say(f"With the last steps of earlier runs, this folder can exceed its disk limit by {amount(more)}.")
+        say(f"Delete those that you no longer need from {home.path / EARLIER}, or raise --disk-gb.")

@@ -1,20 +1,23 @@
-"""Replacing a folder's run with its successor, so that an interruption at any point loses nothing.
+"""Moving a folder to another run, so that an interruption at any point loses nothing.
 
 The new ledger and packs are written beside the old. One rename commits to them, and the moves that follow
-can be repeated. The old run is kept, under `earlier/` and its id. Callers hold the folder's locks.
+can be repeated. The run that is left stays whole, under `earlier/` and its id.
+Callers hold the folder's locks.
 """
 
 import os
 import secrets
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from math import inf
+from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.node.events import EventLog, recent_events
+from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.key_repair import mend_key
 from swarmgrad.node.marks import Marks
 from swarmgrad.node.settings import Settings
@@ -25,21 +28,13 @@ from swarmgrad.node.storage.files import lock_directory, sync_directory, write_d
 from swarmgrad.node.storage.numbers import ENDED, write_number
 from swarmgrad.node.storage.records import Records
 from swarmgrad.node.storage.shelf import DRAFT as SHARD_DRAFT
-from swarmgrad.node.storage.store import DATABASE, EARLIER, READY
-from swarmgrad.node.succession.passes import inherit_register
+from swarmgrad.node.storage.store import DATABASE, READY
+from swarmgrad.node.succession.lineage import earlier, held_runs
 from swarmgrad.protocol.types.run import FORMAT, format_of, origin_of
 
 DRAFT, CLEARED = ".drafting", "cleared"
-
-
-def earlier(home: Home, run_id: bytes) -> Home:
-    """Where a folder keeps a run that it has held."""
-    return Home(home.path / EARLIER / run_id.hex()[:12])
-
-
-def held_runs(home: Home) -> list[Home]:
-    """All under `earlier/`: the ancestors of the folder's run, and the successors that it has given up."""
-    return [Home(path.parent) for path in sorted(home.path.glob(f"{EARLIER}/*/{home.run_file.name}"))]
+RETURNING = "returning"
+"""An empty file in a run that the folder has held before."""
 
 
 def retire(home: Home) -> None:
@@ -76,9 +71,10 @@ def vacant(home: Home) -> Iterator[None]:
                     home.path.rmdir()
 
 
-def share_shards(source: Home, target: Home) -> None:
-    """Give `target` the shards of `source`, as hard links where the disk has those."""
-    for path in source.shards.glob("*"):
+def share_shards(source: Home, target: Home, names: Iterable[bytes] | None = None) -> None:
+    """Give `target` the shards of `source`, or those named, as hard links where the disk has those."""
+    paths = source.shards.glob("*") if names is None else (source.shards / name.hex() for name in names)
+    for path in filter(Path.exists, paths):
         target.shards.mkdir(parents=True, exist_ok=True)
         try:
             with suppress(FileExistsError):
@@ -97,11 +93,17 @@ def swap(home: Home, run: bytes, first_checkpoint: Sequence[Blob], *, fresh: boo
     """`fresh` is as for `settle`."""
     if (held := earlier(home, Blob.of(run).digest)).run_file.exists():
         # This peer has been in that run before, and must not forget its votes.
-        return install(home, held)
+        return take_up(home, held)
     draft = home.path / DRAFT
     shutil.rmtree(draft, ignore_errors=True)
     settle(home, run, first_checkpoint, fresh=fresh, draft=Home(draft))
     return install(home, Home(draft))
+
+
+def take_up(home: Home, held: Home) -> None:
+    """Go back to a run that the folder keeps."""
+    write_durably(held.path / RETURNING, b"")
+    install(home, held)
 
 
 def install(home: Home, source: Home) -> None:
@@ -109,7 +111,7 @@ def install(home: Home, source: Home) -> None:
     if (place := earlier(home, home.run_blob().digest)).run_file.exists():
         # An older release could hold a run twice.
         place.path.rename(f"{place.path}.{secrets.token_hex(4)}")
-    _carry_withdrawals(home, source)
+    _keep_data(home, place, source)
     share_shards(source, home)
     if (database := home.path / DATABASE).exists():
         # Closing a database folds its log into it, which frees most of its room.
@@ -131,13 +133,21 @@ def _set_proof_aside(home: Home) -> None:
     marks.set_aside()
 
 
-def _carry_withdrawals(home: Home, source: Home) -> None:
-    """Another organizer's run takes none, so they go to the runs that an undo from it can lead to."""
-    inherit_register(home, source, run := source.run())
-    if run.origin and (home.path / register.FILE).exists() and run.inviter != home.identity().key:
-        for held in (earlier(home, run_id) for run_id in run.origin.lineage):
-            if held.run_file.exists() and format_of(bytes(held.run_blob().data)) == FORMAT:
-                inherit_register(home, held, held.run())
+def _keep_data(home: Home, place: Home, coming: Home) -> None:
+    """The run that is left keeps the files that its task is built from, since the next run may prune them.
+
+    It keeps its batches too if this peer was their source, and holds only a volunteer's share from now on.
+    """
+    if is_current(home):
+        run, key = (view.run if (view := stored_view(home)) else home.run()), home.identity().key
+        keeps_all = run.is_source(key) and not (is_current(coming) and coming.run().is_source(key))
+        needed = [name for version in run.versions for name in version.task.shards]
+        share_shards(home, place, None if keeps_all else needed)
+
+
+def is_current(home: Home) -> bool:
+    """Whether its run has today's format."""
+    return format_of(bytes(home.run_blob().data)) == FORMAT
 
 
 def _keep_run_file(home: Home, old: Home) -> None:
@@ -157,25 +167,12 @@ def _move_store(source: Home, target: Home) -> None:
 
 
 def _settings_for(ready: Home, settings: Settings) -> Settings:
-    if settings.data_bytes is not None and format_of(bytes(ready.run_blob().data)) == FORMAT:
+    if settings.data_bytes is not None and is_current(ready):
         # The disk was shared out for the other run's data. If it is too small, `join` will say so.
         with suppress(UserError):
             settings = with_disk_limit(settings, ready.run(), settings.disk_limit)
     # They belong to the run that is left, and the peer would take the new one for its fork.
     return settings.uninvited()
-
-
-def _goes_back(home: Home, ready: Home) -> bool:
-    origin = origin_of(bytes(home.run_blob().data))
-    return origin is not None and ready.run_blob().digest in origin.lineage
-
-
-def is_undoing(home: Home) -> bool:
-    """Whether a swap back to an earlier run was interrupted."""
-    if (ready := Home(home.path / READY)).run_file.exists():
-        return _goes_back(home, ready)
-    swaps = [event for event in recent_events(home.events_file) if event.get("event") == "continued"]
-    return is_pending(home) and bool(swaps and swaps[-1].get("undone"))
 
 
 def _finish(home: Home) -> None:
@@ -193,7 +190,9 @@ def _finish(home: Home) -> None:
             home.save_settings(_settings_for(ready, home.settings()))
         origin = origin_of(bytes(ready.run_blob().data))  # An older release may have begun this swap.
         with closing(EventLog(home.events_file)) as log:
-            log.write("continued", {"step": origin.step if origin else 0, "undone": _goes_back(home, ready)})
+            ids = {"left": home.run_blob().digest.hex(), "run": ready.run_blob().digest.hex()}
+            returning = (ready.path / RETURNING).exists()
+            log.write("continued", {"step": origin.step if origin else 0, "undone": returning, **ids})
         sync_directory(home.path, [home.events_file])
         ready.run_file.replace(home.run_file)
         sync_directory(home.path)

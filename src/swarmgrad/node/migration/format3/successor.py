@@ -19,24 +19,32 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Inexact, UserError
 from swarmgrad.node.compute import checkpoints
+from swarmgrad.node.formats.hand_on import HandOn, Heir, Roll
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.salvage import Course
 from swarmgrad.node.migration.format3 import hf_shards
 from swarmgrad.node.migration.format3.folder import Folder, State
 from swarmgrad.node.migration.format3.ledger import Ledger
-from swarmgrad.node.migration.format3.records import FORMAT, Commit, decode
-from swarmgrad.node.migration.old_runs import OldRun, check_reached, measure_first_loss, rules_after
+from swarmgrad.node.migration.format3.records import FORMAT
+from swarmgrad.node.migration.old_runs import (
+    REVISION,
+    OldRun,
+    check_reached,
+    measure_first_loss,
+    rules_after,
+    saved_step,
+)
 from swarmgrad.node.migration.single_steps import single_steps
 from swarmgrad.node.setup.founding import Charter, Inheritance, found, precision_for
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.succession.changes import changed_settings
-from swarmgrad.node.succession.checks import Knowledge
-from swarmgrad.node.succession.room import prune_to
+from swarmgrad.node.succession.origin import founders_of, origin_from
+from swarmgrad.node.succession.source import prune_to
 from swarmgrad.numeric.braking import with_brakes
 from swarmgrad.numeric.rates import learning_rate
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules.state.roll import latest_first
-from swarmgrad.protocol.types.run import Member, Origin, PeerId, Rules, Run, TaskSpec
+from swarmgrad.protocol.types.run import Rules, Run, TaskSpec
 from swarmgrad.tasks.base import Machine, Task, Vector
 from swarmgrad.tasks.registry import load_task
 from swarmgrad.tasks.rounds.rounds import OUTER
@@ -56,10 +64,7 @@ class Format3(OldRun):
         self._home, self._shards, self._old = home, shards, Folder(home.path)
         self.steps, self.blocks = len(self._old.ledger.steps), self._old.ledger.height
         self.damage, self.has_rounds = self._old.damage, self._old.run.task.get("local_steps", 1) > 1
-        everybody = _members(ledger := self._old.ledger)
-        self.members = [each for peer, each in enumerate(everybody) if peer not in ledger.banned]
-        self.voters = {everybody[peer].key for peer in ledger.voters}
-        self.floats = self._old.run.calibration.floats
+        self.saved, self.roll = saved_step(home, self.steps, self.damage), _roll(self._old.ledger)
 
     def close(self) -> None:
         self._old.close()
@@ -83,38 +88,31 @@ class Format3(OldRun):
             state = _without_moments(state)
             run = _found(self._old, _in_single_steps(charter, state.step), state, self._shards)
         calibration = replace(run.calibration, initial_loss=first_loss)
-        return replace(run, calibration=calibration), _first_checkpoint(state)
+        return replace(run, calibration=calibration, revision=REVISION), _first_checkpoint(state)
 
-    def accept(self, record: bytes) -> tuple[int, Sequence[bytes]]:
-        before = len(steps := self._old.ledger.steps)
-        self._old.ledger.accept(decode(record, Commit))
-        return len(steps), steps[-1].slices if len(steps) > before else ()
-
-    def knowledge(self, successor: Run) -> Knowledge:
-        ledger = self._old.ledger
-        left_at = successor.origin.lineage[ledger.run_id] if successor.origin else 0
-        state = self.state_at(left_at, successor.calibration.floats)
+    def first_checkpoint(self, successor: Run) -> Sequence[Blob]:
+        state = self.state_at(successor.start, successor.calibration.floats)
         if state and self.has_rounds and not successor.task.has_rounds:
             state = _without_moments(state)
-        held = _first_checkpoint(state) if state and state.step == successor.start else ()
-        return Knowledge(self.steps, _members(ledger), ledger.banned, held)
+        return _first_checkpoint(state) if state and state.step == successor.start else ()
 
-    def prune(self, first_loss: float) -> None:
-        if self.course(first_loss).is_good(self.steps) and (behind := self._old.last_checkpoint()):
+    def prune(self, successor: Run) -> None:
+        first_loss = successor.calibration.initial_loss
+        is_good = self.may_prune_for(successor) and self.course(first_loss).is_good(self.steps)
+        if is_good and (behind := self._old.last_checkpoint()):
             spread = self._old.run.rules["checkpoint_steps"]
             prune_to(self._home, {"checkpoint": behind, "aggregate": behind - spread}, {})
 
     def changes(self, successor: Run) -> Iterator[str]:
         """What founding finds out about the model is measured again, as near its start as I can."""
+        yield from self.end_of_rounds(successor)
         own = successor
         with suppress(UserError):
             if state := self.state_at(successor.start):
                 own = self._measured(state, self._first_loss())[0]
         if own is successor:
             radius, cap = successor.calibration.radius, successor.calibration.radius_cap
-            self.doubts = (
-                f"its clipping radius is {radius:.3g}, up to {cap:.3g}, which this peer cannot measure",
-            )
+            yield f"its clipping radius is {radius:.3g}, up to {cap:.3g}, which this peer cannot measure"
         its = successor.task
         try:
             charter = _charter(self._old, self._shards)
@@ -132,7 +130,7 @@ class Format3(OldRun):
             arithmetic=own.task.arithmetic,
             local_optimizer=charter.optimizer if charter.task.has_rounds else None,
         )
-        rules = rules_after(charter.rules, successor.start)
+        rules = rules_after(charter.rules, successor.start, self.roll)
         kept = replace(
             successor,
             name=charter.name,
@@ -192,7 +190,7 @@ def _charter(old: Folder, shards: Path | None) -> Charter:
     task, optimizer = _carried(TaskSpec, run.task | {"lenient": True}), _carried(OptimizerSpec, run.optimizer)
     if task.name == "hf" and shards:
         task = hf_shards.converted(task, shards)
-    rules = rules_after(_carried(Rules, run.rules), len(old.ledger.steps))
+    rules = rules_after(_carried(Rules, run.rules), len(old.ledger.steps), _roll(old.ledger))
     charter = Charter(run.name, run.seed, run.steps, task, optimizer, precision, rules)
     if not task.has_rounds:
         return charter
@@ -209,10 +207,6 @@ def _in_single_steps(charter: Charter, taken: int) -> Charter:
 
 def _without_moments(state: State) -> State:
     return state._replace(moments=np.zeros_like(state.moments))
-
-
-def _members(ledger: Ledger) -> list[Member]:
-    return [Member(old.key, old.bls_key, old.bls_proof, old.address) for old in ledger.members]
 
 
 def _as_distance(state: State, optimizer: OptimizerSpec) -> Vector:
@@ -244,15 +238,35 @@ def _first_checkpoint(state: State) -> list[Blob]:
     return checkpoints.initial(state.parameters, state.step, [state.moments])
 
 
-def _found(old: Folder, charter: Charter, state: State, shards: Path) -> Run:
-    ledger = old.ledger
+def _roll(ledger: Ledger) -> Roll:
+    """Format 3 did not count the invited."""
     absent = set(range(len(ledger.members))) - ledger.last_voters - ledger.banned
     untried = absent.intersection(ledger.probation)
-    banned, former = (tuple(map(PeerId, sorted(peers))) for peers in (ledger.banned, untried))
-    away = tuple(map(PeerId, latest_first(absent - untried, ledger.last_seated, ())))
-    probation = {peer: ledger.probation[peer] for peer in former}
+    return Roll(
+        members=[Heir(old.key, old.bls_key, old.bls_proof, old.address) for old in ledger.members],
+        banned=sorted(ledger.banned),
+        absent=latest_first(absent - untried, ledger.last_seated, ()),
+        former=sorted(untried),
+    )
+
+
+def _hand_on(old: Folder, state: State) -> HandOn:
+    ledger, roll = old.ledger, _roll(old.ledger)
     trained, checked = ledger.tally.packed(len(ledger.members), old.run.task.get("local_steps", 1))
-    kept = {"probation": probation, "credit": trained, "checked": checked}
-    origin = Origin(ledger.run_id, state.step, banned, away, former, state=kept)
-    inheritance = Inheritance(origin, state.parameters, [state.moments], old.run.inviter, by_each_member=True)
-    return found(charter, shards, _members(ledger), inheritance)[0]
+    return HandOn(
+        run_id=ledger.run_id,
+        step=state.step,
+        arrays=[state.parameters, state.moments],
+        roll=roll,
+        credit=trained,
+        checked=checked,
+        records={"probation": {peer: ledger.probation[peer] for peer in roll.former}},
+    )
+
+
+def _found(old: Folder, charter: Charter, state: State, shards: Path) -> Run:
+    given = _hand_on(old, state)
+    parameters, *moments = given.arrays
+    origin = origin_from(given, charter.rules)
+    inheritance = Inheritance(origin, parameters, moments, old.run.inviter, by_each_member=True)
+    return found(charter, shards, founders_of(given.roll), inheritance)[0]

@@ -6,35 +6,41 @@ arithmetic. So peers that stopped at the same step found the same one without ta
 
 import dataclasses
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 from math import fsum, inf, sqrt
 from pathlib import Path
 
 from msgspec.structs import astuple, replace
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.compute.upkeep import first_needed
+from swarmgrad.node.formats.hand_on import HandOn, Heir, Roll
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.salvage import course_of, model_to_found_on, step_to_keep
-from swarmgrad.node.migration.format3.records import Commit, decode
-from swarmgrad.node.migration.format4 import hands, ledger
+from swarmgrad.node.inspect.salvage import course_of, model_to_found_on
+from swarmgrad.node.migration.format4 import hands
 from swarmgrad.node.migration.format4.folder import Folder
 from swarmgrad.node.migration.format4.streams import same_everywhere
-from swarmgrad.node.migration.old_runs import OldRun, check_reached, measure_first_loss, rules_after
+from swarmgrad.node.migration.old_runs import (
+    FOLLOW,
+    REVISION,
+    OldRun,
+    check_reached,
+    measure_first_loss,
+    rules_after,
+    saved_step,
+)
 from swarmgrad.node.migration.single_steps import single_steps
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.succession.changes import changed_settings
-from swarmgrad.node.succession.checks import Knowledge
-from swarmgrad.node.succession.room import prune_to
+from swarmgrad.node.succession.origin import founders_of, origin_from
+from swarmgrad.node.succession.source import prune_to
 from swarmgrad.numeric.braking import with_brakes
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.rules.state import batches, roll
-from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, Passes, PeerId, Run
+from swarmgrad.protocol.types.run import FORMAT, Calibration, Run
 from swarmgrad.tasks.founding.calibrate import calibrate, references
 from swarmgrad.tasks.rounds.rounds import default_outer
 from swarmgrad.tasks.survey import survey
@@ -47,10 +53,7 @@ class Format4(OldRun):
         self.format, self.damage = self._old.run.format, self._old.damage
         self.has_rounds = self._old.run.task.has_rounds
         self._ends_rounds = self.has_rounds and self._old.run.task.arithmetic == "plain"
-        state = self._old.state
-        self.members = [each for peer, each in enumerate(self._members()) if peer not in state.banned]
-        self.voters = {state.members[peer].key for peer in state.voters}
-        self.floats, self._ahead = self._old.run.calibration.floats, state
+        self.saved, self.roll = saved_step(home, self.steps, self.damage), self._roll()
 
     def close(self) -> None:
         self._old.close()
@@ -69,48 +72,37 @@ class Format4(OldRun):
         try:
             calibration = self._measured(run, model) if self._ends_rounds else self._calibration(model)
         except UserError as error:
-            advice = "or add --follow with the run.bin of a migrated member who holds all the data"
-            raise UserError(f"{error}, {advice}") from error
+            raise UserError(f"{error}, or {FOLLOW}") from error
+        given, rules = self._hand_on(model), rules_after(old.run.rules, self.steps, self.roll)
         run = replace(
             run,
             format=FORMAT,
             nonce=b"",
             calibration=calibration,
-            rules=rules_after(old.run.rules, self.steps),
+            rules=rules,
             checkpoint=blobs[0].digest,
-            founders=self._members(),
-            origin=self._origin(model.step),
+            founders=founders_of(given.roll),
+            origin=origin_from(given, rules),
+            revision=REVISION,
         )
         return run, [] if run.task.portable_initial and not run.start else blobs
 
-    def accept(self, record: bytes) -> tuple[int, Sequence[bytes]]:
-        block, self._ahead = ledger.accept(self._ahead, decode(record, Commit), self._old.run_id, Verifier())
-        return self._ahead.step, block.work.digests if block.work else ()
+    def first_checkpoint(self, successor: Run) -> Sequence[Blob]:
+        model = self._old.model(successor.start) if successor.start <= self.steps else None
+        return self._checkpoint(model) if model and model.step == successor.start else ()
 
-    def knowledge(self, successor: Run) -> Knowledge:
-        old, kept = self._old, self.steps
-        if successor.start < kept and (latest := old.model(kept)):
-            with suppress(UserError):
-                kept = step_to_keep(old, latest, kept)
-        left_at = successor.origin.lineage[old.run_id] if successor.origin else 0
-        model = old.model(left_at) if successor.start == left_at <= self.steps else None
-        held = self._checkpoint(model) if model and model.step == successor.start else ()
-        # A later run of format 4 kept no count of this one's invitations.
-        counted = self.format > 4 or (successor.origin is not None and successor.origin.run_id == old.run_id)
-        return Knowledge(
-            kept, self._members(), old.state.banned, held, counted * self._admitted(), passes=self._passes()
-        )
-
-    def prune(self, first_loss: float) -> None:
+    def prune(self, successor: Run) -> None:
         old = self._old
-        course = dataclasses.replace(course_of(old, old.task), first_loss=first_loss)
-        if course.is_good(self.steps):
+        course = dataclasses.replace(course_of(old, old.task), first_loss=successor.calibration.initial_loss)
+        if self.may_prune_for(successor) and course.is_good(self.steps):
             behind = next(filter(old.history.checkpoint, reversed(course.checkpoints)))
             prune_to(old.home, first_needed(old.run, behind), course.lowest.packs(old.run))
 
     def changes(self, successor: Run) -> Iterator[str]:
+        yield from self.end_of_rounds(successor)
         run = self._settings(successor.start)
-        yield from changed_settings(replace(run, rules=rules_after(run.rules, successor.start)), successor)
+        rules = rules_after(run.rules, successor.start, self.roll)
+        yield from changed_settings(replace(run, rules=rules, revision=REVISION), successor)
 
     def _settings(self, step: int) -> Run:
         """The old run, with the task, optimizer and length that it goes on with after this step."""
@@ -129,18 +121,7 @@ class Format4(OldRun):
             moments = Model(self._settings(model.step).optimizer, model.trainable, parameters).arrays[1]
         return checkpoints.initial(parameters, model.step, [moments, *average])
 
-    def _admitted(self) -> int:
-        return self._old.run.admitted + len(self._old.state.invitations)
-
-    def _passes(self) -> tuple[Passes]:
-        state = self._old.state
-        spent, unused = tuple(sorted(state.invitations | state.withdrawn)), state.unused_invitations
-        return (Passes(self._old.run_id, spent, state.void_below, state.issued_invitations, unused),)
-
-    def _members(self) -> tuple[Member, ...]:
-        return tuple(Member(*astuple(member)) for member in self._old.state.members)
-
-    def _origin(self, step: int) -> Origin:
+    def _roll(self) -> Roll:
         state = self._old.state
         on_roll = set(range(len(state.members))) - state.off_roll
         # Those who stop one by one within a step each see other absentees, but all saw the same last step.
@@ -149,18 +130,35 @@ class Format4(OldRun):
         # Leavers without whom that step had no quorum were there for it, and stopped with the others.
         spared = last.away if 3 * len(seated - last.away) > 2 * len(seated) else set()
         present = (seated - spared) or (on_roll - state.away)
-        groups = state.banned, state.off_roll - state.banned
-        banned, former = (tuple(map(PeerId, sorted(peers))) for peers in groups)
-        absent = tuple(map(PeerId, roll.latest_first(on_roll - present, last.away_since, last.voters)))
-        then = self._old.state_after(step)
-        unused = batches.pack([then.returned, hands.kept(then), *then.hands.values()], same_everywhere)
-        ancestors = tuple(earlier.lineage.items()) if (earlier := self._old.run.origin) else ()
-        trained, checked = self._old.tally.packed(len(state.members), self._old.run.task.local_steps)
-        kept = {"probation": dict(sorted(state.probation.items())), "credit": trained, "checked": checked}
-        return Origin(
-            self._old.run_id, step, banned, absent, former, self._old.run.data_since, ancestors,
-            self._admitted(), self._passes(), kept | {"dealt": then.dealt, "returned": unused},
-        )  # fmt: skip
+        return Roll(
+            members=[Heir(*astuple(member)) for member in state.members],
+            banned=sorted(state.banned),
+            absent=roll.latest_first(on_roll - present, last.away_since, last.voters),
+            former=sorted(state.off_roll - state.banned),
+            admitted=self._old.run.admitted + len(state.invitations),
+            invited=state.unused_invitations,
+            counted=state.roll_size + min(state.counted_invitations, state.unused_invitations),
+        )
+
+    def _hand_on(self, model: Model) -> HandOn:
+        old, state, then = self._old, self._old.state, self._old.state_after(model.step)
+        trained, checked = old.tally.packed(len(state.members), old.run.task.local_steps)
+        return HandOn(
+            run_id=old.run_id,
+            ancestors=tuple(old.run.origin.lineage.items()) if old.run.origin else (),
+            step=model.step,
+            arrays=model.arrays,
+            roll=self.roll,
+            data_since=old.run.data_since,
+            dealt=then.dealt,
+            unused=batches.pack([then.returned, hands.kept(then), *then.hands.values()], same_everywhere),
+            credit=trained,
+            checked=checked,
+            records={
+                "probation": dict(sorted(state.probation.items())),
+                "awaited": sorted(state.waiting - state.banned),
+            },
+        )
 
     def _calibration(self, model: Model) -> Calibration:
         old, first = self._old, self._old.run.calibration

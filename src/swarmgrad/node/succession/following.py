@@ -1,0 +1,108 @@
+"""Following a successor that another member has founded, from a run of any format.
+
+A successor does not claim that its source has ended. So a member compares it only with its own folder, asks
+nobody else, and keeps the run that it leaves.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import UserError
+from swarmgrad.node.formats.hand_on import Roll
+from swarmgrad.node.home import Home
+from swarmgrad.node.settings import Settings
+from swarmgrad.node.storage.rescue import rescue_if_damaged
+from swarmgrad.node.storage.store import DATABASE
+from swarmgrad.node.succession.changes import changed_roll
+from swarmgrad.node.succession.lineage import held_runs, last_shared_step
+from swarmgrad.node.succession.room import make_room
+from swarmgrad.node.succession.source import Current, Opener
+from swarmgrad.node.succession.swap import swap
+from swarmgrad.protocol.types.run import Origin, Run, decode_run
+
+Consent = Callable[[list[str]], None]
+"""It is shown where a successor starts and what it changes, and raises to refuse."""
+
+
+def follow(
+    home: Home,
+    data: bytes,
+    consent: Consent,
+    settings: Settings | None = None,
+    at_step: int | None = None,
+    *,
+    trusted: bool = False,
+    open_source: Opener = Current,
+) -> None:
+    """Move the folder to the run whose file is `data`. The caller holds its locks.
+
+    `at_step` is the owner's consent to a run that lacks this peer's later steps, and `trusted` to a model
+    that the folder cannot check. `settings` are those that the peer will have, if they are not saved yet.
+    """
+    run = decode_run(data)
+    if not run.origin or (shared := last_shared_step(home, run.origin.lineage)) is None:
+        raise UserError(f"{home.path} belongs to another run: choose another --home")
+    folder, handed_on = _nearest_source(home, run.origin)
+    for each in {home, folder}:
+        rescue_if_damaged(each.path / DATABASE)
+    with closing(open_source(folder, home)) as source:
+        model = source.first_checkpoint(run) if handed_on == run.start else ()
+        _check(run, run.origin, source.roll, model)
+        changes, saved = [*source.changes(run), *changed_roll(run, source.roll)], source.saved
+    if folder != home:
+        with closing(open_source(home, home)) as present:
+            saved = present.saved
+
+    standing = list(_standing(run.start, shared, saved, checked=bool(model)))
+    options = [f"--at-step {shared}"] * (shared < saved and at_step != shared)
+    options += ["--trust-founder"] * (not model and not trusted)
+    if options:
+        other_way = "have a member with those steps found the run" if shared < saved else "catch up first"
+        raise UserError(
+            f"this peer stays in its run, since the new one {', and '.join(standing)}: "
+            f"{other_way}, or follow it all the same with {' '.join(options)}"
+        )
+    consent([*(f"it {line}" for line in standing), *changes])
+    make_room(home, run, settings or home.settings(), open_source)
+    swap(home, data, model)
+
+
+def _nearest_source(home: Home, origin: Origin) -> tuple[Home, int | None]:
+    """The folder's run that is the successor's latest ancestor, and the step that this one handed on."""
+    held = {folder.run_blob().digest: folder for folder in (*held_runs(home), home)}
+    return next(((held[name], step) for name, step in origin.lineage.items() if name in held), (home, None))
+
+
+def _check(run: Run, origin: Origin, known: Roll, model: Sequence[Blob]) -> None:
+    """Refuse a run that contradicts the member's own ledger. No option overrides this."""
+    steps = list(origin.lineage.values())
+    if len(steps) != 1 + len(origin.ancestors) or steps != sorted(steps, reverse=True):
+        raise UserError("that run cannot descend from the runs and steps that it names: do not follow it")
+    if model and model[0].digest != run.checkpoint:
+        raise UserError(f"that run has another model at step {run.start} than this peer: do not follow it")
+    # Whoever chose a member's BLS key could cast its votes.
+    keys = [(member.key, member.bls_key) for member in run.founders[: len(known.members)]]
+    if keys != [(each.key, each.bls_key) for each in known.members] or not {*known.banned} <= {
+        *origin.banned
+    }:
+        raise UserError(
+            "that run lacks members or bans that this peer knows: have a member who knows them found the run"
+        )
+
+
+def _standing(start: int, shared: int, saved: int, *, checked: bool) -> Iterator[str]:
+    """Where the successor stands against the member's own ledger, which has the steps up to `saved`."""
+    if checked:
+        yield f"starts from step {start:,}, whose model this peer has checked"
+    elif saved < start:
+        yield f"starts from step {start:,}, which this peer cannot check, as its own last step is {saved:,}"
+    else:
+        yield f"starts from step {start:,}, which this peer cannot check, as it does not hold that model"
+    if shared < saved:
+        yield lacked_steps(shared, saved)
+
+
+def lacked_steps(shared: int, saved: int) -> str:
+    steps = f"steps {shared + 1:,} to {saved:,}" if saved > shared + 1 else f"step {saved:,}"
+    return f"lacks {saved - shared:,} of this peer's steps ({steps})"
