@@ -29,6 +29,8 @@ Both halves were compared with the released code:
 
 ## Agreeing on the successor
 
+Following has since been [simplified](successors-claim-nothing.md).
+
 The peers migrate alone and offline, and must arrive at one run.
 
 | Option | Why not |

@@ -6,12 +6,8 @@ A limit has an argument that no fix is possible.
 
 ## Open
 
-- [Members who left in turn could take their heir's steps again in a successor](successor-outvotes-the-heirs.md)
-- [An old copy founded a successor unasked, and after a reboot still does](old-copy-founds-unasked.md)
-- [An archive can lack steps from before a successor](archive-misses-steps-before-a-successor.md)
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
-- [A successor stopped counting the invited, and a migration still does at first](successor-uncounts-the-invited.md)
-- [With spare invitations, an upgrade or a successor seats members who have gone](upgrade-seats-the-departed.md)
+- [With spare invitations, an upgrade seats members who have gone](upgrade-seats-the-departed.md)
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
 - [At revision 1, an amendment from a pause can pause the run again](amendment-outlasts-a-lifted-pause.md)
 - [A widened batch may compare data in the wrong type after a cast by `dtype`](single-times-lose-their-digits.md)
@@ -30,7 +26,6 @@ A limit has an argument that no fix is possible.
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
 - [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
 - [When a run diverges, some peers never stop and never learn why](diverged-peers-wait.md)
-- [Whoever follows a migration must trust the steps that it never saw](followers-trust-a-migration.md)
 - [Hostile relays cost honest owners their tiles](hostile-relays-rest-owners.md)
 - [Some scripts failed at `init` with a misleading message](misleading-script-errors.md)
 - [A newcomer may never catch up](newcomer-never-catches-up.md)

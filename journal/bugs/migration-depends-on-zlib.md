@@ -10,4 +10,4 @@
 
 **Cost.** Four bytes for each unused batch in the run file, or about 7 MB for 1,800 full hands. Above three million batches the list would not fit and is still compressed, so unlike members then need `--follow`. A member that migrates such a run with 0.3.0 gets another id than one with this release, and one follows the other as for any two successors.
 
-**Test.** `test_members_with_different_compressors_found_the_same_run` in `tests/migration/test_automatic.py`.
+**Test.** `test_members_with_different_compressors_found_the_same_run` in `tests/migration/test_same_run.py`.

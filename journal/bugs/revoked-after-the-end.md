@@ -10,4 +10,4 @@
 
 **Cost.** One small message on each link. A member keeps the withdrawal in memory, so after a restart it needs a neighbour who has it. One such statement names at most 128 invitations and 128 other keys.
 
-**Test.** `test_a_line_that_is_revoked_after_the_last_step_reads_from_nobody` in tests/cli/test_successor_withdrawals.py.
+**Test.** `test_a_line_that_is_revoked_after_the_last_step_reads_from_nobody` in tests/cli/test_revoking_after_the_end.py.
