@@ -49,5 +49,7 @@ divided by the median distance of a row from the mean:
 | `<\|im_start\|>` and `<\|im_end\|>` | 0.030 and 0.021 | 0.17 and 0.20 |
 | Eleven unused ones | 0.001 | 0.001 |
 
+On SmolLM2-135M, 100 steps of LoRA in plain PyTorch gave `<|im_end|>` a chance of 0.09 where it was due. With `lm_head` among the targets, as `init` advises, the chance was 0.999.
+
 `init` refuses below 0.07, which lies between the untrained and the trained markers. No other family was measured. It also refuses a token
 that the model's own tokenizer lacks. Comparing the two tokenizers is not enough by itself: SmolLM2's base has both markers in its vocabulary.

@@ -140,6 +140,29 @@ The first losses differ by at most 0.00001. The last differ by a tenth of what t
 On an idle machine a 37M Llama was founded in 51 to 57 s on four threads, and on one it had not ended after 120 s, in three runs each. Threads that ignored the load did harm:
 on a machine with six times more work than cores, four took 94 s to reach the first gradient, and one took 16.
 
+## What a volunteer is told
+
+`join` once showed only the memory of the exchange, "beside libraries, frozen weights and activations", and left the pretrained model out of its totals.
+For an adapter on SmolLM2-135M it promised 155 MB of memory and 63 MB of download, and took 1.8 GB and over 273 MB.
+
+The founder could measure a peer's memory, but the run file has no place for that. So it is estimated from the table of tensors:
+the libraries, the frozen weights, and for each token the values that enter and leave each matrix, with two more copies of the scores.
+We fitted that to the first five runs below, and tried it on the last two. It gave 1.1 and 1.7 GB for those, so one was a sixth too low, and we added a fifth to all.
+Each row is the volunteer of one real run of two peers, on a processor, in exact arithmetic and single steps. Sizes are in MB.
+
+| Run | Memory shown before | Shown now | Peak | First download shown | Shards fetched |
+|---|---|---|---|---|---|
+| `synthetic` | 39 | 155 | 89 | 1 | 0 |
+| `text`, by default | 53 | 454 | 350 | 5 | 1 |
+| `text`, 6.4M parameters | 353 | 1,100 | 849 | 57 | 5 |
+| Llama, 7.3M, context 512 | 398 | 1,800 | 1,329 | 78 | 19 |
+| LoRA on SmolLM2-135M | 155 | 2,300 | 1,783 | 293 | 273 |
+| LoRA on distilgpt2 | | 1,400 | 1,317 | 338 | 332 |
+| Llama, context 1,024 | | 2,000 | 1,300 | 72 | 18 |
+
+The first download also counts a checkpoint, which these volunteers did not need because they were there from the start. A GPU, float64, plain arithmetic and
+local rounds were not measured. A peer is turned away only for what it is sure to need, which now includes the frozen weights but not the estimated activations.
+
 ## Not done
 
 Founding still takes at least 20 bytes a float and uses no GPU, and the 1.3B example has never been founded. A run of single steps keeps its whole gradient and activations on the device.

@@ -182,6 +182,12 @@ def _foretell(founded: Run, forecast: Forecast) -> None:
     computing = f"{duration(gradient)} for a gradient" if gradient else "without the time for gradients"
     say(f"Expected for {forecast.peers:,} peers with {forecast.mbit:g} Mbit/s up, and {computing}:")
     say(f"a step takes {duration(step)} and about {upload} of upload, and the run {duration(steps * step)}.")
+    if founded.task.disk_bytes:
+        each = capacity.first_download(founded, capacity.with_disk_limit(Settings(), founded))
+        total = each * max(forecast.peers - 1, 1)
+        seconds = total * 8e-6 / forecast.mbit
+        say(f"Each volunteer first fetches up to {capacity.amount(each)} of model and data.")
+        say(f"Your peer may have to upload all of that: {capacity.amount(total)}, in {duration(seconds)}.")
     if founded.rules.few_train:
         say("To send less, few members will train in a step, each on several batches. The others will check.")
     if gradient:

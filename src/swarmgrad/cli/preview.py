@@ -6,14 +6,17 @@ from swarmgrad.node.breaks import hours_per_day
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import (
     amount,
+    first_download,
     history_needed,
     least_disk,
     lone_relay_bytes,
-    peak_memory,
+    stock_bytes,
+    whole_memory,
     written_bytes,
 )
 from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.lines import expected_peers
+from swarmgrad.node.setup.task_memory import activation_bytes, frozen_bytes
 from swarmgrad.numeric.specs import CENTERED_CLIPPING
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.terminal import duration
@@ -36,44 +39,48 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
         "Disk",
         f"at least {amount(least)}, and " + ("no limit" if settings.archive else f"up to {amount(most)}"),
     )
-    written, seconds = (
-        written_bytes(run, settings),
-        min(3600 * hours_per_day(settings), steps * run.step_seconds),
-    )
+    seconds = min(3600 * hours_per_day(settings), steps * run.step_seconds)
     period = "a day" if seconds < steps * run.step_seconds else "all"
-    if run.step_seconds:
-        yield "Writes", f"about {amount(written * seconds / run.step_seconds)} to the disk in {period}"
-    else:
-        per_day = amount(written * 3600 * hours_per_day(settings))
-        yield (
-            "Writes",
-            f"about {amount(written)} to the disk in a step, or {per_day} in a day at a step a second",
-        )
+    yield "Writes", _writes(run, settings, seconds, period)
     if not settings.archive and settings.disk_bytes < history_needed(run, settings, whole=True):
         yield "Trials", "with this disk it can judge only the latest steps' work"
-    memory = amount(peak_memory(run, settings))
-    yield "Memory", f"up to {memory}, beside libraries, frozen weights and activations"
+    yield "Memory", whole_memory(run, settings)
     if settings.address or settings.open_port:
         more = amount(lone_relay_bytes(run))
         yield "Relaying", f"up to {more} more of memory, if no other member can be dialled"
     if settings.device != "cpu":
-        held = (4 if task.has_rounds else 8) * run.calibration.floats
-        yield "GPU", f"at least {amount(held)}, beside frozen weights and activations"
-    if run.step_seconds:
+        held = (4 if task.has_rounds else 8) * run.calibration.floats + frozen_bytes(task)
+        more = f"about {amount(size)}" if (size := activation_bytes(task)) else "more"
+        yield "GPU", f"at least {amount(held)}, and {more} for activations"
+    first = f"up to {amount(first_download(run, settings))} at the start, for the model and data"
+    if not run.step_seconds:
+        yield "Download", first
+    else:
         forecast = Forecast(Expectation(expected_peers(run)), "internet", run.rules, task, task.tensors)
         rate = forecast.upload_bytes(task.local_steps, run.steps, run.precision) / run.step_seconds
         daily = min(rate, 125_000 * (settings.upload_mbit or rate)) * seconds
         limit = settings.monthly_upload_bytes
         traffic = f"about {amount(min(daily, limit or daily))} in {period}"
-        if settings.watching:
-            yield "Download", f"up to {traffic}"
-        else:
-            yield "Upload", f"{traffic}, and as much to download"
+        yield "Download", f"{first}, and then {'at most ' * settings.watching}{traffic}"
+        if not settings.watching:
+            yield "Upload", f"{traffic}, and whatever newcomers fetch from this peer"
         yield (
             "Duration",
             f"about {duration(steps * run.step_seconds)} for {steps:,} steps, if the organizer is right",
         )
         yield from () if settings.watching else _speed(run, settings)
+
+
+def _writes(run: Run, settings: Settings, seconds: float, period: str) -> str:
+    each, once = written_bytes(run, settings), stock_bytes(run, settings) + run.task.folder_bytes
+    first = f", after {amount(once)} at the start" if once else ""
+    if not run.step_seconds:
+        daily = amount(each * 3600 * hours_per_day(settings))
+        return f"about {amount(each)} to the disk in a step, or {daily} in a day at a step a second{first}"
+    written = each * seconds / run.step_seconds
+    if period == "all":
+        return f"about {amount(once + written)} to the disk in all"
+    return f"about {amount(written)} to the disk in a day{first}"
 
 
 def _speed(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:

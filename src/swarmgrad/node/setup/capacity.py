@@ -1,4 +1,4 @@
-"""Whether a machine has room for a run. These are lower bounds: a task's activations come on top."""
+"""What a run takes of a machine's memory, disk and link, and whether the machine has room for it."""
 
 import resource
 import shutil
@@ -16,6 +16,7 @@ from swarmgrad.node.compute import leftovers
 from swarmgrad.node.events import ROTATE_BYTES
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import ledger_size, lines
+from swarmgrad.node.setup.task_memory import activation_bytes, frozen_bytes, library_bytes
 from swarmgrad.node.storage.mounts import IN_MEMORY, file_system
 from swarmgrad.node.storage.shelf import footprint
 from swarmgrad.node.storage.store import file_bytes
@@ -50,6 +51,8 @@ OWNED_COPIES = 3
 """An owner holds a bundle and its inputs, and may still be sending the last one."""
 BUSIEST = 1.15
 """A member that owns several tiles has taken this many times the memory."""
+ESTIMATE_SLACK = 1.2
+"""A real peer has taken this many times the estimate of its whole memory."""
 ROOMY = 1.25
 """A peer maps its model from files unless it has this many times the memory to do without."""
 FREE_DISK_SHARE = 0.5
@@ -105,6 +108,14 @@ def peak_memory(run: Run, settings: Settings) -> float:
     return BUSIEST * memory_needed(run, settings, lines.most_peers(run)) + leftovers.MOST_BYTES
 
 
+def whole_memory(run: Run, settings: Settings) -> str:
+    """All that the peer's process will take, in words. With a GPU, the model is still built on the host."""
+    activations = activation_bytes(run.task) if settings.device == "cpu" else 0
+    size = peak_memory(run, settings) + library_bytes(run) + frozen_bytes(run.task) + (activations or 0)
+    unknown = ", and more for the task's own activations and data" if activations is None else ""
+    return f"about {amount(ESTIMATE_SLACK * size)}{unknown}"
+
+
 def lone_relay_bytes(run: Run) -> int:
     """The memory that comes on top for a peer that owns the tiles of all expected members."""
     peers = lines.expected_peers(run)
@@ -133,16 +144,24 @@ def history_needed(run: Run, settings: Settings, *, whole: bool = False) -> int:
 
 def needs(run: Run) -> tuple[str, str]:
     """Of memory and of disk, in sentences for an organizer."""
-    least = Settings(mapped=True, device="cuda")
-    memory = f"{amount(peak_memory(run, least))} of memory"
-    if run.task.has_rounds:
-        memory += f" with a GPU and {amount(peak_memory(run, Settings(mapped=True)))} without,"
+    least = Settings(mapped=True)
     disk, less = (amount(least_disk(run, each)) for each in (least, Settings()))
-    roomy = amount(ROOMY * memory_needed(run, replace(least, mapped=False)))
+    roomy = amount(ROOMY * memory_needed(run, Settings()) + frozen_bytes(run.task))
     return (
-        f"A peer needs up to {memory} beside libraries, frozen weights and activations.",
+        f"In memory, a peer without a GPU will take {whole_memory(run, least)}.",
         f"It needs {disk} of disk, or {less} if it has {roomy} of memory free.",
     )
+
+
+def stock_bytes(run: Run, settings: Settings) -> int:
+    """The shards that a new member fetches and keeps. They hold the data and any pretrained weights."""
+    limit = data_needed(run) if settings.data_bytes is None else settings.data_bytes
+    return run.task.disk_bytes if settings.archive else min(run.task.disk_bytes, limit)
+
+
+def first_download(run: Run, settings: Settings) -> int:
+    """Those shards, and the checkpoint that a member needs if it joins after the start."""
+    return stock_bytes(run, settings) + _state_bytes(run)
 
 
 def data_needed(run: Run) -> int:
@@ -270,9 +289,11 @@ def check_founders_memory(floats: int) -> None:
 
 
 def fit_memory(run: Run, settings: Settings) -> Settings:
-    free = free_memory()
-    settings = replace(settings, mapped=free < ROOMY * memory_needed(run, replace(settings, mapped=False)))
-    if free < (needed := memory_needed(run, settings)):
+    """Only what a peer is sure to need can turn it away, and its activations are a guess."""
+    free, frozen = free_memory(), frozen_bytes(run.task) * (settings.device == "cpu")
+    roomy = ROOMY * memory_needed(run, replace(settings, mapped=False)) + frozen
+    settings = replace(settings, mapped=free < roomy)
+    if free < (needed := memory_needed(run, settings) + frozen):
         raise UserError(
             f"this run needs at least {amount(needed)} of memory and {amount(free)} is free: "
             "close other programs, or use a larger machine"
