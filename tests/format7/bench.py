@@ -36,7 +36,9 @@ def wrong_result(job, variant=0):
 
 
 class Bench:
-    def __init__(self, founders, *, seed=0, steps=10**6, keys=(FakeIdentity, FakeVerifier), **rules):
+    def __init__(
+        self, founders, *, seed=0, steps=10**6, floats=100_000, keys=(FakeIdentity, FakeVerifier), **rules
+    ):
         self.seed, self.identity_type, self.verifier = seed, keys[0], keys[1]()
         self.identities = [self.identity("member", number) for number in range(founders)]
         rules.setdefault("workload", Workload(step_batches=founders, job_batches=2 * founders))
@@ -46,7 +48,7 @@ class Bench:
             seed=seed,
             steps=steps,
             task=TaskSpec("synthetic"),
-            calibration=Calibration(100_000, 100_000, bytes(32), 1.0, 0.1, 10.0),
+            calibration=Calibration(floats, floats, bytes(32), 1.0, 0.1, 10.0),
             optimizer=OptimizerSpec(),
             precision=Precision(),
             rules=Rules(**rules),

@@ -1,0 +1,1 @@
+"""Agreement on blocks. It knows no gradient, and imports nothing from `training`."""
