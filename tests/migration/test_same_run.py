@@ -11,6 +11,7 @@ from contextlib import closing
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.cli import enrolment, join
 from swarmgrad.cli.main import main
@@ -75,7 +76,7 @@ def test_old_folders_follow_the_line_that_migrate_prints(released, monkeypatch, 
         enrolment.enrol(parser.parse_args([line, "--home", str(home.path), *words]))
 
     monkeypatch.setattr(enrolment, "fetch_run", fetch_run)
-    monkeypatch.setattr(enrolment, "vouched_contacts", lambda *_: ())
+    monkeypatch.setattr(enrolment, "vouched_contacts", lambda *_, **__: ())
     enrol(level)
     with pytest.raises(UserError, match="--trust-founder"):
         enrol(behind)
@@ -85,7 +86,7 @@ def test_old_folders_follow_the_line_that_migrate_prints(released, monkeypatch, 
 
 def test_a_migration_allows_for_as_many_hostile_from_its_first_block(released, monkeypatch):
     """Ten members are on the roll, and the old ledger has counted nine more who were invited."""
-    (home,), opened = peers(released, "synthetic", 1), Folder.__init__
+    (home, follower), opened = peers(released, "synthetic", 2), Folder.__init__
 
     def with_invited(self, *arguments):
         opened(self, *arguments)
@@ -98,6 +99,9 @@ def test_a_migration_allows_for_as_many_hostile_from_its_first_block(released, m
         view = reader.view()
     assert (roll.size(view.state), roll.planned_size(view.state), view.hostile) == (10, 19, 2)
     assert view.voters_to_begin == len(view.grid.voters) == 10
+    forgetful = replace(view.run, origin=replace(view.run.origin, state={}))
+    migrate(follower, forgetful.encode(), (told := []).extend)
+    assert "it allows for 1 hostile members, and this peer's ledger for 2" in told
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each measures its own references")

@@ -2,7 +2,8 @@
 
 import pytest
 
-from swarmgrad.node.succession.changes import changed_records
+from swarmgrad.node.succession.changes import changed_roll
+from swarmgrad.node.succession.source import roll_of
 from swarmgrad.protocol.rules.state import roll
 
 from .society import Society
@@ -21,7 +22,7 @@ def test_it_allows_for_as_many_hostile_as_its_source_and_begins_at_once(revision
         old = people.view
         people.found_anew()
         assert people.view.hostile == 2 and has_enough_voters(people)
-        assert not list(changed_records(old.run, people.view.run, old.state))
+        assert not list(changed_roll(people.view.run, roll_of(old)))
     people.wait(8)
     assert people.view.hostile == 2
 

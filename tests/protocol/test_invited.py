@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.setup import register
-from swarmgrad.node.succession.changes import changed_records
+from swarmgrad.node.succession.changes import changed_roll
 from swarmgrad.node.succession.founding import rules_to_go_on
+from swarmgrad.node.succession.source import roll_of
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import admission
 from swarmgrad.protocol.rules.state import roll
@@ -276,11 +277,9 @@ def test_a_follower_is_told_if_a_successor_forgets_the_census_or_the_invitations
     old = people.view
     people.found_successor()
     run = people.view.run
-    assert not list(changed_records(old.run, run, old.state))
+    assert not list(changed_roll(run, roll_of(old)))
     for origin in replace(run.origin, state={}), replace(run.origin, passes=()):
-        assert "allows for 1 hostile" in " ".join(
-            changed_records(old.run, replace(run, origin=origin), old.state)
-        )
+        assert "allows for 1 hostile" in " ".join(changed_roll(replace(run, origin=origin), roll_of(old)))
 
 
 def test_at_the_first_revision_no_honest_leader_lets_two_leavers_lower_the_floor_together():

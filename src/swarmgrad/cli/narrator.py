@@ -36,7 +36,6 @@ _SENTENCES = {
     "amended": "Amendment {number} is in effect.",
     "lapsed": "The pending amendment was withdrawn, or found no quorum in time.",
     "upgraded": "Revision {revision} of the rules is in effect.",
-    "offered": "{advice}",
     "snapshot": "Going on from the signed state of step {step}.",
     "forked": "Two blocks follow step {step}: {blocks[0]} and {blocks[1]}.",
     "rival": "Warning: {reason}. Compare `swarmgrad verify` with a member whom you trust.",

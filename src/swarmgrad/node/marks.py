@@ -131,10 +131,10 @@ class Marks:
         self._write_outer()
 
     @disk_errors()
-    def last_vote(self, folder: Path | None = None) -> Vote | None:
-        """By the inner mark, if that is sound and is this key's. An earlier run's is in its own `folder`."""
+    def last_vote(self) -> Vote | None:
+        """By the inner mark, if that is sound and is this key's."""
         with suppress(FileNotFoundError, struct.error):
-            mark = read_despite_errors((folder or self._home.path) / INNER)
+            mark = read_despite_errors(self._home.path / INNER)
             vote = Vote(*_POSITION.unpack_from(mark))
             return vote if mark == self._inner(vote) else None
         return None
@@ -142,11 +142,8 @@ class Marks:
     @property
     def voted_at(self) -> float:
         """When this folder last voted, in seconds since 1970, or 0."""
-        return self.voted_in(self._home.path)
-
-    def voted_in(self, folder: Path) -> float:
-        vote = self.last_vote(folder)
-        return (folder / INNER).stat().st_mtime if vote and vote.height else 0
+        vote = self.last_vote()
+        return (self._home.path / INNER).stat().st_mtime if vote and vote.height else 0
 
     def _claim(self) -> None:
         """Keep every other process of this user from running this key in this run, until this one ends."""

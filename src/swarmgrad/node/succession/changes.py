@@ -12,11 +12,11 @@ from msgspec.structs import asdict, replace
 
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.formats.hand_on import Roll
+from swarmgrad.node.succession.origin import hostile_bound
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.plugins import helpers_in
 from swarmgrad.protocol.rules import amending, ledger
 from swarmgrad.protocol.rules.membership.inheritance import bequest, inherited
-from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import State, Suspension
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import credit
@@ -226,9 +226,6 @@ def changed_records(old: Run, new: Run, own: State) -> Iterator[str]:
         yield f"it tests machines less strictly, by its {' and '.join(weaker)}"
     left = bequest(old, own, new.task, new.seed, new.start)
     mine, given = _first_state(replace(new, origin=replace(new.origin, state=left))), _first_state(new)
-    bound = roll.hostile(new.rules, own) if roll.expected(own) else 0
-    if (hostile := given.membership.layout.hostile) < bound:
-        yield f"it allows for {hostile} hostile members, and this peer's ledger for {bound}"
     by_member = [name for name, value in inherited(given).items() if isinstance(value, dict)]
     for name in by_member:
         ours, theirs = (_entries(inherited(each)[name]) for each in (mine, given))
@@ -256,7 +253,10 @@ def changed_roll(new: Run, known: Roll) -> Iterator[str]:
         yield f"it bans {more} members whom this peer has not seen banned"
     if new.admitted < known.admitted:
         yield f"it counts {new.admitted} used invitations, and this peer's ledger {known.admitted}"
-    untried = _first_state(new).membership.probation
+    first = _first_state(new).membership
+    if known.invited and first.layout.hostile < (bound := hostile_bound(known, new.rules)):
+        yield f"it allows for {first.layout.hostile} hostile members, and this peer's ledger for {bound}"
+    untried = first.probation
     if new.origin and (off_roll := {*new.origin.former, *untried} - {*new.origin.banned}):
         yield f"it does not wait for {name_peers(off_roll)}, who may come back"
         if 2 * (left := len(new.founders) - len({*off_roll, *new.origin.banned})) <= len(new.founders):

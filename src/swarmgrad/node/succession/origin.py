@@ -15,6 +15,11 @@ def _size(roll: Roll) -> int:
     return len(roll.members) - len(roll.banned) - len(roll.former)
 
 
+def hostile_bound(roll: Roll, rules: Rules) -> int:
+    """How many hostile members a successor of this roll must allow for."""
+    return most_hostile(_size(roll) + places_kept(roll, rules), rules.hostile_percent)
+
+
 def places_kept(roll: Roll, rules: Rules) -> int:
     """How many of the source's invited the new run counts from its first block.
 
