@@ -67,9 +67,6 @@ class WatchedSwarm(Simulation):
         if not self.run_until(lambda: self.checker.view.state.amendments.count == motion.number, 120):
             raise BrokenPromise("no block has taken the amendment")
 
-    def wait(self, seconds: float) -> None:
-        self.run_until(lambda: False, seconds)
-
     def restart(self, hosts: Sequence[Host], *, wipe: bool = False, moved: bool = False) -> None:
         """`moved` is the word of their owners."""
         self.checker.count_saved()
@@ -94,9 +91,6 @@ class WatchedSwarm(Simulation):
             raise BrokenPromise("a leaver that is free has not exited")
         self.wait(0.1)
         return self.now - start
-
-    def noted(self, event: str, host: Host | None = None) -> list[dict[str, Any]]:
-        return [n.fields for _, who, n in self.notes if n.event == event and (not host or who == host.number)]
 
     def contributed(self, host: Host) -> bool:
         """Whether it is seated, and one of the last three blocks used its gradient."""

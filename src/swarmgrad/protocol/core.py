@@ -283,8 +283,8 @@ class Core:
         self.timers = [timer for timer in self.timers if timer[2].open]
         heapq.heapify(self.timers)
 
-    def schedule(self, delay: float, scope: "Scope", action: Callable[[], None]) -> None:
-        heapq.heappush(self.timers, (self.now + delay, next(self._order), scope, action))
+    def schedule(self, when: float, scope: "Scope", action: Callable[[], None]) -> None:
+        heapq.heappush(self.timers, (max(when, self.now), next(self._order), scope, action))
 
 
 class Scope:
@@ -306,7 +306,11 @@ class Scope:
         return Scope(self._ctx, self)
 
     def after(self, delay: float, action: Callable[[], None]) -> None:
-        self._ctx.schedule(delay, self, action)
+        self.at(self._ctx.now + delay, action)
+
+    def at(self, when: float, action: Callable[[], None]) -> None:
+        """Like `after`, but `now` is then never short of `when` through rounding."""
+        self._ctx.schedule(when, self, action)
 
     def allow(self, delay: float, least: Callable[[], float], action: Callable[[], None]) -> None:
         """Like `after`, for a wait on bytes. The `least` that they take may show only as they travel."""

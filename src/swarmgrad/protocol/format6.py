@@ -18,7 +18,7 @@ from swarmgrad.protocol.types.amendments import decode_change
 from swarmgrad.protocol.types.blocks import Block, decode_block
 from swarmgrad.protocol.types.commits import Certified, Commit, Phase, Seal
 from swarmgrad.protocol.types.joining import Application
-from swarmgrad.protocol.types.messages import Submit, decode_message, read_sent
+from swarmgrad.protocol.types.messages import decode_message, read_sent
 from swarmgrad.protocol.types.run import Member, PeerId
 from swarmgrad.protocol.types.statements import Attestation, Charge, Input, Tile
 from swarmgrad.protocol.types.sync_messages import Base, Trust
@@ -180,4 +180,4 @@ def blob_room(view: View) -> int:
 
 LEDGER: Ledger[View] = _Ledger()
 TRAINING: Training[View] = _Training()
-WIRE = Wire(decode_message, read_sent, Submit, only_in_letters=(Input, Tile, Attestation))
+WIRE = Wire(decode_message, read_sent, only_in_letters=(Input, Tile, Attestation))

@@ -379,7 +379,5 @@ class Wire(NamedTuple):
 
     decode_message: Callable[[bytes], Record]
     read_sent: Callable[[Signed], Statement]
-    submission: Callable[[Signed], Record]
-    """The message that asks another peer to get an entry into the ledger."""
     only_in_letters: tuple[type[Statement], ...]
     """The statements that relays do not pass on in `Routed`, since their receiver must know the sender."""

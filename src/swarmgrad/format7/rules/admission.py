@@ -6,9 +6,9 @@ from swarmgrad.format7.rules.draft import Draft
 from swarmgrad.format7.rules.events import Change
 from swarmgrad.format7.rules.state import SignUps, State
 from swarmgrad.format7.types.entries import Invitations
-from swarmgrad.protocol.rules.membership.admission import is_granted
 from swarmgrad.protocol.types.joining import Application, Delegation, Invitation
 from swarmgrad.protocol.types.records import require
+from swarmgrad.protocol.types.signing import is_granted
 
 SPARE_WITHDRAWALS = 1000
 """The withdrawals that are allowed beyond the cap on invitations. Every peer keeps their keys for good."""

@@ -39,6 +39,12 @@ def _is_finished(draft: Draft) -> bool:
     return queue.is_used_up(training) if training.workload.total_batches else training.step >= draft.run.steps
 
 
+def is_complete(state: State) -> bool:
+    """Whether the run has ended and its last hash is published, so that no further block is needed."""
+    training = state.training
+    return bool(training.ending and training.published and training.published[0] == training.step)
+
+
 def may_train(rules: Rules, state: State) -> bool:
     if state.training.ending or state.amendments.paused_at:
         return False

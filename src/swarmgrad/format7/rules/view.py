@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
-from typing import NamedTuple
+from typing import NamedTuple, cast
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -15,6 +15,7 @@ from swarmgrad.format7.rules.ring import Crew
 from swarmgrad.format7.rules.state import State
 from swarmgrad.format7.types.jobs import Plan
 from swarmgrad.format7.types.run import Rules
+from swarmgrad.format7.types.run import Run as RunFile
 from swarmgrad.format7.types.signing import Domain
 from swarmgrad.numeric.aggregation import rule_named
 from swarmgrad.numeric.codec import Codec
@@ -61,6 +62,11 @@ class View:
     def height(self) -> int:
         """The height of the next block."""
         return self.state.height + 1
+
+    @property
+    def founded(self) -> RunFile:
+        """The run before any amendment."""
+        return cast(RunFile, self.run.founded)
 
     @property
     def last_height(self) -> int:

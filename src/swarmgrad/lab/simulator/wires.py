@@ -109,7 +109,7 @@ class Wires:
         """The id under which `host` knows `other`."""
         if other.number < self._founders:
             return PeerId(other.number)
-        members = host.peer.ctx.view.state.membership.members if host.peer else []
+        members = host.peer.ctx.view.membership.members if host.peer else []
         later = (
             peer for peer in range(self._founders, len(members)) if members[peer].key == other.identity.key
         )
@@ -118,7 +118,7 @@ class Wires:
     def _host_of(self, host: Host, peer: PeerId) -> Host | None:
         if 0 <= peer < self._founders:
             return self.hosts[peer]
-        members = host.peer.ctx.view.state.membership.members if host.peer else []
+        members = host.peer.ctx.view.membership.members if host.peer else []
         if 0 <= peer < len(members):
             return self._by_key.get(members[peer].key)
         return self.hosts[-2 - peer] if -2 - len(self.hosts) < peer < -1 else None

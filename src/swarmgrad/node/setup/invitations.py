@@ -23,14 +23,13 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.net.addresses import run_network
 from swarmgrad.node.settings import Contact, Network, Pass, Settings
 from swarmgrad.node.storage.files import write_durably
-from swarmgrad.protocol.rules.membership.admission import is_granted
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.trust import trust_in
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Count, Delegation, Digest, Invitation, encode, parse
 from swarmgrad.protocol.types.messages import Trust
 from swarmgrad.protocol.types.run import Run
-from swarmgrad.protocol.types.signing import Domain
+from swarmgrad.protocol.types.signing import Domain, is_granted
 from swarmgrad.terminal import say
 
 FORMAT = 1

@@ -9,7 +9,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.effects import Issued
 from swarmgrad.protocol.types.joining import Application, Invitations
-from swarmgrad.protocol.types.records import Signed, parse
+from swarmgrad.protocol.types.records import Record, Signed, parse
 from swarmgrad.protocol.types.run import PeerId
 
 MAX_NOTICES = 256
@@ -53,8 +53,8 @@ class Withdrawals:
                     self._keys, self._void_below = self._keys | keys, max(self._void_below, told.void_below)
                     self._notices.append(entry)
 
-    def spread(self, own_entries: Callable[[], Iterable[object]]) -> None:
-        """Call on each heartbeat while no block is to be expected."""
+    def spread(self, own_entries: Callable[[], Iterable[object]], submit: Callable[[Signed], Record]) -> None:
+        """Call on each heartbeat while no block is to be expected. `submit` wraps a notice in a message."""
         ctx = self._ctx
         if self._announced != ctx.membership.issued:
             self._announced = ctx.membership.issued
@@ -62,7 +62,7 @@ class Withdrawals:
                 self.hear(entry)
         for peer in sorted(ctx.member_links) if self._notices else ():
             if (told := self._told.get(peer, 0)) < len(self._notices):
-                ctx.send([peer], ctx.wire.submission(self._notices[told]))
+                ctx.send([peer], submit(self._notices[told]))
                 self._told[peer] = told + 1
 
     def link_down(self, peer: PeerId) -> None:

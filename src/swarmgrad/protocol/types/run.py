@@ -268,11 +268,11 @@ class Origin(Struct, frozen=True, forbid_unknown_fields=True):
     admitted: Annotated[int, Meta(ge=0)] = 0
     """How many invitations were used in all those runs."""
     passes: Annotated[tuple[Passes, ...], Meta(max_length=HONOURED_RUNS)] = ()
-    """Newest first."""
+    """Newest first. Only earlier releases wrote any, since invitations now lapse with their run."""
     state: dict[str, Any] = {}
     """What is inherited of the ledger's last state, by the names of its fields."""
     height: int | UnsetType = UNSET
-    """Of the founder's last block. A member with a later one may know of voters that the founder did not."""
+    """Of the founder's last block. Only release 0.4.0 wrote it, and nothing reads it."""
 
     @property
     def lineage(self) -> dict[bytes, int]:
@@ -373,7 +373,6 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
 
 class _Versioned(Struct):
     format: int
-    inviter: bytes = b""
 
 
 class _Lineage(Struct):
@@ -395,11 +394,6 @@ def _decode(data: bytes, kind: type[T]) -> T:
 
 def format_of(data: bytes) -> int:
     return _decode(data, _Versioned).format
-
-
-def inviter_of(data: bytes) -> bytes:
-    """Of a run of any format."""
-    return _decode(data, _Versioned).inviter
 
 
 def origin_of(data: bytes) -> Origin | None:

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.crypto.keys import Identity
+from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.protocol.types.commits import Phase
 from swarmgrad.protocol.types.joining import Application, Delegation, Invitation
 from swarmgrad.protocol.types.records import Signed, Statement, encode
@@ -89,3 +89,15 @@ class Domain:
 
 def member_of(identity: Identity, address: str) -> Member:
     return Member(identity.key, identity.bls_key, identity.bls_proof, address)
+
+
+def is_granted(invitation: Invitation, inviter: bytes, domain: Domain, verifier: Verifier) -> bool:
+    """Whether the organizer has signed it, or a sign-up key that the organizer has signed."""
+    if delegation := invitation.delegation:
+        if invitation.watching or not verifier.verify(
+            inviter, domain.delegation(delegation), delegation.grant
+        ):
+            return False
+        inviter = delegation.key
+    message = domain.grant(invitation.key, invitation.issued, watching=invitation.watching)
+    return verifier.verify(inviter, message, invitation.grant)

@@ -2,14 +2,13 @@
 
 from msgspec import UNSET
 
-from swarmgrad.crypto.keys import Verifier
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.state import Allowance, LedgerEvent, State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Application, Delegation, Invitation, Signed, require
 from swarmgrad.protocol.types.run import Passes, PeerId, Run
-from swarmgrad.protocol.types.signing import Domain
+from swarmgrad.protocol.types.signing import Domain, is_granted
 from swarmgrad.protocol.types.statements import Invitations
 
 MAX_MEMBERS = 100_000
@@ -71,18 +70,6 @@ def admit(view: View, state: State, application: Application) -> list[LedgerEven
     if state.membership.voted is not UNSET:
         state.membership.voted.append(0)
     return [LedgerEvent("joined", peer)]
-
-
-def is_granted(invitation: Invitation, inviter: bytes, domain: Domain, verifier: Verifier) -> bool:
-    """Whether the organizer has signed it, or a sign-up key that the organizer has signed."""
-    if delegation := invitation.delegation:
-        if invitation.watching or not verifier.verify(
-            inviter, domain.delegation(delegation), delegation.grant
-        ):
-            return False
-        inviter = delegation.key
-    message = domain.grant(invitation.key, invitation.issued, watching=invitation.watching)
-    return verifier.verify(inviter, message, invitation.grant)
 
 
 def _earlier_run(view: View, invitation: Invitation) -> Passes | None:

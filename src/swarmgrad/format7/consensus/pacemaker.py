@@ -1,0 +1,66 @@
+"""When to give up a round. No vote waits for training or a download, so every wait is a few round trips."""
+
+from collections.abc import Callable
+
+from swarmgrad.format7.context import Context
+from swarmgrad.format7.rules.view import View
+from swarmgrad.format7.types.blocks import Block
+from swarmgrad.protocol.consensus.agreement import Agreement
+from swarmgrad.protocol.core import Scope
+from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.types.commits import Vote
+
+JITTER_SECONDS, GUESSED_SECONDS = 0.5, 0.3
+PACE = "agreement"
+"""The name of the time from a proposal to its commit, which is two round trips and two writes."""
+
+
+def patience(ctx: Context, round: int) -> float:
+    """Ample time for a block that is due. It grows with each round, so that a slow network gets enough."""
+    return (JITTER_SECONDS + 3 * ctx.pace.typical(PACE, GUESSED_SECONDS)) * (1 + round)
+
+
+class Pacemaker:
+    """There is one for each round. A vote to leave it binds me to nothing, so an early one does no harm."""
+
+    def __init__(
+        self,
+        ctx: Context,
+        router: Router,
+        scope: Scope,
+        agreement: Agreement[Block, View],
+        on_overdue: Callable[[], None],
+    ) -> None:
+        self._ctx, self._view, self._router, self._scope = ctx, ctx.view, router, scope
+        self._agreement, self._on_overdue, self._round = agreement, on_overdue, agreement.round
+        self._timer: Scope | None = None
+        self._turn = self._round
+        """The last round whose leader I have sent my vote to leave."""
+
+    def review(self, *, is_due: bool) -> None:
+        """`is_due` says that I expect the leader to make a block now."""
+        if self._view.leader(self._round) in self._ctx.down and self._turn == self._round:
+            self._time_out()
+        elif is_due and self._timer is None:
+            self._wait()
+
+    def _wait(self) -> None:
+        if self._timer:
+            self._timer.close()
+        self._timer = self._scope.child()
+        self._timer.after(patience(self._ctx, self._round), self._time_out)
+
+    def _time_out(self) -> None:
+        """Each repeat goes to the leader of a later round, until one of them is there to add up the votes."""
+        ctx, view = self._ctx, self._view
+        turns = range(self._turn + 1, self._turn + 1 + len(view.voters))
+        self._turn = next((turn for turn in turns if view.leader(turn) not in ctx.down), turns[0])
+        collector = view.leader(self._turn)
+
+        def send(vote: Vote) -> None:
+            self._router.to(collector, ctx.sign(vote), detour=True)
+
+        if ctx.me in view.voters:
+            self._agreement.time_out(send)
+        self._wait()
+        self._on_overdue()

@@ -1,0 +1,110 @@
+"""Connects `Agreement` to the disk and the network, and turns the votes that I am sent into certificates."""
+
+from collections.abc import Callable
+
+from swarmgrad.format7.consensus.stopwatch import Stopwatch
+from swarmgrad.format7.context import Context
+from swarmgrad.format7.rules import ledger
+from swarmgrad.format7.rules.view import View
+from swarmgrad.format7.types.blocks import Block, decode_block
+from swarmgrad.protocol.consensus.agreement import Agreement, Candidate
+from swarmgrad.protocol.consensus.tally import Tally
+from swarmgrad.protocol.core import Scope
+from swarmgrad.protocol.core_jobs import SaveRecord, WalRecord
+from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.types.commits import Certified, Phase, Vote
+from swarmgrad.protocol.types.records import Signed, Statement
+from swarmgrad.protocol.types.signing import NO_SUBJECT
+
+
+class Voter:
+    """It is the `Host` of one height's agreement."""
+
+    def __init__(
+        self,
+        ctx: Context,
+        router: Router,
+        scope: Scope,
+        stopwatch: Stopwatch,
+        record: WalRecord | None,
+        doubt: int,
+        on_change: Callable[[], None],
+    ) -> None:
+        self._ctx, self._view, self._router, self._scope = ctx, ctx.view, router, scope
+        self._stopwatch, self._on_change = stopwatch, on_change
+        self._tallies: dict[tuple[int, Phase], Tally] = {}
+        self._last_vote: Vote | None = None
+        self.decode_block, self.extend = decode_block, ledger.apply
+        self.agreement: Agreement[Block, View] = Agreement(
+            ctx.view, ctx.options.identity, self, record, doubt
+        )
+
+    @property
+    def saves(self) -> bool:
+        return self._ctx.held_after is None
+
+    def accepts(self, candidate: Candidate[Block, View]) -> bool:
+        """A quorum has already accepted the tick of a block that is proposed again."""
+        is_time = self._ctx.now >= self._stopwatch.allowed_at(candidate.block.seconds)
+        return is_time or candidate.proposal.justification is not None
+
+    def verify(self, signed: Signed, statement: Statement) -> None:
+        self._view.check_signed(signed)
+
+    def save(self, record: WalRecord, then: Callable[[], None]) -> None:
+        self._scope.run(SaveRecord(record), lambda _: then())
+
+    def send_vote(self, vote: Vote) -> None:
+        self._last_vote = vote
+        self.repeat_vote()
+
+    def repeat_vote(self) -> None:
+        if (vote := self._last_vote) and vote.round == self.agreement.round:
+            self._router.to(self._view.leader(vote.round), self._ctx.sign(vote))
+
+    def on_proposal(self, signed: Signed, rival: Signed | None) -> None:
+        self._router.spread(signed.signer, signed)
+        if candidate := self.agreement.candidate:
+            self._scope.at(self._stopwatch.allowed_at(candidate.block.seconds), self._on_change)
+        self._on_change()
+
+    def on_certified(self, certified: Certified) -> None:
+        self._router.spread(certified.origin, certified)
+        self._on_change()
+
+    def on_vote(self, signed: Signed, vote: Vote) -> None:
+        """Votes speak for themselves, so I count them whether or not I lead."""
+        view, agreement = self._view, self.agreement
+        if signed.signer not in view.voters or (vote.round, vote.subject) != (
+            agreement.round,
+            self._subject(vote.phase),
+        ):
+            return
+        if (tally := self._tally(vote)).wants(signed.signer):
+            view.check_signed(signed)
+            if certificate := tally.add(signed.signer, vote.signature):
+                agreement.on_certified(
+                    Certified(view.height, vote.phase, vote.subject, certificate, None, self._ctx.me)
+                )
+
+    def _subject(self, phase: Phase) -> bytes | None:
+        """What the votes of this phase must be for, in my round."""
+        candidate, lock = self.agreement.candidate, self.agreement.lock
+        match phase:
+            case Phase.TIMEOUT:
+                return NO_SUBJECT
+            case Phase.EMPTY if candidate:
+                return candidate.subject
+            case Phase.PRECOMMIT if lock and lock.round == self.agreement.round:
+                return lock.subject
+        return None
+
+    def _tally(self, vote: Vote) -> Tally:
+        view, key = self._view, (vote.round, vote.phase)
+        if key not in self._tallies:
+            self._tallies = {old: tally for old, tally in self._tallies.items() if old[0] == vote.round}
+            message = view.domain.vote(view.height, vote.round, vote.phase, vote.subject)
+            self._tallies[key] = Tally(
+                self._ctx, message, vote.round, lambda signers: len(signers) >= view.quorum
+            )
+        return self._tallies[key]

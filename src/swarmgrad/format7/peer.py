@@ -1,0 +1,305 @@
+"""One peer of format 7, as a state machine. `handle(event, now)` returns what to send, store and compute."""
+
+import heapq
+from collections.abc import Sequence
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.format7 import adapters
+from swarmgrad.format7.consensus.attendance import Attendance
+from swarmgrad.format7.consensus.height import Height, OfHeight, Wants
+from swarmgrad.format7.consensus.leaving import Leaving
+from swarmgrad.format7.consensus.stopwatch import Stopwatch
+from swarmgrad.format7.context import Context
+from swarmgrad.format7.follower import Follower
+from swarmgrad.format7.network import Network
+from swarmgrad.format7.rules.view import View
+from swarmgrad.format7.training.messages import Message as TrainingMessage
+from swarmgrad.format7.training.trainer import Trainer
+from swarmgrad.format7.types.blocks import Block
+from swarmgrad.format7.types.jobs import UpdateJob
+from swarmgrad.format7.types.messages import Submit
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.containment import own_state
+from swarmgrad.protocol.core import NOBODY
+from swarmgrad.protocol.core_jobs import ModelState
+from swarmgrad.protocol.lifecycle import Turn
+from swarmgrad.protocol.net.early import Early
+from swarmgrad.protocol.options import Options
+from swarmgrad.protocol.sync.memory import Memory
+from swarmgrad.protocol.types.commits import Certified, Phase
+from swarmgrad.protocol.types.net_messages import Whereabouts
+from swarmgrad.protocol.types.records import Record, Signed
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.sync_messages import Locked, Poll, Status, StatusReply
+
+HEARTBEAT_SECONDS = 0.5
+
+
+class Peer:
+    """It joins four parts: the network, the follower, the present height and training."""
+
+    def __init__(self, options: Options, memory: Memory[View]) -> None:
+        self.ctx = ctx = Context(
+            options, memory.view, adapters.LEDGER, adapters.TRAINING, adapters.WIRE, lost=memory.blank
+        )
+        self._record = memory.record
+        self._height: Height | None = None
+        self._opened, self._stepped_at = ctx.view.opened, 0.0
+        self._followed: tuple[int, ModelState | None] | None = None
+        """The height and the model that training was last told of."""
+        self._has_news = False
+        self._early = Early(blob_room=lambda: 0)
+        self._stopwatch = Stopwatch(ctx)
+        self.trainer = Trainer(ctx, self, ctx.view)
+        self.network = Network(ctx, self._receive, self.changed, lambda: self.trainer.neighbours)
+        self.follower = Follower(ctx, self.network, memory, self)
+        self._attendance = Attendance(ctx, lambda: self.trainer.batch_ms)
+        self._leaving = Leaving(ctx, self.follower.poll.latest, self.follower.greet)
+
+    @property
+    def deadline(self) -> float | None:
+        """When the host owes me a `Tick`."""
+        return self.ctx.timers[0][0] if self.ctx.timers else None
+
+    def handle(self, event: fx.Event, now: float) -> list[fx.Effect]:
+        ctx = self.ctx
+        ctx.now = now
+        ctx.attempt(self._dispatch, event)
+        while True:
+            if ctx.loopback:
+                self._receive(ctx.me, *ctx.loopback.popleft())
+            elif self._height and (self._height.dirty or self._has_news):
+                ctx.attempt(self._review, self._height)
+            elif ctx.timers and ctx.timers[0][0] <= now and isinstance(event, fx.Tick):
+                _, _, scope, action = heapq.heappop(ctx.timers)
+                if scope.open:
+                    ctx.attempt(action)
+            else:
+                effects, ctx.effects = ctx.effects, []
+                return effects
+
+    def _dispatch(self, event: fx.Event) -> None:
+        ctx, network, follower = self.ctx, self.network, self.follower
+        match event:
+            case fx.Received(sender, message, blob):
+                if sender not in ctx.view.membership.banned or isinstance(message, Status):
+                    if blob:
+                        network.fetcher.arrived(sender, blob)
+                    self._receive(sender, message, blob)
+            case fx.Done(request, result):
+                request.then(result)
+            case fx.LinkUp(peer):
+                network.link_up(event)
+                follower.link_changed(peer, incoming=event.incoming)
+                self.trainer.link_changed(peer)
+                if self._height and peer == self._height.leader:
+                    self._height.repeat()
+            case fx.LinkDown(peer):
+                network.link_down(peer)
+                follower.link_changed(peer)
+                self.trainer.link_changed(peer)
+                self._early.forget(peer)
+                if self._height:
+                    self._height.touch()
+            case fx.Flowing(None, seconds):
+                ctx.line_speed.time_own(seconds)
+            case fx.PortOpen():
+                network.puncher.on_port(event)
+            case fx.Readdressed(address):
+                network.reachability.move(address)
+            case fx.Rot(through):
+                follower.sync.mender.check(min(through, follower.sync.saved_height))
+            case fx.Issued():
+                ctx.membership.issued = event
+                self.changed()
+            case fx.Leave():
+                self._leaving.leave(event)
+                self.changed()
+            case fx.Quit():
+                ctx.turn(Turn.QUIT)
+            case fx.Start():
+                with own_state():
+                    ctx.committed_at = ctx.now
+                    self._stopwatch.restart(exact=False)
+                    follower.chain.compare_with_invitation(self.reconsider)
+                    network.links.update()
+                self._heartbeat()
+
+    def _heartbeat(self) -> None:
+        """The slow path, which mends whatever a lost message has left undone."""
+        ctx, follower = self.ctx, self.follower
+        ctx.forever.after(HEARTBEAT_SECONDS, self._heartbeat)
+        self.network.on_heartbeat()
+        follower.on_heartbeat()
+        self.network.links.watch(follower.complaint, follower.poll)
+        self.reconsider()
+        if self._height:
+            self._height.quota.refill()
+        elif self._is_ready_for_a_seat:
+            self._attendance.knock()
+        self._leaving.review(is_current=follower.chain.durable and follower.replica.current is not None)
+
+    @property
+    def _is_ready_for_a_seat(self) -> bool:
+        """A seat that I took before I had the model would count against the quorum that stores each step."""
+        ctx, follower = self.ctx, self.follower
+        is_supplied = ctx.seated or ctx.membership.leaving or follower.replica.keeps_up()
+        is_level = follower.is_abreast and follower.chain.anchored
+        return is_level and is_supplied and not self.network.reachability.checking
+
+    # Messages
+
+    def _receive(self, sender: PeerId, message: Record, blob: Blob | None) -> None:
+        self.ctx.attempt(self._route, sender, message, blob)
+
+    def _route(self, sender: PeerId, message: Record, blob: Blob | None) -> None:
+        ctx = self.ctx
+        ctx.heard[sender] = ctx.view.height
+        if isinstance(message, Signed):
+            self._on_signed(sender, message)
+        elif isinstance(message, Certified | Locked):
+            if height := self._height_for(sender, message.height, message):
+                height.on_proof(sender, message)
+        elif isinstance(message, TrainingMessage):
+            self.trainer.on_message(sender, message, blob)
+        elif isinstance(message, Submit):
+            if (
+                ctx.serves(sender)
+                and self.network.may_reply(sender)
+                and self._attendance.carry(sender, message.entry)
+            ):
+                self.changed()
+        else:
+            self.network.on_message(sender, message, blob)
+            self.follower.on_message(sender, message)
+
+    def _on_signed(self, sender: PeerId, signed: Signed) -> None:
+        ctx, links = self.ctx, self.network.links
+        statement = adapters.read_sent(signed)
+        if isinstance(statement, OfHeight):
+            if height := self._height_for(sender, statement.height, signed):
+                height.on_statement(sender, signed, statement)
+        elif (
+            isinstance(statement, Poll) and ctx.me != NOBODY and self.network.may_reply(sender, signed.signer)
+        ):
+            ctx.view.check_signed(signed)
+            self.follower.poll.answer(sender, signed)
+        elif isinstance(statement, StatusReply) and statement.asker == ctx.nonce:
+            ctx.view.check_signed(signed)
+            self.follower.learn(signed.signer, statement.status)
+        elif isinstance(statement, Whereabouts):
+            links.on_whereabouts(sender, signed, statement)
+
+    def _height_for(self, sender: PeerId, number: int, message: Record) -> Height | None:
+        """My height, if it is the one that a message names. A message that is a little early is kept."""
+        ctx, height, mine = self.ctx, self._height, self.ctx.view.height
+        if height and number == mine:
+            return height
+        if number >= mine and sender != ctx.me:
+            is_near = sender in self.network.links.wanted
+            reached = number + (isinstance(message, Certified) and message.phase is Phase.PRECOMMIT)
+            # The commit follows my precommit closely, so a peer that is one ahead has merely had it first.
+            if reached > mine + (height is not None and height.agreement.precommitted):
+                self.follower.sync.notice(sender, reached, chosen=is_near)
+            if number <= mine + 1 and sender >= 0:
+                self._early.keep(sender, number, message, None, near=is_near)
+        return None
+
+    # Heights
+
+    def _begin(self) -> None:
+        """Take part in the present height, once my ledger and my standing allow it."""
+        ctx, follower, recovery = self.ctx, self.follower, self.follower.recovery
+        if not (ctx.seated and follower.chain.durable) or ctx.outdated:
+            return
+        if recovery.barred and not follower.chain.anchored:
+            return  # Short of the block that my invitation names, my ledger may be a second one.
+        if not recovery.done and recovery.try_finish(set(ctx.links), follower.status()):
+            ctx.reach(fx.Milestone.RESUMED, ctx.view.step, height=ctx.view.last_height)
+        if not (recovery.done or recovery.may_help()):
+            return
+        parent = follower.chain.last.certificate if follower.chain.last else None
+        self._height = height = Height(
+            ctx, self.network.router, self._stopwatch, recovery, self._record, parent, follower.ask
+        )
+        for proof in recovery.proofs():
+            ctx.attempt(height.agreement.on_certified, proof)
+        recovery.begin(height.agreement.round)
+        self.changed()
+        for sender, message, blob in self._early.take():
+            self._receive(sender, message, blob)
+
+    def _review(self, height: Height) -> None:
+        if self._has_news:
+            self._has_news = False
+            is_training = self._followed is not None and self._followed[0] == self.ctx.view.height
+            entries = [*(self.trainer.entries() if is_training else ()), *self._attendance.entries()]
+            petitions = self.trainer.petitions() if is_training else []
+            height.want(Wants(entries, petitions, self._attendance.owes_presence(self.follower.chain.last)))
+        if commit := height.review():
+            self.follower.commit([commit])
+
+    # What the follower asks of its host
+
+    @property
+    def takes_part(self) -> bool:
+        return self._height is not None
+
+    def round_status(self) -> Status:
+        if self._height:
+            return self._height.status()
+        record, height = self._record, self.ctx.view.height
+        kept = (record.entry, record.lock) if record and record.height == height else ()
+        is_blank = self.follower.recovery.blank or self.follower.chain.mending
+        return Status("tell", height, proofs=tuple(filter(None, kept)), blank=is_blank)
+
+    def on_status(self, peer: PeerId, said: Status, *, repair: bool) -> None:
+        if height := self._height:
+            for proof in said.proofs:
+                height.agreement.on_certified(proof)
+            if repair:
+                height.repair(peer, said, self.network.server.allow)
+
+    def on_view(self, block: Block | None) -> None:
+        ctx, height, self._height = self.ctx, self._height, None
+        if height:
+            height.end()
+        if block is None or block.seconds:
+            self._stopwatch.restart(exact=height is not None and block is not None)
+        if block:
+            ctx.membership.learn(block)
+        if block and block.work:
+            if height and self._stepped_at:
+                ctx.pace.record("step", ctx.now - self._stepped_at)
+            self._stepped_at = ctx.now if height else 0.0
+        if self._opened != ctx.view.opened:
+            ctx.exchanges += 1
+            ctx.last_opened, self._opened = self._opened, ctx.view.opened
+        self._attendance.learn()
+        self._early.expire(ctx.view.height)
+
+    def reconsider(self) -> None:
+        ctx, follower = self.ctx, self.follower
+        if self._height:
+            self._height.touch()
+        else:
+            self._begin()
+        news = ctx.view.height, follower.replica.model
+        is_level = follower.chain.durable and not follower.sync.is_behind(self.network.links.wanted)
+        if news != self._followed and follower.recovery.done and is_level:
+            self._followed = news
+            self.trainer.follow(ctx.view, follower.replica.model)
+            self.network.links.update()
+
+    # What training asks of its host
+
+    def changed(self) -> None:
+        self._has_news = True
+
+    def missing(self, job: UpdateJob) -> Sequence[int]:
+        """This peer streams no dataset yet, so its task holds every batch."""
+        return ()
+
+    @property
+    def leader(self) -> PeerId:
+        return self._height.leader if self._height else self.ctx.view.leader(0)

@@ -1,0 +1,1 @@
+"""Peers of format 7 in the simulator, which is all that starts them so far."""

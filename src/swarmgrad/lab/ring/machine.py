@@ -1,0 +1,67 @@
+"""The jobs of a simulated format 7 peer. Its model is only a hash, and its gradients only stand for some."""
+
+from typing import Any
+
+from swarmgrad.crypto.hashing import Blob, derive, digest
+from swarmgrad.format7.rules import steps
+from swarmgrad.format7.rules.view import View
+from swarmgrad.format7.training import jobs as training
+from swarmgrad.format7.types.blocks import StepRecord
+from swarmgrad.lab.ring.disk import Disk
+from swarmgrad.protocol import core_jobs as jobs
+from swarmgrad.protocol.core_jobs import ModelState
+
+FIRST_CHECKPOINT = Blob.of(derive("first parameters"))
+"""A checkpoint is one blob, which holds the state hash."""
+
+
+class Machine:
+    def __init__(self, disk: Disk, genesis: View, batch_seconds: float) -> None:
+        self.disk, self._genesis, self._batch_seconds = disk, genesis, batch_seconds
+        self.model: ModelState | None = None
+
+    def perform(self, job: jobs.Job[Any]) -> Any:
+        match job:
+            case jobs.Restore():
+                blob = self.disk.store.read(job.manifest)
+                return self._arrive(job.step, bytes(blob.data)) if blob else [job.manifest]
+            case jobs.Apply():
+                return self._apply(job.work)
+            case training.TimeBatch():
+                return self._batch_seconds
+            case training.ComputeUpdate():
+                if not self.model or self.model.step != job.job.step:
+                    return None
+                root = derive("update", job.name, self.model.state_hash)
+                inputs = [
+                    self._part(derive("input", root, column), job.columns) for column in range(job.columns)
+                ]
+                return training.Computed(root, inputs, [b""] * job.columns)
+            case training.OpenInput():
+                return (
+                    job.blob.digest == self._part(derive("input", job.root, job.column), job.columns).digest
+                )
+            case training.ComputeSlice():
+                name = digest(job.name + b"".join(blob.digest for blob in job.inputs))
+                return self._part(name, job.plan.columns)
+        return self.disk.perform(job)
+
+    def _part(self, name: bytes, columns: int) -> Blob:
+        return Blob.of(name.ljust(self._genesis.codec(columns).size("slice"), b"\0"))
+
+    def _apply(self, work: StepRecord) -> ModelState | None:
+        if (
+            not self.model
+            or self.model.step + 1 != work.number
+            or not all(map(self.disk.store.has, work.roots))
+        ):
+            return None
+        weights = work.batches, work.divisor, work.counted_before
+        return self._arrive(work.number, derive("step", self.model.state_hash, *work.roots, *weights))
+
+    def _arrive(self, step: int, state_hash: bytes) -> ModelState:
+        checkpoint = Blob.of(state_hash) if steps.checkpoint_is_due(self._genesis.run, step) else None
+        if checkpoint:
+            self.disk.store.write_pack("checkpoint", step, [checkpoint])
+        self.model = ModelState(step, state_hash, checkpoint.digest if checkpoint else None)
+        return self.model

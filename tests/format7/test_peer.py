@@ -1,0 +1,279 @@
+"""Whole peers on the simulated network: ticks, leaders, seats, joining, leaving and catching up."""
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.errors import Invalid
+from swarmgrad.format7 import adapters
+from swarmgrad.format7.consensus.leaving import LEAVE_SECONDS
+from swarmgrad.format7.consensus.stopwatch import Stopwatch
+from swarmgrad.format7.rules.clock import HEARD_TICKS, MIN_TICK_SECONDS
+from swarmgrad.format7.types.blocks import decode_block
+from swarmgrad.format7.types.entries import Announcement
+from swarmgrad.lab.ring.swarm import RingSwarm, peer_of
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.core_jobs import FindBase
+from swarmgrad.protocol.lifecycle import Turn
+from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.records import Signed, encode
+
+IDLE = {"min_peers": 100}
+"""Such a run waits for more members, so its ledger only ticks."""
+
+
+def blocks(swarm, after=0):
+    return [decode_block(block) for height, block in swarm.blocks.items() if height > after]
+
+
+def number_of(host):
+    return peer_of(host).ctx.me
+
+
+@pytest.mark.parametrize("peers", [1, 2, 3, 4, 7, 20])
+def test_a_calm_step_takes_two_blocks_and_no_second_round(peers):
+    swarm = RingSwarm(peers)
+    swarm.advance(3)
+    before = swarm.view.last_height
+    swarm.advance(6, swarm.hosts)
+    later = blocks(swarm, before)
+    assert {block.round for block in later} == {0}
+    assert len(later) <= 2 * 6 + 1 + sum(block.seconds > 0 for block in later)
+
+
+def test_every_message_survives_the_wire():
+    swarm, kinds = RingSwarm(7, hidden=range(3, 7)), set()
+
+    def check(_, effect):
+        if isinstance(effect, fx.Send):
+            assert adapters.WIRE.decode_message(encode(effect.message)) == effect.message
+            is_signed = isinstance(effect.message, Signed)
+            kinds.add(type(adapters.read_sent(effect.message) if is_signed else effect.message).__name__)
+
+    swarm.observers.append(check)
+    swarm.advance(3, [swarm.join()])
+    swarm.wait(30)
+    assert kinds >= {"Proposal", "Vote", "Submission", "Certified", "Routed", "Parcel", "Submit", "Commits"}
+
+
+def test_an_idle_ledger_makes_one_block_for_each_tick_and_keeps_time():
+    swarm = RingSwarm(7, **IDLE)
+    swarm.wait(15)
+    before, clock = swarm.view.last_height, swarm.view.state.clock
+    swarm.wait(300)
+    assert {(block.seconds, block.round) for block in blocks(swarm, before)} == {(MIN_TICK_SECONDS, 0)}
+    assert 280 <= swarm.view.state.clock - clock <= 300
+    assert swarm.view.voters == set(range(7)), "those whom certificates leave out must be heard too"
+
+
+def test_no_leader_can_hasten_the_clock(monkeypatch):
+    swarm, seconds = RingSwarm(7, **IDLE), Stopwatch.seconds
+    liar = peer_of(swarm.hosts[3])._stopwatch
+    monkeypatch.setattr(Stopwatch, "seconds", lambda own, round: 3600 if own is liar else seconds(own, round))
+    swarm.wait(300)
+    assert 200 <= swarm.view.state.clock <= 300
+    assert any(block.round for block in blocks(swarm))
+
+
+@pytest.mark.parametrize("power", [False, True])
+def test_dead_voters_lose_their_seats_and_get_them_back(power):
+    swarm = RingSwarm(10)
+    swarm.advance(3)
+    for host in swarm.hosts[7:]:
+        swarm.crash(host, power=power)
+    swarm.advance(5)
+    swarm.expect(lambda: swarm.view.voters == set(range(7)), (HEARD_TICKS + 3) * MIN_TICK_SECONDS)
+    for host in swarm.hosts[7:]:
+        swarm.start(host)
+    swarm.expect(lambda: swarm.view.voters == set(range(10)), 40)
+    swarm.advance(3, swarm.hosts)
+
+
+def test_members_behind_routers_lead_vote_and_train_through_two_relays():
+    swarm = RingSwarm(10, hidden=range(2, 10))
+    swarm.advance(12, swarm.hosts)
+    assert swarm.view.voters == swarm.view.state.workers.credit.keys() == set(range(10))
+    assert {block.round for block in blocks(swarm, 4)} == {0}
+
+
+def test_a_leader_without_the_slices_asks_a_signer_for_the_step():
+    swarm = RingSwarm(7)
+    swarm.advance(2)
+    for host in swarm.hosts[5:]:
+        peer_of(host).trainer.petitions = list
+    before = swarm.view.last_height
+    swarm.advance(14)
+    assert {block.round for block in blocks(swarm, before)} == {0}
+
+
+def test_a_minority_pauses_names_the_missing_and_catches_up():
+    swarm = RingSwarm(7)
+    swarm.advance(3)
+    swarm.partition([0, 1], range(2, 7))
+    swarm.wait(1)
+    height = peer_of(swarm.hosts[0]).ctx.view.height
+    swarm.wait(40)
+    assert peer_of(swarm.hosts[0]).ctx.view.height == height < swarm.view.height
+    assert swarm.noted("paused", swarm.hosts[0])[-1]["missing"] == [2, 3, 4, 5, 6]
+    swarm.heal()
+    swarm.advance(3, swarm.hosts)
+    assert swarm.noted("unpaused", swarm.hosts[0])
+
+
+def test_an_even_split_commits_nothing_and_goes_on_once_it_heals():
+    swarm = RingSwarm(8)
+    swarm.advance(3)
+    swarm.partition(range(4), range(4, 8))
+    swarm.wait(1)
+    height = swarm.view.height
+    swarm.wait(200)
+    assert swarm.view.height == height
+    swarm.heal()
+    swarm.advance(2, swarm.hosts, 30)
+
+
+@pytest.mark.parametrize("unproven", [False, True])
+@pytest.mark.parametrize("moment", range(6))
+def test_all_restart_at_once_and_lose_no_step(moment, unproven):
+    swarm = RingSwarm(4, seed=moment, checkpoint_steps=4)
+    swarm.advance(5)
+    swarm.wait(0.23 * moment)
+    step = min(map(swarm.step_of, swarm.hosts))
+    swarm.restart(swarm.hosts, unproven=unproven)
+    swarm.advance(3, swarm.hosts)
+    assert min(fields["step"] for fields in swarm.noted("resumed")[4:]) >= step
+
+
+def test_a_lost_disk_votes_only_after_a_block_has_its_new_announcement():
+    swarm = RingSwarm(4, checkpoint_steps=4)
+    swarm.advance(9)
+    loser, heights = swarm.hosts[2], []
+
+    def note_votes(host, effect):
+        if host is loser and isinstance(effect, fx.Send) and isinstance(effect.message, Signed):
+            statement = adapters.read_sent(effect.message)
+            heights.extend([statement.height] * (type(statement).__name__ == "Vote"))
+
+    swarm.restart([loser], wipe=True)
+    swarm.observers.append(note_votes)
+    swarm.advance(8, swarm.hosts)
+    nonce = peer_of(loser).ctx.nonce
+    entered = min(
+        block.height
+        for block in blocks(swarm)
+        for entry in block.entries
+        if isinstance(entry, Announcement) and entry.profile.nonce == nonce
+    )
+    assert heights and min(heights) > entered
+
+
+def test_a_lost_disk_that_every_block_needs_waits_for_its_owner():
+    swarm = RingSwarm(3)
+    swarm.advance(3)
+    swarm.restart(swarm.hosts[2:], wipe=True)
+    swarm.wait(2)
+    height = swarm.view.height
+    swarm.wait(100)
+    assert swarm.view.height == height
+    assert "--moved" in swarm.noted("paused", swarm.hosts[2])[-1]["reason"]
+    swarm.restart(swarm.hosts[2:], moved=True)
+    swarm.advance(2, swarm.hosts)
+
+
+@pytest.mark.parametrize("dialable", [True, False])
+def test_a_lone_founder_is_joined_by_nine(dialable):
+    swarm = RingSwarm(1, checkpoint_steps=8)
+    swarm.feed(swarm.hosts[0], fx.Issued(9))
+    swarm.wait(15)
+    for _ in range(9):
+        swarm.join(dialable=dialable)
+    swarm.expect(lambda: len(swarm.view.voters) == 10)
+    swarm.advance(5, swarm.hosts)
+    assert swarm.view.state.admission.unused == 0 and swarm.view.hostile == 1
+
+
+def test_a_newcomer_asks_for_a_seat_only_once_it_has_the_model():
+    swarm = RingSwarm(4, checkpoint_steps=8)
+    swarm.advance(30)
+    newcomer = swarm.join()
+    swarm.expect(lambda: swarm.noted("joined"))
+    assert swarm.step_of(newcomer) >= swarm.view.step - 2
+    swarm.expect(lambda: swarm.view.state.workers.credit.get(4))
+
+
+def test_a_withdrawn_invitation_is_refused():
+    swarm = RingSwarm(4)
+    swarm.feed(swarm.hosts[0], fx.Issued(2, void_below=2))
+    swarm.advance(3)
+    refused, admitted = swarm.join(), swarm.join()
+    swarm.expect(lambda: refused.stop and len(swarm.view.voters) == 5)
+    assert (refused.stop.turn, refused.stop.reason) == (Turn.REFUSED, "this invitation has been withdrawn")
+    assert number_of(admitted) == 4
+
+
+@pytest.mark.parametrize("peers", [4, 7])
+def test_a_sleeper_and_a_newcomer_go_on_from_snapshots(peers):
+    swarm = RingSwarm(peers, checkpoint_steps=4, history_steps=4, batch_seconds=0.1)
+    swarm.advance(2)
+    swarm.crash(sleeper := swarm.hosts[-1])
+    swarm.advance(40)
+    assert all(host.store.first() > sleeper.store.height() + 1 for host in swarm.hosts[:-1])
+    swarm.start(sleeper)
+    newcomer = swarm.join()
+    swarm.expect(lambda: len(swarm.view.voters) == peers + 1)
+    swarm.advance(3, swarm.hosts)
+    assert swarm.noted("snapshot", sleeper) and swarm.noted("snapshot", newcomer)
+    swarm.restart([newcomer])
+    swarm.advance(3, swarm.hosts)
+
+
+def test_a_snapshot_with_another_state_is_refused():
+    swarm = RingSwarm(7, checkpoint_steps=4, history_steps=4, batch_seconds=0.1)
+    swarm.advance(30)
+    disk = swarm.hosts[0].engine.disk
+    known = adapters.LEDGER.trust_in(swarm.genesis)
+    offer = disk.perform(FindBase(known))
+    data = bytes(disk.store.read(offer.pieces[0][0]).data)
+    view = adapters.LEDGER.open_snapshot(swarm.genesis, known, offer, data)
+    assert swarm.blocks[view.last_height] == offer.commits[0].block
+    with pytest.raises(Invalid, match="another state"):
+        adapters.LEDGER.open_snapshot(swarm.genesis, known, offer, canonical(replace(view.state, turn=b"x")))
+    with pytest.raises(Invalid, match="too few known members"):
+        adapters.LEDGER.open_snapshot(swarm.genesis, known, replace(offer, commits=offer.commits[:1]), data)
+
+
+@pytest.mark.parametrize("for_good", [False, True])
+def test_leavers_vote_until_their_seats_are_gone_so_the_rest_go_on(for_good):
+    swarm = RingSwarm(6)
+    swarm.advance(3)
+    leavers = swarm.hosts[2:]
+    for host in leavers:
+        swarm.feed(host, fx.Leave(for_good))
+    swarm.expect(lambda: all(host.stop for host in leavers), LEAVE_SECONDS)
+    assert {host.stop.turn for host in leavers} == {Turn.DONE}
+    assert swarm.view.voters == swarm.view.state.last_voters == {0, 1}
+    assert swarm.view.state.roll.former == (set(range(2, 6)) if for_good else set())
+    swarm.advance(3, swarm.hosts[:2])
+
+
+def test_one_of_a_pair_leaves_at_once_and_the_run_pauses_until_it_returns():
+    swarm = RingSwarm(2)
+    swarm.advance(3)
+    stayer, leaver = swarm.hosts
+    swarm.feed(leaver, fx.Leave())
+    swarm.expect(lambda: leaver.stop, 2 * MIN_TICK_SECONDS)
+    swarm.wait(40)
+    assert swarm.step_of(stayer) == swarm.view.step
+    assert swarm.noted("paused", stayer)[-1]["missing"] == [1]
+    swarm.start(leaver)
+    swarm.advance(3, swarm.hosts)
+
+
+def test_a_run_ends_with_its_last_hash_published_and_then_makes_no_block():
+    swarm = RingSwarm(4, steps=5)
+    swarm.hosts[3].profile.stays = False
+    swarm.restart(swarm.hosts[3:])
+    swarm.expect(lambda: len(swarm.noted("finished")) == 4 and swarm.hosts[3].stop)
+    height = swarm.view.height
+    swarm.wait(100)
+    assert swarm.view.height == height and not swarm.noted("paused")
+    assert swarm.view.state.training.published == (5, bytes.fromhex(swarm.state_hashes[5]))
