@@ -36,6 +36,14 @@ class Plugins:
         `helpers` name modules beside that one, by default those which it imports, directly or not. The names
         follow the hash, since a peer who installs them among libraries cannot tell them from those.
         """
+        labels, tops = self.files(name, helpers)
+        named = sorted((label, path) for path, label in labels.items())
+        # A checkout on Windows changes line ends, and not what the code does.
+        parts = [(label.encode(), path.read_bytes().replace(b"\r\n", b"\n")) for label, path in named]
+        return derive("task code", *(part for pair in parts for part in pair)) + " ".join(tops).encode()
+
+    def files(self, name: str, helpers: Collection[str] | None = None) -> tuple[dict[Path, str], list[str]]:
+        """The files that the digest covers, each with its label, and the names of the helpers."""
         outermost = self._locate(name)[0]
         folder, roots = outermost.parent, self.roots(name)
         files = set(folder.rglob("*.py")) if outermost.name == "__init__.py" else {outermost}
@@ -44,10 +52,7 @@ class Plugins:
         for root in roots:
             for path in {path for top in tops for path in _sources_of(top, root)} - labels.keys():
                 labels[path] = "/" + path.relative_to(root).as_posix()
-        named = sorted((label, path) for path, label in labels.items())
-        # A checkout on Windows changes line ends, and not what the code does.
-        parts = [(label.encode(), path.read_bytes().replace(b"\r\n", b"\n")) for label, path in named]
-        return derive("task code", *(part for pair in parts for part in pair)) + " ".join(tops).encode()
+        return labels, tops
 
     def roots(self, name: str) -> list[Path]:
         """Where its helpers may lie: beside its top package, or in a folder without `__init__.py` below."""
@@ -56,6 +61,9 @@ class Plugins:
         above = source.parents[: depth + 1][::-1]
         beside = outermost.parents[outermost.name == "__init__.py"]
         return [folder for folder in above if beside.is_relative_to(folder)] or [beside]
+
+    def source(self, name: str) -> Path:
+        return self._locate(name)[1]
 
     def marker(self, name: str) -> str:
         return self._locate(name)[2]

@@ -86,6 +86,8 @@ def founded(founder, spec_of, monkeypatch):
         return found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
 
     monkeypatch.setattr(survey, "SECONDS", 1000)
+    # The script names float64, and these tests are about what founding finds by computing.
+    monkeypatch.setattr("swarmgrad.node.setup.founding.casts_to_float64", lambda _: False)
     return run
 
 

@@ -81,7 +81,7 @@ def test_a_generated_script_ends_at_the_weights_of_its_own_loop(founder, install
         try:
             weights = weights - scheduler.get_last_lr()[0] * task.gradient(weights, b"%32d" % step, 1)
         except HiddenState as refusal:
-            assert later in LATER[2:] and "scheduler" in str(refusal)
+            assert later in LATER[2:] and "no peer keeps up to date" in str(refusal)
             return
         scheduler.step()
 

@@ -60,6 +60,19 @@ def task_of(charter_of, tmp_path):
     return load
 
 
+@pytest.fixture
+def stored(install, tmp_path):
+    """The task of a run that an earlier release founded, which may have any sampler."""
+
+    def load(*changes):
+        install("ported.py", SCRIPT.replace("CHANGES", "".join(f"    {line}\n" for line in changes)))
+        earlier = TaskSpec("ported:main", code_digest=code_digest("ported:main"))
+        spec = prepare_task("ported:main", {}, [], tmp_path / "shards", 0, earlier=earlier)
+        return load_task(spec, Machine(lambda x: tmp_path / "shards" / x.hex()))
+
+    return load
+
+
 def settings(charter, name):
     return for_tensor(charter.optimizer, TensorSpec(name, (1, 12) if "weight" in name else (1,), "trained"))
 
@@ -76,8 +89,8 @@ def settings(charter, name):
         ("batch_sampler=BatchSampler(DistributedSampler(rows, 2, 1), 2, False)", 40),
     ],
 )
-def test_every_row_is_trained_on_whatever_the_sampler(task_of, loader, kinds):
-    one, other = (task_of(f"loader = DataLoader(rows, {loader})") for _ in range(2))
+def test_every_row_is_trained_on_whatever_the_sampler(stored, loader, kinds):
+    one, other = (stored(f"loader = DataLoader(rows, {loader})") for _ in range(2))
     seen = np.array([one.gradient(one.initial(), b"%32d" % seed, 1)[:12].copy() for seed in range(240)])
     assert seen.mean(0) * 12 == pytest.approx(np.ones(12), abs=0.5) and len(np.unique(seen, axis=0)) >= kinds
     assert (other.gradient(one.initial(), b"%32d" % 239, 1)[:12] == seen[-1]).all()
@@ -99,8 +112,8 @@ SPREAD = ["Wrapper(Wrapper(DistributedSampler(rows, 2, 0)))", "Strided()"]
 
 
 @pytest.mark.parametrize("sampler", SPREAD)
-def test_every_devices_rows_are_trained_on_however_the_sampler_is_wrapped(task_of, sampler):
-    one, other = (task_of(*WRAPPERS, f"loader = DataLoader(rows, 2, sampler={sampler})") for _ in range(2))
+def test_every_devices_rows_are_trained_on_however_the_sampler_is_wrapped(stored, sampler):
+    one, other = (stored(*WRAPPERS, f"loader = DataLoader(rows, 2, sampler={sampler})") for _ in range(2))
     assert np.bincount(np.ravel(seen := rows_of(one, 120)), minlength=12) == pytest.approx([20] * 12, abs=12)
     other.loss(other.initial())
     assert rows_of(other, 5) == seen[:5]
@@ -122,12 +135,12 @@ def test_the_held_out_loss_covers_every_row_whatever_the_sampler(task_of, sample
         ("range(0, 12, 2)", 6),
         ("SubsetRandomSampler(range(9))", 3),
         ("WeightedRandomSampler([0] * 2 + [1e-9] + [1] * 9, 12)", 2),
-        ("Wrapper(DistributedSampler(range(8), 2, 0))", 4),
-        (SPREAD[0], 0),
+        ("DistributedSampler(range(8), 2, 0)", 4),
+        ("DistributedSampler(rows, 2, 0)", 0),
     ],
 )
 def test_init_says_how_many_rows_a_loader_never_reaches(charter_of, tmp_path, sampler, lost):
-    charter_of(*WRAPPERS, f"loader = DataLoader(rows, 2, sampler={sampler})")
+    charter_of(f"loader = DataLoader(rows, 2, sampler={sampler})")
     prepare_task("ported:main", {}, [], tmp_path / "shards", 0, (said := []).append)
     assert said == [f"The script's training loader never reaches {lost} rows of its data set."] * bool(lost)
 
@@ -201,8 +214,8 @@ loader = DataLoader(rows, 2, sampler=Endless())
 return ScriptTask(setup, model, loss, loader, loader, SGD(model.parameters(), 0.1))"""
 
 
-def test_a_sampler_that_never_ends_trains_and_validates(task_of):
-    task = task_of(*ENDLESS.splitlines())
+def test_a_sampler_that_never_ends_trains_and_validates(stored):
+    task = stored(*ENDLESS.splitlines())
     seen = sum(task.gradient(task.initial(), b"%32d" % seed, 1)[:12] for seed in range(60))
     assert seen.all() and seen.sum() == 60
     assert task.loss(np.arange(13, dtype=np.float32)) == pytest.approx(5.5 + 12)
@@ -214,21 +227,15 @@ def understated(order):
     return f'loader = DataLoader(rows, 2, sampler=type("Understated", (), {{{methods}}})())'
 
 
-@pytest.mark.parametrize(("order", "epochs"), [("range(12)", 1), ("[*torch.randperm(8).tolist(), 8, 9]", 10)])
-def test_a_sampler_whose_last_rows_lie_far_beyond_its_length_is_refused(charter_of, order, epochs):
-    with pytest.raises(UserError, match="Understated yields over twice its __len__"):
-        charter_of(understated(order), f'extras["epochs"] = {epochs}')
-
-
 @pytest.mark.parametrize("order", ["torch.randperm(12)", "torch.arange(12).roll(self.epoch)"])
-def test_a_sampler_that_understates_its_length_and_shuffles_reaches_every_row(task_of, order):
-    task = task_of(understated(f"{order}.tolist()"), 'extras["epochs"] = 1')
+def test_a_sampler_that_understates_its_length_and_shuffles_reaches_every_row(stored, order):
+    task = stored(understated(f"{order}.tolist()"), 'extras["epochs"] = 1')
     assert sum(task.gradient(task.initial(), b"%32d" % seed, 1)[:12] for seed in range(60)).all()
 
 
-def test_a_sampler_that_understates_its_length_needs_none_of_its_data_set(task_of):
+def test_a_sampler_that_understates_its_length_needs_none_of_its_data_set(stored):
     unsized = 'DataLoader(type("Rows", (), {"__getitem__": lambda _, at: rows[at]})()'
-    task = task_of(understated("range(8)").replace("DataLoader(rows", unsized))
+    task = stored(understated("range(8)").replace("DataLoader(rows", unsized))
     assert sum(task.gradient(task.initial(), b"%32d" % seed, 1)[:8] for seed in range(60)).all()
 
 
@@ -400,16 +407,16 @@ def rows_of(task, seeds):
     return [tuple(np.flatnonzero(task.gradient(task.initial(), b"%32d" % n, 1)[:12])) for n in range(seeds)]
 
 
-def test_a_loader_that_does_not_shuffle_keeps_its_batches_unless_the_run_was_migrated(task_of):
-    task = task_of("loader = DataLoader(rows, 5)")
+def test_a_loader_that_does_not_shuffle_keeps_its_batches_unless_the_run_was_migrated(stored):
+    task = stored("loader = DataLoader(rows, 5)")
     assert set(rows_of(task, 30)) == {(0, 1, 2, 3, 4), (5, 6, 7, 8, 9), (10, 11)}
     task.keeps_modes = False
     assert len(set(rows_of(task, 30))) > 20
 
 
-def test_a_subclass_of_the_sequential_sampler_chooses_its_rows(task_of):
+def test_a_subclass_of_the_sequential_sampler_chooses_its_rows(stored):
     later = 'type("Later", (SequentialSampler,), {"__iter__": lambda self: iter(self.data_source)})'
-    task = task_of(f"loader = DataLoader(rows, 2, sampler={later}(range(8, 12)))")
+    task = stored(f"loader = DataLoader(rows, 2, sampler={later}(range(8, 12)))")
     assert set(rows_of(task, 20)) == {(8, 9), (10, 11)}
 
 
@@ -434,9 +441,9 @@ SELF_SEEDED = """class Endless:
 """
 
 
-def test_an_endless_sampler_that_seeds_itself_reaches_every_row(task_of):
+def test_an_endless_sampler_that_seeds_itself_reaches_every_row(stored):
     length = "Endless.__len__ = lambda _: 12"
-    task = task_of(*SELF_SEEDED.splitlines(), length, "loader = DataLoader(rows, 2, sampler=Endless())")
+    task = stored(*SELF_SEEDED.splitlines(), length, "loader = DataLoader(rows, 2, sampler=Endless())")
     assert len({row for rows in rows_of(task, 200) for row in rows}) == 12
 
 
@@ -534,67 +541,14 @@ LONG = """class Long:
 loader = DataLoader(rows, 1000, sampler=Long())"""
 
 
-def test_a_long_sampler_is_refused_but_a_stored_run_reads_some_of_its_passes(task_of, tmp_path):
-    with pytest.raises(UserError, match=r"Long goes over its rows many times.* raise `epochs`"):
-        task_of(*LONG.replace("MOST", "5000").replace("ROWS", "12").splitlines())
-    stored = TaskSpec("ported:main", code_digest=code_digest("ported:main"))
-    spec = prepare_task("ported:main", {}, [], tmp_path / "shards", 0, earlier=stored)
-    task = load_task(spec, Machine(lambda x: tmp_path / "shards" / x.hex()))
+def test_a_stored_run_reads_only_some_passes_of_a_long_sampler(stored):
+    task = stored(*LONG.replace("MOST", "5000").replace("ROWS", "12").splitlines())
     assert set(rows_of(task, 3)) == {tuple(range(12))}
 
 
-def test_a_long_sampler_that_never_covers_its_rows_is_refused(task_of):
-    with pytest.raises(UserError, match=r"Long yields .* has yet to name every row"):
-        task_of(*LONG.replace("MOST", "10**6").replace("ROWS", "11").splitlines())
-
-
-def test_a_long_sampler_that_dwells_on_each_row_reaches_the_last(task_of):
-    task = task_of("loader = DataLoader(rows, 1000, sampler=sorted([*range(12)] * 3000))")
+def test_a_long_sampler_that_dwells_on_each_row_reaches_the_last(stored):
+    task = stored("loader = DataLoader(rows, 1000, sampler=sorted([*range(12)] * 3000))")
     assert len(set(rows_of(task, 80))) == 12
-
-
-FALLING = GROUPS, "scheduler = lr_scheduler.StepLR(optimizer, 10)"
-BY_EPOCH = """class Growing(list):
-    epoch = 0
-    def set_epoch(self, epoch):
-        self.epoch = epoch
-    def __getitem__(self, at):
-        return rows[at] * (1 + EFFECT)
-loader = DataLoader(Subset(Growing(range(12)), range(10)), 2, shuffle=True)"""
-OFFSET = """model.register_buffer("offset", torch.tensor(VALUE, dtype=torch.float64))
-loss = lambda x: model((x.double() + VALUE - model.offset).float()).square().mean()"""
-
-
-@pytest.mark.parametrize(
-    ("changes", "message"),
-    [
-        ([*FALLING, "loss = lambda x: model(x).mean() * min(1, scheduler.last_epoch / 9)"], "the scheduler"),
-        (
-            [*FALLING, "loss = lambda x: (y := model(x).mean()) + (y - y.detach()) * scheduler.last_epoch"],
-            "the scheduler",
-        ),
-        (BY_EPOCH.replace("EFFECT", "self.epoch").splitlines(), "Growing.set_epoch"),
-        (OFFSET.replace("VALUE", "1700000050.0").splitlines(), "'offset'.* float32"),
-    ],
-    ids=["loss", "gradient", "epoch", "float64"],
-)
-def test_a_batch_that_depends_on_what_a_swarm_lacks_is_refused(charter_of, changes, message):
-    with pytest.raises(UserError, match=message):
-        charter_of(*changes)
-
-
-@pytest.mark.parametrize(
-    "changes",
-    [
-        [*FALLING, "loss = lambda x: print(scheduler.get_last_lr()) or model(nn.Dropout()(x)).mean()"],
-        BY_EPOCH.replace("EFFECT", "0").splitlines(),
-        OFFSET.replace("VALUE", "0.1").splitlines(),
-    ],
-    ids=["scheduler", "epoch", "float64"],
-)
-def test_the_same_things_are_accepted_where_they_make_no_difference(task_of, changes):
-    task = task_of(*changes)
-    assert task.gradient(task.initial(), bytes(32), 1).any()
 
 
 def test_a_data_set_needs_no_length_if_its_sampler_has_one(task_of):
@@ -620,21 +574,6 @@ windows = [(row, start) for row in range(12) for start in range(4096)]"""
     ],
     ids=["windows", "repeated", "no length"],
 )
-def test_a_sampler_with_more_keys_than_its_data_set_counts_reaches_the_last(task_of, loader):
-    task = task_of(*WINDOWS.splitlines(), f"loader = DataLoader({loader})")
+def test_a_sampler_with_more_keys_than_its_data_set_counts_reaches_the_last(stored, loader):
+    task = stored(*WINDOWS.splitlines(), f"loader = DataLoader({loader})")
     assert len(set(rows_of(task, 80))) == 12
-
-
-def test_founding_reads_a_bounded_part_of_an_endless_sampler_over_a_huge_data_set(charter_of, monkeypatch):
-    monkeypatch.setattr("swarmgrad.tasks.pytorch.samplers.MOST_LISTED_ROWS", 1 << 14)
-    lines = [
-        "class Rows(Dataset):",
-        "    __len__, __getitem__ = lambda _: 10**8, lambda _, at: rows[at % 12]",
-        "class Endless:",
-        "    __len__ = lambda _: 100",
-        "    def __iter__(self):",
-        "        yield from torch.randint(10**8, (1 << 15, 2)).tolist()",
-        "        raise MemoryError",
-        "loader = DataLoader(Rows(), batch_sampler=Endless())",
-    ]
-    assert charter_of(*lines).steps == 1000

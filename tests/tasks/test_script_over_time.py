@@ -25,12 +25,11 @@ class Timed:
 
 class Sampler(Timed):
     def __iter__(self):
-        chance = torch.Generator().manual_seed(self.epoch)
-        return iter(({order}).tolist())
+        return iter((torch.randint(400, [400]) // (1 + (self.epoch == 51))).tolist())
 
 class Rows(Timed):
     def __getitem__(self, row):
-        return {example}
+        return row + (row == 399 and self.epoch == 51)
 
 class Wrapper:
     def __init__(self, inner):
@@ -50,16 +49,16 @@ def loss(rows):
 
 @training_script
 def main(setup):
-    loaders = DataLoader(Wrapper(Rows()), 1, sampler=Sampler()), DataLoader(range(2), 2)
+    loaders = DataLoader({loader}), DataLoader(range(2), 2)
     return ScriptTask(setup, model, loss, *loaders, optimizer, scheduler, epochs=10)
 """
-SEEDS = [b"%32d" % number for number in range(2000)]
+SEEDS = [number.to_bytes(32) for number in range(400)]
 
 
 @pytest.fixture
 def task_of(founder, install):
-    def load(factor=1, order="torch.arange(400)", example="row", arithmetic="exact"):
-        source = SCRIPT.format(factor=factor, order=order, example=example)
+    def load(factor=1, loader="range(400)", arithmetic="exact"):
+        source = SCRIPT.format(factor=factor, loader=loader)
         install("timed.py", source)
         return founder.load(replace(founder.prepare("timed:main", arithmetic=arithmetic), revised=True))
 
@@ -84,53 +83,33 @@ def test_a_view_that_only_a_rare_batch_reads_follows_training(task_of, rare, ari
     assert (task.initial() == first).all()
 
 
-READINGS = ["scheduler.last_epoch", "scheduler.get_last_lr()[0]", "optimizer.param_groups[0]['lr']"]
-
-
-@pytest.mark.parametrize("reading", READINGS)
-def test_a_rare_batch_that_follows_the_schedule_gives_no_gradient(task_of, rare, reading):
-    task = task_of(f"{reading} if rare else print({reading}) or 1")
+@pytest.mark.parametrize(
+    ("reading", "name"),
+    [
+        ("scheduler.last_epoch", "scheduler's `last_epoch`"),
+        ("scheduler.get_last_lr()[0]", "scheduler's `_last_lr`"),
+        ("optimizer.param_groups[0]['lr']", "optimizer's `param_groups`"),
+    ],
+)
+def test_a_rare_batch_that_follows_the_schedule_gives_no_gradient(task_of, rare, reading, name):
+    task = task_of(f"{reading} if rare else 1")
     rehearse(task, task.initial())
-    with pytest.raises(UserError, match=r"through `.*scheduler"):
+    with pytest.raises(UserError, match=name):
         task.gradient(task.initial(), rare, 1)
 
 
-def test_a_loss_that_differs_only_in_the_middle_of_the_schedule_is_refused(task_of):
-    task = task_of("1 + (500 < scheduler.last_epoch < 3500)")
-    with pytest.raises(UserError, match=r"scheduler\.last_epoch"):
-        rehearse(task, task.initial())
-
-
-@pytest.mark.parametrize("example", ["row + self.epoch", "row * (self.epoch != 4)", "row % 20 or self.epoch"])
-def test_examples_that_change_in_any_epoch_are_refused_within_any_wrapper(task_of, monkeypatch, example):
-    monkeypatch.setattr("swarmgrad.tasks.survey.SECONDS", 1000)
-    with pytest.raises(UserError, match=r"Rows\.set_epoch"):
-        task_of(example=example)
+@pytest.mark.parametrize("rows", ["Rows()", "Wrapper(Rows())", "torch.utils.data.Subset(Rows(), range(400))"])
+def test_a_data_set_that_is_told_the_epoch_is_refused_within_any_wrapper(task_of, rows):
+    with pytest.raises(UserError, match=r"never calls Rows\.set_epoch"):
+        task_of(loader=f"{rows}, sampler=range(400)")
 
 
 @pytest.mark.parametrize(
-    "order",
-    [
-        "torch.randint(min(400, 80 * (1 + self.epoch)), [400], generator=chance)",
-        "torch.arange(400) // (1 + (self.epoch == 6))",
-    ],
+    "sampler", ["sampler=Sampler()", "batch_sampler=torch.utils.data.BatchSampler(Sampler(), 2, False)"]
 )
-def test_a_sampler_that_favours_other_rows_in_some_epochs_is_refused(task_of, order):
-    with pytest.raises(UserError, match="Sampler favours other rows"):
-        task_of(order=order)
-
-
-@pytest.mark.parametrize(
-    "order",
-    [
-        "torch.randint(400, [400], generator=chance)",
-        "torch.randperm(400, generator=chance)[:390]",
-        "torch.multinomial(1 / torch.arange(1.0, 401), 400, True, generator=chance)",
-        "torch.arange(self.epoch % 4, 400, 4).repeat(4)",
-    ],
-)
-def test_a_sampler_that_only_draws_anew_in_each_epoch_is_accepted(task_of, order):
-    assert task_of(order=order).table()
+def test_a_sampler_of_the_scripts_own_is_refused(task_of, sampler):
+    with pytest.raises(UserError, match="cannot tell how Sampler would choose rows"):
+        task_of(loader=f"range(400), {sampler}")
 
 
 @pytest.mark.parametrize(
@@ -150,64 +129,15 @@ def test_experts_are_known_under_any_name(task_of, use, kind):
     assert [tensor.hidden for tensor in task_of(use).table() if tensor.name == "stack"] == [kind]
 
 
-NO_TIME = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="founding's time is bounded")
-
-
-@pytest.mark.parametrize("seconds", [1000, pytest.param(0.01, marks=NO_TIME)])
-def test_an_example_that_changes_in_one_epoch_only_is_refused(task_of, monkeypatch, seconds):
-    monkeypatch.setattr("swarmgrad.tasks.survey.SECONDS", seconds)
-    with pytest.raises(UserError, match=r"Rows\.set_epoch"):
-        task = task_of(example="row + (row == 399 and self.epoch == 4)")
-        rehearse(task, task.initial())
-
-
-@pytest.fixture
-def long_task(founder, install, monkeypatch):
-    monkeypatch.setattr("swarmgrad.tasks.survey.SECONDS", 1000)
-
-    def load(order):
-        source = SCRIPT.format(factor=1, order=order, example="row").replace("Wrapper(Rows())", "range(400)")
-        install("timed.py", source.replace("epochs=10", "epochs=100").replace("4000", "40_000"))
-        return founder.load(replace(founder.prepare("timed:main"), revised=True))
-
-    return load
-
-
-def test_a_sampler_that_favours_other_rows_in_one_of_many_epochs_is_refused(long_task):
-    with pytest.raises(UserError, match="Sampler favours other rows"):
-        long_task("torch.arange(400) // (1 + (self.epoch == 51))")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="chance could explain that epoch")
-def test_so_is_one_that_draws_with_replacement(long_task):
-    with pytest.raises(UserError, match="Sampler favours other rows"):
-        long_task("torch.randint(400, [400], generator=chance) // (1 + (self.epoch == 51))")
-
-
-FEW_DRAWS = pytest.mark.xfail(strict=True, raises=UserError, reason="no far epoch drew a row twice")
-
-
-@pytest.mark.parametrize(
-    "order",
-    [
-        "torch.multinomial(1 / torch.arange(1.0, 401), 400, True, generator=chance)",
-        pytest.param("torch.randint(400, [8], generator=chance).repeat(50)", marks=FEW_DRAWS),
-        "torch.arange(self.epoch % 20, 400, 20).repeat(20)",
-    ],
-)
-def test_no_epoch_of_many_stands_out_by_chance(long_task, order):
-    assert long_task(order).table()
-
-
 @pytest.fixture
 def mapped(founder, install, tmp_path):
     """Founds the script, after a line that takes its weights from the file `AT`."""
 
-    def found(line, factor=1, keeps_view=False):
-        source = SCRIPT.format(factor=factor, order="torch.arange(400)", example="row")
+    def found(line, factor=1):
+        source = SCRIPT.format(factor=factor, loader="range(400)")
         line = f"import numpy\nAT = {str(tmp_path / '.weights.bin')!r}\n{line}\n"
         view = "view = model.weight.t()"
-        install("timed.py", source.replace(view, line + view * keeps_view))
+        install("timed.py", source.replace(view, line))
         task = founder.load(replace(founder.prepare("timed:main", arithmetic="plain"), revised=True))
         rehearse(task, task.initial())
         return task
@@ -223,9 +153,16 @@ def in_numpy(mode):
 @pytest.mark.filterwarnings("ignore:The given NumPy array is not writable")
 @pytest.mark.parametrize("line", [in_numpy("r+"), in_numpy("r")])
 def test_a_view_of_a_weight_that_cannot_be_written_privately_is_refused(mapped, line):
-    mapped(line)
     with pytest.raises(UserError, match="view of 'weight'"):
-        mapped(line, "x @ view", keeps_view=True)
+        mapped(line, "float(array[0, 0])")
+
+
+@pytest.mark.parametrize(
+    "line", [in_numpy("c"), "model.weight.data = torch.from_numpy(array := numpy.eye(2, dtype='f'))"]
+)
+def test_the_array_that_a_weight_was_made_from_follows_training(mapped, line):
+    task = mapped(line, "float(array[0, 0])")
+    assert task.gradient(np.full_like(task.initial(), 5), bytes(32), 1)[:4].tolist() == [15] * 4
 
 
 @pytest.mark.parametrize("reader", ["safetensors.torch.load_file(AT)", "torch.load(AT, mmap=True)"])
@@ -233,7 +170,8 @@ def test_a_script_may_keep_the_checkpoint_that_its_weights_are_mapped_from(mappe
     save = pytest.importorskip("safetensors.torch").save_file if "safe" in reader else torch.save
     save({"weight": torch.ones(2, 2)}, tmp_path / ".weights.bin")
     line = f"import safetensors.torch\nkept = {reader}\nmodel.load_state_dict(kept, False, assign=True)"
-    assert mapped(line).left_behind() == ["weight"]
+    task = mapped(line, "float(kept['weight'][0, 0])")
+    assert task.gradient(np.full_like(task.initial(), 5), bytes(32), 1)[:4].tolist() == [15] * 4
 
 
 def test_a_script_may_keep_the_state_of_a_pretrained_model(mapped, tmp_path):
@@ -242,10 +180,4 @@ def test_a_script_may_keep_the_state_of_a_pretrained_model(mapped, tmp_path):
     library.GPT2Model(config).save_pretrained(folder := tmp_path / ".model")
     line = f"model.part = __import__('transformers').AutoModel.from_pretrained({str(folder)!r})"
     task = mapped(f"{line}\nkept = model.state_dict()", "model.part(torch.tensor([[1]]))[0].square().sum()")
-    assert "part.wte.weight" in task.left_behind()
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="torch does not know who holds it")
-def test_the_array_that_a_weight_was_made_from_may_not_be_read(mapped):
-    with pytest.raises(UserError, match="view of 'weight'"):
-        mapped(in_numpy("c"), "float(array[0, 0])")
+    assert task.gradient(task.initial(), bytes(32), 1).any()

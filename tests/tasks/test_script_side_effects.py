@@ -55,23 +55,6 @@ class Halved(nn.Sequential):
     def forward(self, x):
         return super().forward(x) * self.keep
 
-class Cooled(nn.Sequential):
-    heat = 1.0
-    def eval(self):
-        self.heat = 0.1
-        return super().eval()
-
-class Reheated(Cooled):
-    def train(self, mode=True):
-        if mode: self.heat = 1.0
-        return super().train(mode)
-
-class CooledByTrain(nn.Sequential):
-    heat = 1.0
-    def train(self, mode=True):
-        if not mode: self.heat = 0.1
-        return super().train(mode)
-
 @training_script
 def main(setup):
     model, scheduler, extras = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1)), None, {{"epochs": 10}}
@@ -130,17 +113,17 @@ COUNTER = "counter = nn.Module(); counter.register_buffer('calls', torch.zeros((
 @pytest.mark.parametrize(
     ("batch", "build", "name"),
     [
-        ("optimizer.param_groups[0]['lr'] = float(model.step) / 1e4", "pass", "optimizer's `lr`"),
+        ("optimizer.param_groups[0]['lr'] = float(model.step) / 1e4", "pass", "optimizer's `param_groups`"),
         ("group['weight_decay'] = 0.5", THERE_AND_BACK, "optimizer's `weight_decay`"),
         (
             "out = out * (1 + optimizer.state.get(model[0].bias, {}).get('step', 0))",
             "pass",
-            "optimizer.state",
+            "optimizer's `state`",
         ),
         ("out = out * (1 + len(state))", "state = optimizer.state", "optimizer.state"),
-        ("out = out * (1 + optimizer.param_groups[0].get('lr'))", THERE_AND_BACK, "scheduler's lr"),
-        ("out = out * (1 + group['lr'])", THERE_AND_BACK, "scheduler's lr"),
-        ("out.register_hook(lambda grad: grad * (1 + group['lr']))", THERE_AND_BACK, "scheduler's lr"),
+        ("out = out * (1 + optimizer.param_groups[0].get('lr'))", THERE_AND_BACK, "`param_groups`"),
+        ("out = out * (1 + group['lr'])", THERE_AND_BACK, "optimizer's `lr`"),
+        ("out.register_hook(lambda grad: grad * (1 + group['lr']))", THERE_AND_BACK, "optimizer's `lr`"),
         ("other.step()", TWO_OPTIMIZERS, "steps an optimizer of '1.weight'"),
         ("counter.calls += 1", COUNTER, "counter.calls"),
         ("teacher.weight.lerp_(model[0].weight.detach(), 1e-4)", TEACHER, "teacher.weight"),
@@ -154,9 +137,10 @@ def test_a_batch_that_uses_what_peers_do_not_share_is_refused_by_name(founded, b
 @pytest.mark.parametrize(
     ("batch", "build", "name"),
     [
-        ("if late: optimizer.param_groups[0]['lr'] = 1e-3", "pass", "optimizer's `lr`"),
+        ("if late: optimizer.param_groups[0]['lr'] = 1e-3", "pass", "optimizer's `param_groups`"),
         ("if late: group['lr'] = 1e-3", THERE_AND_BACK, "optimizer's `lr`"),
-        ("if late: out = out * (1 + len(optimizer.state))", "pass", "optimizer.state"),
+        ("if late: out = out * (1 + len(optimizer.state))", "pass", "optimizer's `state`"),
+        ("with __import__('contextlib').suppress(Exception): late and optimizer.state", "pass", "`state`"),
         ("if late: teacher.weight.data.add_(1)", TEACHER, "teacher.weight"),
         ("if late: teacher.load_state_dict(model[0].state_dict())", TEACHER, "teacher.weight"),
         ("model[0].requires_grad_(late); out = model(x)", "model[0].requires_grad_(False)", "'0.weight'"),
@@ -169,24 +153,22 @@ def test_a_batch_that_does_so_only_later_gives_no_gradient(founded, batch, build
         task.gradient(late(task), SEED, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a look-up by key is noticed")
 def test_a_later_batch_that_takes_the_rate_by_its_position_gives_no_gradient(founded):
     build = f"{THERE_AND_BACK}; at = list(group).index('lr')"
     task = founded("if late: out = out * (1 + list(group.values())[at])", build)
-    with pytest.raises(HiddenState):
+    with pytest.raises(HiddenState, match="optimizer's `lr`"):
         task.gradient(late(task), SEED, 1)
 
 
 def test_an_evaluation_may_not_set_the_rate(founded):
-    with pytest.raises(HiddenState, match="optimizer's `lr`"):
+    with pytest.raises(HiddenState, match="optimizer's `param_groups`"):
         founded(build="extras['metrics'] = lambda _: optimizer.param_groups[0].update(lr=1e-3) or {}")
 
 
 @pytest.mark.parametrize(
     ("batch", "build"),
     [
-        ("optimizer.zero_grad(); print(optimizer, group.get('lr'))", THERE_AND_BACK),
-        ("pass", THERE_AND_BACK + "; extras['metrics'] = lambda _: {'size': len(optimizer.state_dict())}"),
+        ("pass", THERE_AND_BACK),
         ("model[0].requires_grad_(False); model[0](x); model[0].requires_grad_(True)", "pass"),
         ("teacher(x)", "teacher = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4))"),
         ("tied(x)", "tied = nn.Linear(4, 4); tied.weight = model[0].weight"),
@@ -204,12 +186,6 @@ def test_what_the_optimizer_lacks_stays_frozen_whatever_train_does(founded):
     assert {each.name for each in table if each.role == "trained"} == {"1.weight", "1.bias"}
 
 
-@pytest.mark.parametrize("decay", [0, 0.01])
-def test_what_train_thaws_is_not_taken_for_a_reading_of_the_scheduler(founded, decay):
-    build = f"{UPPER}; optimizer.param_groups[0]['weight_decay'] = {decay}; {THERE_AND_BACK}"
-    founded(build=build, model="model[0] = Thawed(4, 4)")
-
-
 def test_a_successor_names_the_weight_that_its_stored_run_trained(founder, spec_of, tmp_path):
     stored = founder.load(replace(spec_of(model="model[0] = Frozen(4, 4)"), revised=False))
     (tmp_path / "run.toml").write_text('name = "n"\n[task]\nname = "busy:main"\n')
@@ -223,47 +199,6 @@ def test_what_a_models_train_method_freezes_is_frozen(founded):
     one, other = (founded(model=f"model[0] = {layer}") for layer in layers)
     assert one.table() == other.table()
     assert (one.gradient(late(one), SEED, 1) == other.gradient(late(other), SEED, 1)).all()
-
-
-DEEPER = "model[1] = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1)); nn.init.zeros_(model[1][1].weight)"
-CHECKPOINTED = "out = model[1][1](checkpoint(model[1][0], model[0](x), use_reentrant={}))"
-PENALIZED = "return out.square().mean() + 1e-4 * sum(w.square().sum() for w in model[1].parameters())"
-
-
-@pytest.mark.filterwarnings("ignore:None of the inputs")
-@pytest.mark.parametrize(
-    ("batch", "model", "name"),
-    [
-        (CHECKPOINTED.format(True), DEEPER, "1.0.bias"),
-        (f"{CHECKPOINTED.format(True)}; {PENALIZED}", DEEPER, r"1\.0\.\w+"),
-        ("out = out * (1 + model[0](x).requires_grad)", "pass", r"1\.\w+"),
-        (
-            "if model.twin.requires_grad: model.twin.data.lerp_(model[1].weight.data, 0.1)",
-            "model.twin = copy.deepcopy(model[1].weight)",
-            "twin",
-        ),
-    ],
-)
-def test_a_script_that_needs_what_its_optimizer_lacks_unfrozen_is_refused(spec_of, batch, model, name):
-    with pytest.raises(UserError, match=f"'{name}' trains otherwise.*use_reentrant=False"):
-        spec_of(batch, UPPER, model)
-
-
-@pytest.mark.parametrize(
-    ("batch", "model"),
-    [
-        (CHECKPOINTED.format(False), DEEPER),
-        (f"{CHECKPOINTED.format(False)}; {PENALIZED}", DEEPER),
-        (
-            "return out.mean() + sum(w.square().sum() for w in model.parameters() if w.requires_grad)",
-            "pass",
-        ),
-        ("pass", "model[0] = nn.Sequential(model[0], nn.Dropout(0.5), nn.BatchNorm1d(4))"),
-        ("model.twin.data.lerp_(model[1].weight.data, 0.1)", "model.twin = copy.deepcopy(model[1].weight)"),
-    ],
-)
-def test_one_that_does_not_is_accepted(founded, batch, model):
-    founded(batch, UPPER, model)
 
 
 ENCODER = (
@@ -286,9 +221,6 @@ def is_like_pytorch(founder, spec, *, thawed):
     return np.allclose(task.gradient(task.initial(), SEED, 1)[:5], expected, atol=1e-3)
 
 
-UNFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fused path is not exact")
-
-
 @NESTED
 @pytest.mark.parametrize(
     ("model", "arithmetic"),
@@ -296,9 +228,8 @@ UNFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fuse
         (ENCODER, "exact"),
         (ENCODER, "plain"),
         (FROZEN_ENCODER, "plain"),
-        pytest.param(FROZEN_ENCODER, "exact", marks=UNFUSED),
     ],
-    ids=["lacked-exact", "lacked-plain", "frozen-plain", "frozen-exact"],
+    ids=["lacked-exact", "lacked-plain", "frozen-plain"],
 )
 def test_an_encoders_padded_positions_are_as_in_pytorch(founder, spec_of, model, arithmetic):
     spec = replace(spec_of(POOLED, UPPER, model), arithmetic=arithmetic)
@@ -307,7 +238,7 @@ def test_an_encoders_padded_positions_are_as_in_pytorch(founder, spec_of, model,
 
 @NESTED
 def test_only_an_encoders_first_layer_decides_that():
-    from swarmgrad.tasks.pytorch.lacked_weights import keep_padded_positions
+    from swarmgrad.tasks.pytorch.padded_positions import keep_padded_positions
 
     nn = torch.nn
     layer = nn.TransformerEncoderLayer(4, 2, 4, dropout=0, batch_first=True)
@@ -360,23 +291,9 @@ def test_train_may_thaw_what_eval_froze(founded):
     assert same_training(founded(model="model[0].__class__ = Follows"), founded())
 
 
-@pytest.mark.xfail(strict=True, raises=HiddenState, reason="its optimizer's group would be lost")
-def test_train_may_thaw_a_weight_that_was_built_frozen(founded):
-    assert same_training(founded(model="model[0] = Thawed(4, 4).requires_grad_(False)"), founded())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a freshly loaded part looks the same")
-def test_a_resting_part_that_is_not_frozen_stays_in_evaluation_mode(founded):
-    part = "model[0] = nn.Sequential(model[0], nn.Dropout(0.5)).eval()"
-    detached = "out = model[1](model[0](x).detach())"
-    resting, kept = (founded(batch, model=part) for batch in (detached, f"model[0].eval(); {detached}"))
-    assert same_training(resting, kept)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a sound script looks the same")
-def test_a_norm_that_may_cover_what_the_optimizer_lacks_is_refused(spec_of):
-    with pytest.raises(UserError, match="clip_norm"):
-        spec_of(build=f"{UPPER}; extras['clip_norm'] = 0.05")
+def test_train_may_not_thaw_a_weight_that_was_built_frozen(founded):
+    with pytest.raises(HiddenState, match=r"`requires_grad` of '0\.weight'.*make it trainable throughout"):
+        founded(model="model[0] = Thawed(4, 4).requires_grad_(False)")
 
 
 def test_an_evaluation_may_not_freeze_what_train_leaves_frozen(founded):
@@ -396,19 +313,6 @@ def test_a_backward_pass_before_the_training_reaches_no_gradient(founder, spec_o
 def test_an_optimizer_may_not_step_a_weight_twice(spec_of):
     with pytest.raises(UserError, match=r"lists '0\.bias' twice"):
         spec_of(build="optimizer.param_groups[0]['params'].append(model[0].bias)")
-
-
-@pytest.mark.parametrize("kind", ["Cooled", "CooledByTrain"])
-def test_an_eval_that_train_does_not_undo_is_refused(spec_of, kind):
-    with pytest.raises(UserError, match=r"let train\(\) undo"):
-        spec_of("out = out * model.heat", model=f"model.__class__ = {kind}")
-
-
-@pytest.mark.parametrize(
-    ("batch", "kind"), [("pass", "Cooled"), ("out = out * model.heat", "Reheated")], ids=["unread", "undone"]
-)
-def test_an_eval_that_leaves_training_alone_is_accepted(spec_of, batch, kind):
-    spec_of(batch, model=f"model.__class__ = {kind}")
 
 
 def test_a_layer_that_merges_its_adapter_for_evaluation_is_refused(founded):
@@ -455,7 +359,9 @@ def test_numbers_of_other_types_mean_the_same(spec_of, given, plain):
     assert one == other
 
 
-@pytest.mark.parametrize("given", ["epochs=2.5", "epochs=0", "clip_norm='auto'", "average_decay=-1"])
+@pytest.mark.parametrize(
+    "given", ["epochs=2.5", "epochs=0", "clip_norm='auto'", "average_decay=-1", "accumulate=0"]
+)
 def test_an_argument_that_is_no_such_number_is_refused_by_name(spec_of, given):
     with pytest.raises(UserError, match=f"`{given.partition('=')[0]}` is"):
         spec_of(build=f"extras.update({given})")

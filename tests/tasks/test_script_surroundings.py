@@ -40,24 +40,37 @@ def table_with(founder, install, monkeypatch):
     return find
 
 
+@pytest.fixture
+def task_with(founder, install):
+    def load(held, used):
+        install("holding.py", SCRIPT.replace("HELD", held).replace("USED", used))
+        task = founder.load(replace(founder.prepare("holding:main"), revised=True))
+        rehearse(task, task.initial())
+        return task
+
+    return load
+
+
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
 @pytest.mark.parametrize(
-    ("held", "used", "name"),
+    ("held", "used"),
     [
-        ("model[0].weight.detach().t()", "held", "0.weight"),
-        ("model[0].weight.t()", "held", "0.weight"),
-        ("model.state_dict()", "held['1.bias']", "1.bias"),
-        ("[model[1].running_mean]", "held[0]", "1.running_mean"),
-        ("model[2].weight.detach().numpy()", "float(held.sum())", "2.weight"),
-        ("model[0].weight.detach()", "held.argmax(1)", "0.weight"),
-        ("model[0].weight.detach()", "(held[0] if torch.randint(16, ()) == 3 else 0)", "0.weight"),
-        ("model[0].weight.detach()", "(0 if model.training else held)", "0.weight"),
-        ("torch.jit.trace(lambda y, w=model[1].bias.detach(): y + w, torch.eye(4))", "held(x)", "1.bias"),
+        ("model[0].weight.detach().t()", "{}"),
+        ("model[0].weight.t()", "{}"),
+        ("model.state_dict()", "{}['1.bias']"),
+        ("[model[1].running_mean]", "{}[0]"),
+        ("[model[1].running_mean]", "0 * model(x).sum().detach() + {}[0] * x"),
+        ("model[2].weight.detach().numpy()", "float({}.sum()) * x"),
+        ("model[0].weight.detach()", "(0 if model.training else {})"),
+        ("torch.jit.trace(lambda y, w=model[1].bias.detach(): y + w, torch.eye(4))", "{}(x)"),
     ],
 )
-def test_a_view_that_would_keep_its_first_values_is_refused_by_name(table_with, held, used, name):
-    with pytest.raises(UserError, match=f"keeps a view of '{name}'"):
-        table_with(held, used)
+def test_a_kept_view_gives_what_a_fresh_one_would(task_with, held, used):
+    fresh = "(lambda y: y + model[1].bias.detach())" if "trace" in held else held
+    kept, afresh = task_with(held, used.format("held")), task_with("0", used.format(fresh))
+    point = 2 * kept.initial() + 0.25
+    assert kept.gradient(point, bytes(32), 1) == pytest.approx(afresh.gradient(point, bytes(32), 1), abs=1e-4)
+    assert kept.loss(point) == pytest.approx(afresh.loss(point))
 
 
 @pytest.mark.parametrize(
@@ -73,13 +86,11 @@ def test_a_copy_the_weight_itself_and_an_unread_view_are_accepted(table_with, he
     assert table_with(held, used)[1].tobytes() == table_with("0")[1].tobytes()
 
 
-@pytest.mark.parametrize("name", ["'HERE/last.pt'", "__import__('tempfile').mktemp('.pt', dir='HERE')"])
-def test_saving_a_kept_state_dict_is_refused_and_leaves_no_nan_in_a_checkpoint(table_with, tmp_path, name):
-    saving = f"bool(model.training or torch.save(held, {name.replace('HERE', str(tmp_path))}))"
-    with pytest.raises(UserError, match="keeps a view of"):
-        table_with("model.state_dict()", saving)
-    table_with("model.state_dict()", saving.replace("held", "model.state_dict()"))
-    assert all(x.isfinite().all() for path in tmp_path.glob("*.pt") for x in torch.load(path).values())
+def test_a_kept_state_dict_is_saved_with_the_weights_of_its_step(task_with, tmp_path):
+    task = task_with("model.state_dict()", f"bool(model.training or torch.save(held, '{tmp_path}/.last.pt'))")
+    task.loss(point := task.initial() + 1)
+    saved, exported = torch.load(tmp_path / ".last.pt"), task.tensors(point)
+    assert all((saved[name].numpy() == values).all() for name, values in exported.items())
 
 
 @pytest.mark.filterwarnings("ignore")

@@ -131,13 +131,8 @@ class Task(ABC):
         """Within this, `loss` and `metrics` leave nothing in a cache that could change a later gradient."""
         return nullcontext()
 
-    def left_behind(self) -> list[str]:
-        """The tensors that training moves, and whose first memory something still holds."""
-        return []
-
-    def spoiling(self, names: Sequence[str]) -> AbstractContextManager[object]:
-        """Within this, the first memory of these tensors holds NaN."""
-        return nullcontext()
+    def refuse_stale_views(self) -> None:  # noqa: B027
+        """Raise if the task keeps a view of a weight that cannot be made to follow training."""
 
     def metrics(self, parameters: Vector) -> dict[str, float]:
         """The held-out loss under "loss", and any other figures to show, such as an accuracy."""
@@ -152,8 +147,9 @@ class Task(ABC):
         """What a training script asks for, with its own length in `decay_steps`."""
         return None
 
-    def refuse_changes_over_time(self) -> None:  # noqa: B027
-        """Raise if a training script's examples, or their odds, would change as its own loop went on."""
+    def batches_to_deal(self) -> int:
+        """How many batches a training script takes in all its epochs, if each is to be used once."""
+        return 0
 
     def remarks(self) -> list[str]:
         """Sentences for the founder, on what a training script leaves out."""

@@ -1,10 +1,11 @@
 """How a task is built from a run file."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from contextlib import closing
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import msgspec
 from msgspec import Struct
@@ -41,6 +42,10 @@ class Setup:
     """As in `TaskSpec`."""
     revised: bool = True
     """Likewise."""
+    strict: bool = False
+    """Likewise."""
+    has_loop: bool = False
+    """Whether a training script keeps its own loop, against which its task is tested."""
     _leaf: dict[merkle.Part, bytes] = field(default_factory=dict, init=False, repr=False, compare=False)
     """The last one that was read. It is read and checked once for each round, and not for each step."""
 
@@ -68,14 +73,17 @@ class Setup:
 class TaskFactory:
     """A function that a run file may name, and the way its data is cut into shards."""
 
-    def __init__(self, build: Callable[[Setup], Task]) -> None:
-        self._build = build
+    def __init__(self, build: Callable[[Setup], Task | Iterator[Task]]) -> None:
+        self.build = build
         self.cut: Sharder = whole_files
         self.tests_protocol = False
         """Set this for a task that only tests the swarm and whose model nobody wants. It may have rounds."""
 
     def __call__(self, setup: Setup) -> Task:
-        return self._build(setup)
+        if not isinstance(built := self.build(setup), Generator):
+            return cast(Task, built)
+        with closing(built):  # What follows the `yield` is the script's own loop, which no peer runs.
+            return cast(Task, next(built, None))
 
     def sharder(self, cut: Sharder) -> Sharder:
         """Mark the function that turns the founder's data files into shards. By default each file is one."""
@@ -105,8 +113,11 @@ def task_factory(build: Callable[[Setup], Task]) -> TaskFactory:
     return TaskFactory(build)
 
 
-def training_script(build: Callable[[Setup], Task]) -> TaskFactory:
-    """The same for a function that finds its data in `setup.folder`, and may choose the run's optimizer."""
+def training_script(build: Callable[[Setup], Task | Iterator[Task]]) -> TaskFactory:
+    """The same for a function that finds its data in `setup.folder`, and may choose the run's optimizer.
+
+    It may yield its task and go on with its own loop, against which `init` then tests the task.
+    """
     return TaskFactory(build)
 
 

@@ -203,7 +203,7 @@ def _charter(plan: Plan, given: argparse.Namespace, shards: Path) -> Charter:
     outer = default_outer(optimizer, task.local_steps, steps, script=bool(task.script_optimizer))
     return Charter(
         "local", plan.seed, steps, task, optimizer, scenario.precision, rules, outer, expected,
-        chooses_crews=bool(expected.peers) and rules.few_train is None,
+        chooses_crews=bool(expected.peers) and rules.few_train is None, report=say,
     )  # fmt: skip
 
 

@@ -1,9 +1,10 @@
 """Loads the factory behind `module:factory`."""
 
+import ast
 import multiprocessing
 import sys
 from collections.abc import Collection, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import replace
 from itertools import product
 from pathlib import Path
@@ -16,6 +17,7 @@ from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import HiddenState, Machine, Task
 from swarmgrad.tasks.custom.configuration import Files, Loaded, is_noting, noting_build, noting_files
 from swarmgrad.tasks.custom.listings import intercept_listings, listings
+from swarmgrad.tasks.custom.loops import has_loop
 from swarmgrad.tasks.custom.outside import building
 from swarmgrad.tasks.custom.times import noting_time, spans_in
 from swarmgrad.tasks.extras import missing_module
@@ -38,6 +40,27 @@ _UNNOTED_SINCE: dict[str, int] = {}
 def is_script(name: str) -> bool:
     """Such a module may need its data just to be imported."""
     return _FACTORIES.marker(name) == training_script.__name__
+
+
+def script_has_loop(name: str) -> bool:
+    return has_loop(_FACTORIES.source(name), name.partition(":")[2])
+
+
+def casts_to_float64(name: str) -> bool:
+    """Whether the task's own code may convert to or from float64 by naming a `dtype`.
+
+    In a widened task every `dtype` is float64, so such a cast does nothing, and no test can show that a
+    rare or late batch does not need it.
+    """
+    names: set[str] = set()
+    for path in _FACTORIES.files(name)[0]:
+        with suppress(SyntaxError):  # Then the task does not import it.
+            for node in ast.walk(ast.parse(path.read_bytes())):
+                if isinstance(node, ast.Attribute):
+                    names |= {ast.unparse(node), f".{node.attr}"}
+                elif isinstance(node, ast.ImportFrom):
+                    names |= {f"{node.module}.{alias.name}" for alias in node.names}
+    return bool(names & {"torch.float64", "torch.double"}) or {".double", ".dtype"} <= names
 
 
 def configuration_of(name: str) -> Files:

@@ -5,13 +5,10 @@ from an unseeded source, would make its honest peer look like a liar.
 """
 
 import time
-from bisect import bisect_left
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
-from functools import partial
+from contextlib import contextmanager
 
 import numpy as np
-from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Inexact, UserError
@@ -138,46 +135,7 @@ def rehearse(task: Task, parameters: Vector) -> None:
             "auditors could not repeat this task, because some of its batches depend on earlier calls, "
             "a clock or the system's randomness: derive everything from the batch's seed"
         )
-    batches = (partial(attempt, seed) for seed in seen)
-    _refuse_stale_views(task, [*batches, lambda: list(task.metrics(parameters).values())])
-
-
-def _refuse_stale_views(task: Task, calls: list[Callable[[], object]]) -> None:
-    """A view of a weight from before the call shows by a result that changes with the weight's old memory."""
-
-    def outcome(call: Callable[[], object]) -> Vector:
-        with suppress(Exception), np.errstate(all="ignore"):
-            return np.array(call(), np.float32)
-        return np.array(np.nan, np.float32)
-
-    def reads(call: Callable[[], object], count: int) -> bool:
-        before = outcome(call)
-        with task.spoiling(names[:count]):
-            during = outcome(call)
-        # Some figures never repeat, such as a time.
-        return bool((_apart(before, during) & ~_apart(before, outcome(call))).any())
-
-    if not (names := task.left_behind()):
-        return
-    sound = list(map(outcome, calls))
-    try:
-        with task.spoiling(names):
-            suspects = [x for x, was in zip(calls, sound, strict=True) if _apart(was, outcome(x)).any()]
-    finally:
-        outcome(calls[-1])  # That evaluation may have saved the spoiled memory as a checkpoint.
-    for call in suspects:
-        if reads(call, len(names)):
-            name = names[bisect_left(range(1, len(names)), True, key=partial(reads, call))]
-            raise HiddenState(
-                f"the task keeps a view of {name!r}, which would not follow training in a swarm: "
-                "take it from the model in each call, or clone it if it is to keep its first values"
-            )
-
-
-def _apart(one: Vector, other: Vector) -> NDArray[np.bool_]:
-    if one.shape != other.shape:
-        return np.array(True)
-    return ~np.isclose(one, other, SAME, SAME * np.abs(one[np.isfinite(one)]).max(initial=0), equal_nan=True)
+    task.refuse_stale_views()
 
 
 def _checksum(parameters: Vector) -> int:

@@ -78,16 +78,8 @@ def displace() -> None:
     _displacement = -_LEAST_SHIFT
 
 
-def draw_on(name: str) -> int:
-    """Note a reading that no gradient may depend on. Unless the result is zero, give another value."""
-    if (call := getattr(_thread, "call", None)) is None:
-        return 0
-    call.drawn.add(name)
-    return int(call.shift)
-
-
 def is_shifted() -> bool:
-    """Whether `draw_on` would ask for another value."""
+    """Whether the call in progress gets false readings of the clock."""
     return bool((call := getattr(_thread, "call", None)) and call.shift)
 
 

@@ -1,10 +1,13 @@
-"""Reads a script's samplers as its loop and its launcher would, over all epochs and on all devices."""
+"""Reads a script's samplers as its loop and its launcher would, over all epochs and on all devices.
+
+A validation loader may have any sampler. So may the training loader of a stored run, which `stored_draw`
+must keep reading in the same way. New runs choose their rows in `dealing`.
+"""
 
 from collections.abc import Iterable, Iterator, Sized
 from itertools import islice
-from typing import Any, NamedTuple
+from typing import Any
 
-import numpy as np
 import torch
 from torch.utils.data import (
     DataLoader,
@@ -24,8 +27,8 @@ MOST_LISTED_EPOCHS = 32
 """Drawn with replacement, so many miss one row in 10^13."""
 FEW_ROWS, MOST_LISTED_ROWS = 1 << 14, 1 << 22
 """The bounds on a listing that has gone over its data set that often."""
-PASSES_TO_AN_END, TRIAL_EPOCHS = 8, 8
-"""How far founding looks for the end of a sampler that outruns its length, and how often for its rows."""
+PASSES_TO_AN_END = 8
+"""How far a sampler that outruns its length is followed."""
 ONE_PASS = "give it the length of one pass over the data, and raise `epochs`"
 SHARES = [("rank", "num_replicas"), ("rank", "world_size"), ("_rank", "_world_size")]
 SHARES += [("process_index", "num_processes"), ("shard_id", "num_shards")]
@@ -53,13 +56,27 @@ def refuse_if_huge(loader: DataLoader[Any], work: str) -> None:
         )
 
 
-class Listing(NamedTuple):
-    batches: list[list[int]]
-    has_all_rows: bool
-    is_cut: bool
+def stored_draw(loader: DataLoader[Any], epochs: int, *, keeps_batches: bool) -> list[int]:
+    """Any batch of any epoch on any of the script's devices, each as likely as another."""
+    sampler = loader.sampler
+    if type(sampler) is SequentialSampler and (size := loader.batch_size):
+        if not keeps_batches:  # A migrated run goes on as it began.
+            return torch.randperm(len(sampler))[:size].tolist()
+        return list(range(len(sampler))[size * int(torch.randint(len(loader), ())) :][:size])
+    batches: Any = loader.batch_sampler
+    begin_any_epoch(loader)
+    if first_batch_is_fair(loader):
+        return list(next(iter(batches)))
+    epoch = _some_passes(loader) if keeps_batches else _one_epoch(loader)
+    if _always_lacks_rows(loader, epoch):
+        reach = max(len(epoch), min(epochs, MOST_LISTED_EPOCHS) * len(loader))
+        if (found := next(islice(batches, int(torch.randint(reach, ())), None), None)) is not None:
+            return list(found)
+        epoch = list(map(list, islice(batches, reach)))  # It does end, and only understates its length.
+    return epoch[int(torch.randint(len(epoch), ()))]
 
 
-def some_passes(loader: DataLoader[Any]) -> Listing:
+def _some_passes(loader: DataLoader[Any]) -> list[list[int]]:
     """An epoch, or the beginning of a very long one."""
     size = _size(loader)
     enough, listed, count, tallied = max(FEW_ROWS, MOST_LISTED_EPOCHS * size), list[list[int]](), 0, 0
@@ -74,17 +91,17 @@ def some_passes(loader: DataLoader[Any]) -> Listing:
             # More keys than rows, such as windows of recordings, show that the length does not count them.
             covered = len(seen) == size and all(str(row) in seen for rows in listed[half:] for row in rows)
             if covered or count > MOST_LISTED_ROWS:
-                return Listing(listed, covered, is_cut=True)
+                break
             enough, tallied = count, half
-    return Listing(listed, has_all_rows=True, is_cut=False)
+    return listed
 
 
-def one_epoch(loader: DataLoader[Any]) -> list[list[int]]:
+def _one_epoch(loader: DataLoader[Any]) -> list[list[int]]:
     """A sampler may never end. The bound has room for one that only estimates its length."""
     return [list(indices) for indices in islice(loader.batch_sampler or (), 2 * len(loader))]
 
 
-def always_lacks_rows(loader: DataLoader[Any], listed: list[list[int]]) -> bool:
+def _always_lacks_rows(loader: DataLoader[Any], listed: list[list[int]]) -> bool:
     """An endless sampler that seeds itself begins alike each time, and may reach some rows only later."""
     if len(listed) < 2 * len(loader) or list(next(iter(loader.batch_sampler or ()), ())) != listed[0]:
         return False
@@ -166,48 +183,18 @@ def _to_its_end(loader: DataLoader[Any]) -> list[list[int]]:
 
 
 def rows_never_reached(loader: DataLoader[Any]) -> int:
-    """How many rows of the data set no epoch has. It is zero where a few epochs cannot tell."""
-    sampler, size = loader.sampler, _size(loader)
-    if type(sampler) in (RandomSampler, SequentialSampler) and loader.batch_size:
-        return 0
+    """How many rows of the data set no epoch has. It is zero for a sampler that may draw others next time."""
+    sampler, size = sampler_of(loader), _size(loader)
     if type(sampler) is WeightedRandomSampler:
         return size - int(sampler.weights.count_nonzero())
-    if not isinstance(loader.dataset, Sized) or len(loader) > size:
+    if type(sampler) is SubsetRandomSampler:
+        return size - len(_rows([list(sampler.indices)]))
+    if type(sampler) is DistributedSampler and isinstance(sampler.dataset, Sized):
+        return size - len(sampler.dataset)
+    if type(sampler) in (RandomSampler, SequentialSampler) or len(loader) > size:
         return 0
-    if type(sampler) in (SubsetRandomSampler, DistributedSampler) and size * TRIAL_EPOCHS > MOST_LISTED_ROWS:
-        return 0  # These leave rows out only when asked to.
-    if not size or always_lacks_rows(loader, one_epoch(loader)):
-        return 0
-    reached, counts = np.empty(0, np.int64), list[int]()
-    while len(reached) < size and len(counts) < TRIAL_EPOCHS:
+    reached = []
+    for _ in range(2):
         begin_any_epoch(loader)
-        marks = (hash(row) for rows in on_all_devices(loader) for row in _rows([rows]))
-        # A set of millions would take ten times the memory.
-        (reached := np.append(reached, np.fromiter(marks, np.int64))).sort()
-        reached = np.delete(reached, np.flatnonzero(reached[1:] == reached[:-1]))
-        counts.append(len(reached))
-    return max(0, size - counts[-1]) if counts[len(counts) // 2] == counts[-1] else 0
-
-
-def reach_of(loader: DataLoader[Any], epoch: list[list[int]], steps: int) -> int:
-    """How many batches are read of a sampler that always lacks rows."""
-    return max(len(epoch), min(steps, MOST_LISTED_EPOCHS * len(loader)))
-
-
-def loses_last_rows(loader: DataLoader[Any], steps: int) -> bool:
-    """Whether the sampler ends, but has rows only beyond the batches that a draw reads."""
-    batches = loader.batch_sampler or ()
-    if len(epoch := some_passes(loader).batches) < 2 * len(loader):
-        return False
-    alike = all(always_lacks_rows(loader, epoch) for _ in range(TRIAL_EPOCHS))  # Once may be chance.
-    reach = reach_of(loader, epoch, steps) if alike else len(epoch)
-    most = min(PASSES_TO_AN_END * _size(loader), MOST_LISTED_ROWS)
-    more = most * len(epoch) // max(1, sum(map(len, epoch)))
-    reached = _rows(islice(rest := iter(batches), reach))
-    if not (lost := _rows(islice(rest, more)) - reached) or next(rest, None) is not None:
-        return False
-    for _ in range(TRIAL_EPOCHS):
-        begin_any_epoch(loader)
-        if lost & _rows(islice(batches, reach)):
-            return False
-    return True
+        reached.append(_rows(on_all_devices(loader)))
+    return size - len(reached[0]) if reached[0] == reached[1] and isinstance(loader.dataset, Sized) else 0

@@ -32,13 +32,15 @@ def describe(
     steps: int,
     period: int,
     missed: Mapping[Tensor, float] = {},
+    spare: int = 0,
 ) -> OptimizerSpec:
     """The scheduler is run to its end, one of its steps for each `period` of the run's.
 
     PyTorch skips a weight that has no gradient, so those that all batches have `missed` do not decay.
+    The scheduler may end up to `spare` steps early, and its last rates then stay.
     """
     settings = _check(optimizer, scheduler)
-    *rates, momenta = zip(*_record(optimizer, scheduler, steps, period), strict=True)
+    *rates, momenta = zip(*_record(optimizer, scheduler, steps, period, spare), strict=True)
     if not all(0 <= momentum < 1 for momentum in momenta):
         raise UserError("the script's momentum must be at least 0 and under 1 at every step")
     names = {weight: glob.escape(name) for name, weight in model.named_parameters() if weight.requires_grad}
@@ -111,7 +113,7 @@ def _check(optimizer: optim.Optimizer, scheduler: LRScheduler | None) -> dict[st
 
 
 def _record(
-    optimizer: optim.Optimizer, scheduler: LRScheduler | None, steps: int, period: int
+    optimizer: optim.Optimizer, scheduler: LRScheduler | None, steps: int, period: int, spare: int
 ) -> list[list[float]]:
     """For each step, every group's rate and then the momentum."""
     rows, groups = [], optimizer.param_groups
@@ -119,7 +121,15 @@ def _record(
     with warnings.catch_warnings(action="ignore"):  # The scheduler misses the optimizer's own steps.
         for step in range(steps if scheduler else 1):
             if scheduler and step and step % period == 0:
-                scheduler.step()
+                try:
+                    scheduler.step()
+                except (ValueError, ZeroDivisionError, AssertionError) as error:
+                    if step >= steps - spare:
+                        break
+                    raise UserError(
+                        f"the script's scheduler fails at step {step:,} of {steps:,} ({error}): give "
+                        "ScriptTask the loop's `epochs`, `accumulate` and `schedule_by_epoch`"
+                    ) from error
                 for before, now in zip(held, map(_held, groups), strict=True):
                     if before != now:
                         key = next(key for key in now if now[key] != before[key])

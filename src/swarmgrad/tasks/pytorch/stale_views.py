@@ -1,8 +1,7 @@
-"""The memory in which a model's tensors were built, for finding a task that still reads it.
+"""The memory in which a model's tensors were built, so that views from before a call can follow training.
 
-PyTorch's optimizers write in place, so there a view of a weight follows training. A peer points each weight
-at other memory instead. Founding refuses a view that it sees read. For any other, the first memory is
-given the weight's values during each call.
+PyTorch's optimizers write in place, so there a view of a weight follows by itself. A peer points each weight
+at other memory instead. So if anything may still hold the first memory, it gets the weight's values too.
 """
 
 import gc
@@ -11,23 +10,20 @@ import weakref
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from functools import cached_property
-from typing import Any
-from unittest.mock import patch
 
 import psutil
-import torch
 from torch import Tensor
 from torch.utils._python_dispatch import _disable_current_modes
-from torch.utils._pytree import tree_leaves
-
-from swarmgrad.tasks.base import HiddenState
 
 
 class FirstMemory:
-    """Where a tensor lay when it was built. This does not keep that memory alive."""
+    """Where a tensor lay when it was built."""
 
-    def __init__(self, tensor: Tensor) -> None:
-        self._storage, self._empty = weakref.ref(tensor.untyped_storage()), tensor.detach().new_empty(0)
+    def __init__(self, tensor: Tensor, *, keeps_borrowed: bool = False) -> None:
+        """Torch knows who holds its own memory, but not who holds what it borrowed, such as a NumPy array."""
+        storage = tensor.untyped_storage()
+        self._kept = storage if keeps_borrowed and not storage.resizable() else None
+        self._storage, self._empty = weakref.ref(storage), tensor.detach().new_empty(0)
         self._form = tensor.storage_offset(), tensor.shape, tensor.stride()
 
     def tensor(self) -> Tensor | None:
@@ -43,7 +39,7 @@ class FirstMemory:
         return tensor.untyped_storage().resizable() or any(tensor.data_ptr() in x for x in _private_memory())
 
     def is_beyond_reach(self) -> bool:
-        """Whether something holds it, and it can be neither spoiled nor made to follow training."""
+        """Whether something holds it, and it cannot be made to follow training."""
         if sys.platform != "linux" or self.is_private or not self._form[1].numel():
             return False
         gc.collect()
@@ -51,8 +47,8 @@ class FirstMemory:
 
 
 @contextmanager
-def filled(memories: Iterable[tuple[FirstMemory, Tensor]]) -> Iterator[list[Tensor]]:
-    """Gives these values for a while to the private memories that something still holds, and yields those."""
+def filled(memories: Iterable[tuple[FirstMemory, Tensor]]) -> Iterator[None]:
+    """Gives these values for a while to the private memories that something still holds."""
     kept: list[tuple[Tensor, Tensor]] = []
     try:
         with _disable_current_modes():
@@ -60,29 +56,11 @@ def filled(memories: Iterable[tuple[FirstMemory, Tensor]]) -> Iterator[list[Tens
                 if (tensor := memory.tensor()) is not None and memory.is_private:
                     kept.append((tensor, tensor.clone()))
                     tensor.copy_(values.detach())
-        yield [tensor for tensor, _ in kept]
+        yield
     finally:
         with _disable_current_modes():
             for tensor, first in reversed(kept):
                 tensor.copy_(first)
-
-
-@contextmanager
-def spoiled(memories: Iterable[FirstMemory]) -> Iterator[None]:
-    """Fills them with NaN for a while."""
-    save = torch.save
-
-    def save_unless_stale(obj: object, *args: Any, **kwargs: Any) -> None:
-        """Each such checkpoint of a run would hold the first weights."""
-        dense = (x for x in tree_leaves(obj) if isinstance(x, Tensor) and x.layout == torch.strided)
-        if any(tensor.untyped_storage().data_ptr() in places for tensor in dense):
-            raise HiddenState("the task saves a view of its first weights")
-        save(obj, *args, **kwargs)
-
-    with filled((memory, torch.tensor(torch.nan)) for memory in memories) as tensors:
-        places = {tensor.untyped_storage().data_ptr() for tensor in tensors}
-        with patch.object(torch, "save", save_unless_stale):
-            yield
 
 
 def _private_memory() -> list[range]:

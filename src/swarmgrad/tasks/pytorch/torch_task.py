@@ -37,7 +37,7 @@ from swarmgrad.tasks.pytorch.device_memory import Footprint
 from swarmgrad.tasks.pytorch.experts import kinds_of_hidden
 from swarmgrad.tasks.pytorch.float64 import is_widening, widening
 from swarmgrad.tasks.pytorch.half_precision import autocast_to_float32, refuse_half_precision
-from swarmgrad.tasks.pytorch.stale_views import FirstMemory, filled, spoiled
+from swarmgrad.tasks.pytorch.stale_views import FirstMemory, filled
 from swarmgrad.tasks.pytorch.torch_random import seeded
 from swarmgrad.tasks.pytorch.torch_roles import find_roles, is_fused_zero_point
 from swarmgrad.tasks.pytorch.torch_state import (
@@ -125,11 +125,11 @@ class TorchTask(Task, Generic[Model]):
                 slot.tensor.grad = None  # The build may have tried a backward pass.
         dense = {name: slot for name, slot in self._slots.items() if slot.tensor.layout == torch.strided}
         self._first_memory = {
-            name: FirstMemory(slot.tensor)
+            name: FirstMemory(slot.tensor, keeps_borrowed=setup.strict)
             for name, slot in dense.items()
             if not nn.parameter.is_lazy(slot.tensor)
         }
-        self._views_follow = self.revised and not self._is_built_in
+        self._views_follow, self._strict = self.revised and not self._is_built_in, setup.strict
         self._table: tuple[TensorSpec, ...] = ()
         self._built: dict[str, Tensor] = {}
         """The first values of the tensors that batches write to."""
@@ -233,27 +233,14 @@ class TorchTask(Task, Generic[Model]):
             return self._widening()
         return CacheSafeMode() if self._exact else nullcontext()
 
-    def left_behind(self) -> list[str]:
+    def refuse_stale_views(self) -> None:
         self._drop_weights()
-        moved = {entry.name for entry in self._with_role("trained", "averaged")}
-        return [
-            name for name, old in self._first_memory.items() if name in moved and old.tensor() is not None
-        ]
-
-    @contextmanager
-    def spoiling(self, names: Sequence[str]) -> Iterator[None]:
-        for name in names if self.revised else ():
-            if self._first_memory[name].is_beyond_reach():
+        for name in (entry.name for entry in self._with_role("trained", "averaged") if self._views_follow):
+            if name in self._first_memory and self._first_memory[name].is_beyond_reach():
                 raise HiddenState(
                     f"the task keeps a view of {name!r} in a file's shared or read-only mapping, which would "
                     "not follow training in a swarm: give the model a clone of that tensor"
                 )
-        follow, self._views_follow = self._views_follow, False
-        try:
-            with spoiled(self._first_memory[name] for name in names):
-                yield
-        finally:
-            self._views_follow = follow
 
     def recompute_activations(self, wanted: bool) -> None:
         """Save memory by activation checkpointing, or stop that, if the task can without changing a bit."""
@@ -324,6 +311,7 @@ class TorchTask(Task, Generic[Model]):
         gradients = {e.name: part.view(e.shape) for e, part in zip(entries, out or (), strict=True)}
         weights = [(self._slots[e.name].tensor, gradients.get(e.name)) for e in self._with_role("trained")]
         with self._holding(point):
+            self._write_buffers_in_place()
             with seeded(seed, self.device), autocast_to_float32(), torch.enable_grad(), arithmetic:
                 backward_into(weights, islice(self._loss_parts(seed, share), None if out else 1), is_beside)
             before = self._views(point)
@@ -408,6 +396,15 @@ class TorchTask(Task, Generic[Model]):
                 f"the task changes `requires_grad` of {switched[0]!r}, and a run cannot change what it "
                 "trains: make it trainable throughout, and detach it in the batches that must leave it alone"
             )
+
+    def _write_buffers_in_place(self) -> None:
+        """A view of a buffer must also see what a batch writes to it."""
+        averaged = {entry.name for entry in self._with_role("averaged")}
+        for name in averaged & self._first_memory.keys() if self._strict and self._views_follow else ():
+            memory, slot = self._first_memory[name], self._slots[name]
+            first = memory.tensor()
+            if first is not None and first.dtype == slot.tensor.dtype and memory.is_private:
+                slot.put(first.copy_(slot.tensor))
 
     def _would_step(self, tensor: Tensor) -> bool:
         """Whether the task's author would expect a gradient of this tensor to move it."""

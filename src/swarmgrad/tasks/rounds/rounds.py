@@ -142,11 +142,8 @@ class Rounds(Task):
     def evaluating(self) -> AbstractContextManager[object]:
         return self.inner.evaluating()
 
-    def left_behind(self) -> list[str]:
-        return self.inner.left_behind()
-
-    def spoiling(self, names: Sequence[str]) -> AbstractContextManager[object]:
-        return self.inner.spoiling(names)
+    def refuse_stale_views(self) -> None:
+        self.inner.refuse_stale_views()
 
     def metrics(self, parameters: Vector) -> dict[str, float]:
         return self.inner.metrics(parameters)

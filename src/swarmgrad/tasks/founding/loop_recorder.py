@@ -1,0 +1,300 @@
+"""Runs a script's own loop in plain PyTorch, and reports each step. It is a process of its own.
+
+The loop gets only a few batches in each epoch, so that it passes through all of its epochs quickly.
+`loop_comparison` starts this process, and holds the run's task against what it reports.
+"""
+
+import inspect
+import math
+import os
+import pickle
+import sys
+import time
+import traceback
+from collections.abc import Iterator
+from contextlib import ExitStack, nullcontext, suppress
+from copy import copy
+from dataclasses import dataclass, field
+from itertools import islice
+from pathlib import Path
+from typing import IO, Any, NoReturn
+
+import msgspec
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor, nn
+from torch.utils.data import DataLoader
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.errors import describe
+from swarmgrad.protocol.types.run import TaskSpec
+from swarmgrad.tasks.base import Machine
+from swarmgrad.tasks.custom.custom import script_has_loop
+from swarmgrad.tasks.custom.loops import with_loop
+from swarmgrad.tasks.factory import TaskFactory
+from swarmgrad.tasks.founding.scratch import confine
+from swarmgrad.tasks.generators import seeded_generators
+from swarmgrad.tasks.pytorch.accuracy import EXACT, FLOAT64
+from swarmgrad.tasks.pytorch.dealing import batches_of, collate
+from swarmgrad.tasks.pytorch.half_precision import autocast_to_float32
+from swarmgrad.tasks.pytorch.samplers import begin_any_epoch
+from swarmgrad.tasks.pytorch.script import Part, ScriptTask
+from swarmgrad.tasks.pytorch.torch_random import seeded
+from swarmgrad.tasks.pytorch.torch_roles import is_fused_zero_point
+from swarmgrad.tasks.pytorch.torch_state import find_slots, keep_in_evaluation, kept_in_evaluation
+from swarmgrad.tasks.registry import run_own_code
+
+STEPS, LEAST_STEPS_IN_AN_EPOCH = 60, 2
+USUAL_LOOP_STEPS = 8
+"""For a script without a loop, where nothing can depend on the epoch."""
+SECONDS = 120.0
+"""A slow model takes fewer steps in each epoch so as to finish in this time. At twice this, the test ends."""
+OTHER_LOADERS_SECONDS = 10.0
+"""Evaluations are cut short so that together they take about this long."""
+MOST_IDLE_BATCHES, MOST_ACCUMULATED = 8, 1024
+COMPARED_BATCHES = 16
+"""So many batches show whether the loop has changed its sampler."""
+
+Arrays = dict[str, NDArray[np.float32]]
+
+
+@dataclass
+class Step:
+    """One step of the loop's optimizer."""
+
+    epoch: int
+    parts: list[Part]
+    """The batches whose gradients it adds up."""
+    before: Arrays
+    gradients: Arrays
+    scheduler_steps: int
+    """How often the loop had stepped its scheduler by then."""
+    momentum: float
+    after: Arrays = field(default_factory=dict)
+    changed: list[str] = field(default_factory=list)
+    """The tensors that the run holds fixed, and that no longer have their first values."""
+
+
+@dataclass
+class End:
+    is_own_loop: bool
+    reason: str = ""
+    """Why the loop did not get through its epochs."""
+    is_fault: bool = False
+    """Whether the reason is one to refuse the script for."""
+
+
+class Recorder:
+    """Stands between the script's loop and its loader."""
+
+    def __init__(self, given: dict[str, Any], spec: TaskSpec, out: IO[bytes]) -> None:
+        """`given` holds the arguments that the script gave to `ScriptTask`."""
+        self._given, self._out = given, out
+        self._loader, self._epochs = given["loader"], int(given["epochs"])
+        self._steps_in_an_epoch = max(LEAST_STEPS_IN_AN_EPOCH, STEPS // self._epochs)
+        self._is_own_loop, self._began = True, time.monotonic()
+        # In these modes PyTorch computes as usual, but draws the random numbers that the run would draw.
+        self._draws = {"exact": EXACT.plain, "float64": FLOAT64.plain}.get(spec.arithmetic or "", nullcontext)
+        slots, roles = find_slots(given["model"]), {row.name: row.role for row in spec.tensors}
+        self._moving = {name: slots[name] for name, role in roles.items() if role in ("trained", "averaged")}
+        self._trained = {name: slots[name].tensor for name, role in roles.items() if role == "trained"}
+        fixed = {name: slots[name] for name, role in roles.items() if role == "fixed"}
+        self._fixed = {n: (x, x.fingerprint()) for n, x in fixed.items() if not is_fused_zero_point(n, x)}
+        self._sample = self._sample_of_batches()
+        self._epoch = self._steps = self._batches = self._scheduler_steps = 0
+        self._epoch_has_trained = False
+        self._within_batch = ExitStack()
+        self._current: Part | None = None
+        self._parts: list[Part] = []
+        self._before: Arrays = {}
+        self._step: Step | None = None
+
+    def run(self, loop: Iterator[object], *, has_loop: bool) -> NoReturn:
+        self._send(self._values())
+        self._attach()
+        try:
+            with seeded_generators(b"loop"), autocast_to_float32():
+                next(loop, None)
+                if not (has_loop or self._batches):
+                    self._usual_loop()
+        except (Exception, SystemExit) as error:
+            frames = traceback.extract_tb(error.__traceback__)
+            line = frames[min(1, len(frames) - 1)].lineno
+            self._end(f"it raised {describe(error)} at line {line}")
+        if self._steps == 1:  # Otherwise a last step is left out, since the code after the loop has run.
+            self._leave_batch()
+        self._end("it ended")
+
+    def _usual_loop(self) -> None:
+        """The loop that the arguments of `ScriptTask` describe."""
+        self._is_own_loop, self._epochs, self._steps_in_an_epoch = False, 1, USUAL_LOOP_STEPS
+        model, optimizer, scheduler = (self._given[name] for name in ("model", "optimizer", "scheduler"))
+        stepped = [weight for group in optimizer.param_groups for weight in group["params"]]
+        lacked = {weight for weight in model.parameters() if weight.requires_grad} - set(stepped)
+        for weight in lacked:
+            weight.requires_grad_(False)
+        resting = kept_in_evaluation(model)
+        for weight in lacked:
+            weight.requires_grad_(True)
+        model.train()
+        keep_in_evaluation(model, resting, by_method=True)
+        optimizer.zero_grad()
+        for batch in self._loader:
+            with suppress(Exception):  # A bad record is no reason to refuse the script.
+                (self._given["loss"](batch) / self._given["accumulate"]).backward()
+            if len(self._parts) == min(self._given["accumulate"], len(self._loader)):
+                if limit := self._given["clip_norm"]:
+                    nn.utils.clip_grad_norm_(stepped, limit)
+                optimizer.step()
+                optimizer.zero_grad()
+                if scheduler and not self._given["schedule_by_epoch"]:
+                    scheduler.step()
+
+    def _attach(self) -> None:
+        iterate: Any = DataLoader.__iter__
+
+        def batches(loader: DataLoader[Any]) -> Iterator[Any]:
+            if loader is self._loader:
+                return self._pass()
+            (loader := copy(loader)).num_workers = 0
+            return _for_a_while(iterate(loader), OTHER_LOADERS_SECONDS / self._epochs)
+
+        DataLoader.__iter__ = batches  # type: ignore[method-assign, assignment]
+        self._given["optimizer"].register_step_pre_hook(self._note_step)
+        for weight in self._trained.values():
+            if weight.requires_grad:
+                weight.register_post_accumulate_grad_hook(self._note_training)  # type: ignore[no-untyped-call]
+        if scheduler := self._given["scheduler"]:
+            step = scheduler.step
+
+            def counting(*arguments: Any, **named: Any) -> None:
+                self._scheduler_steps += 1
+                step(*arguments, **named)
+
+            scheduler.step = counting
+
+    def _pass(self) -> Iterator[Any]:
+        """It counts as an epoch if the loop trains on it, and not if it only takes a look or evaluates."""
+        self._leave_batch()
+        self._leave_epoch()
+        if self._sample_of_batches() != self._sample:
+            self._end("it changes which rows its loader draws, which a swarm cannot follow", is_fault=True)
+        begin_any_epoch(self._loader)  # That sample has seeded the sampler's own generator.
+        first_step, idle = self._steps, 0
+        # Loops differ in what they do with an epoch's last, short group of batches, so they get none.
+        whole = len(self._loader) - len(self._loader) % int(self._given["accumulate"])
+        for rows in islice(self._loader.batch_sampler, whole or None):
+            yield self._enter_batch(list(rows))
+            idle = 0 if self._current is None else idle + 1
+            self._leave_batch()
+            is_late = time.monotonic() > self._began + SECONDS * (self._epoch + 1) / self._epochs
+            enough = self._steps - first_step >= (1 if is_late else self._steps_in_an_epoch)
+            if enough or idle >= MOST_IDLE_BATCHES:
+                break
+        if self._steps and self._epoch_has_trained and self._epoch + 1 == self._epochs:
+            self._end()  # Whatever follows the loop, such as an upload of the model, never runs.
+
+    def _leave_epoch(self) -> None:
+        self._epoch += self._epoch_has_trained
+        self._epoch_has_trained = False
+        if self._epoch == self._epochs:
+            self._end()
+
+    def _enter_batch(self, rows: list[Any]) -> Any:
+        if self._steps and time.monotonic() > self._began + 2 * SECONDS:
+            self._end("the time for this test was up")
+        if len(self._parts) >= MOST_ACCUMULATED:
+            self._end(f"it went on for {MOST_ACCUMULATED:,} batches without a step")
+        if not self._parts:
+            self._before = self._values()
+        self._current = Part(rows, derive("loop", self._batches))
+        self._batches += 1
+        self._within_batch.enter_context(seeded(self._current.seed, torch.device("cpu")))
+        self._within_batch.enter_context(self._draws())
+        return collate(self._loader, rows)
+
+    def _leave_batch(self) -> None:
+        self._within_batch.close()
+        self._current = None
+        if step := self._step:
+            self._step, step.after = None, self._values()
+            step.changed = [name for name, (x, first) in self._fixed.items() if x.fingerprint() != first]
+            self._send(step)
+
+    def _note_training(self, *_: object) -> None:
+        if self._current:
+            self._parts.append(self._current)
+            self._current, self._epoch_has_trained = None, True
+
+    def _note_step(self, *_: object) -> None:
+        self._note_training()
+        if not self._parts:
+            self._step = None
+            self._end(
+                "it steps its optimizer without a new batch from the loader that ScriptTask was given: "
+                "take each batch from that loader, just before you train on it",
+                is_fault=True,
+            )
+        gradients = {name: _array(x.grad) for name, x in self._trained.items() if x.grad is not None}
+        group = self._given["optimizer"].param_groups[0]
+        kept = float(group["betas"][0] if "betas" in group else group["momentum"])
+        self._step = Step(self._epoch, self._parts, self._before, gradients, self._scheduler_steps, kept)
+        self._parts, self._steps = [], self._steps + 1
+
+    def _sample_of_batches(self) -> str:
+        return repr((len(self._loader), batches_of(self._loader, b"sample", 0, COMPARED_BATCHES)))
+
+    def _values(self) -> Arrays:
+        return {name: _array(slot.current()) for name, slot in self._moving.items()}
+
+    def _send(self, message: object) -> None:
+        pickle.dump(message, self._out, pickle.HIGHEST_PROTOCOL)
+        self._out.flush()
+
+    def _end(self, reason: str = "", *, is_fault: bool = False) -> NoReturn:
+        """No more of the script runs, not even a `finally` clause."""
+        self._send(End(self._is_own_loop, reason, is_fault))
+        os._exit(0)
+
+
+def _array(tensor: Tensor | None) -> NDArray[np.float32]:
+    if tensor is None:
+        return np.array(math.nan, np.float32)
+    return tensor.detach().to_dense().to("cpu", torch.float32).numpy().copy()
+
+
+def _for_a_while(batches: Iterator[Any], seconds: float) -> Iterator[Any]:
+    end = time.monotonic() + seconds
+    for batch in batches:
+        yield batch
+        if time.monotonic() > end:
+            return
+
+
+def main() -> NoReturn:
+    """Reads the task's spec and its shards' folder from standard input. `TMPDIR` is the scratch folder."""
+    spec, shards = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=tuple[TaskSpec, bytes])
+    scratch = Path(os.environ["TMPDIR"])
+    out = open(os.dup(1), "wb")  # noqa: SIM115
+    os.dup2(2, 1)  # Whatever the script prints must stay out of the report.
+    signature, given = inspect.signature(ScriptTask.__init__), dict[str, Any]()
+
+    def take_arguments(*arguments: Any, **named: Any) -> None:
+        (bound := signature.bind(*arguments, **named)).apply_defaults()
+        given.update(bound.arguments)
+
+    def start(factory: TaskFactory, setup: object) -> Iterator[object]:
+        built = with_loop(factory.build)(setup)
+        loop = built if inspect.isgenerator(built) else iter([built])
+        next(loop)
+        return loop
+
+    # The script's objects must stay as it built them, so nothing takes them over in this process.
+    ScriptTask.__init__, TaskFactory.__call__ = take_arguments, start  # type: ignore[method-assign, assignment]
+    machine = Machine(lambda name: Path(os.fsdecode(shards), name.hex()))
+    loop, _folder = run_own_code(spec, machine)
+    assert isinstance(loop, Iterator)
+    has_loop = script_has_loop(spec.name)
+    confine(scratch)
+    Recorder(given, spec, out).run(loop, has_loop=has_loop)

@@ -1,0 +1,313 @@
+"""`init` holds a script's task against the script's own loop, and refuses one that would train otherwise."""
+
+import sys
+
+import pytest
+
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.errors import UserError
+from swarmgrad.node.setup.founding import Charter, found
+from swarmgrad.protocol.types.signing import member_of
+from swarmgrad.tasks.registry import default_optimizer, script_steps
+
+pytest.importorskip("torch")
+
+SCRIPT = """
+import copy, os, numpy, pathlib, random, torch
+from torch import nn
+from torch.nn import functional as F
+from torch.optim import *
+from torch.optim.lr_scheduler import *
+from torch.utils.checkpoint import checkpoint
+from torch.utils.data import *
+from swarmgrad.tasks import training_script
+from swarmgrad.tasks.script import ScriptTask
+
+X = torch.randint(-20, 21, (100, 16), generator=torch.Generator().manual_seed(0)) / 10
+ROWS = TensorDataset(X, X[:, :4].argmax(1))
+{top}
+
+@training_script
+def main(setup):
+    model = nn.Sequential(nn.Linear(16, 8), nn.GELU(), nn.Linear(8, 4))
+    {model}
+    loader, validation = DataLoader(ROWS, 10, shuffle=True), DataLoader(ROWS, 50)
+    optimizer, scheduler, epoch = {optimizer}, None, 0
+    {build}
+
+    def loss(batch):
+        x, y = batch
+        return {loss}
+
+    {word} ScriptTask(setup, model, loss, loader, validation, optimizer, scheduler, epochs=10, {extras})
+"""
+LOOP = """
+    {start}
+    for epoch in range(10):
+        {epoch}
+        for number, batch in enumerate(loader):
+            {backward}
+            {before_step}
+            optimizer.step()
+            optimizer.zero_grad()
+            {after_step}
+        {after_epoch}
+    {end}
+"""
+LINES = "model", "build", "start", "epoch", "before_step", "after_step", "after_epoch", "end"
+USUAL = dict.fromkeys(LINES, "pass") | {
+    "top": "",
+    "extras": "",
+    "word": "yield",
+    "loss": "F.cross_entropy(model(x), y)",
+    "optimizer": "AdamW(model.parameters(), 0.01)",
+    "backward": "loss(batch).backward()",
+}
+MATCHES = "The task matches the script's loop for {} steps, in {} of 10 epochs."
+
+
+@pytest.fixture
+def init(founder, install, monkeypatch):
+    """Founds the script, and returns the run and what its founder was told."""
+
+    def run(*, loop=LOOP, arithmetic="plain", **parts):
+        install("looping.py", (SCRIPT + loop).format(**USUAL | parts))
+        spec, said = founder.prepare("looping:main", arithmetic=arithmetic), []
+        steps = script_steps(spec)
+        charter = Charter("test", 1, steps, spec, default_optimizer(spec, steps), report=said.append)
+        founded = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
+        return founded, " ".join(said)
+
+    monkeypatch.setattr("swarmgrad.tasks.survey.SECONDS", 0.2)
+    monkeypatch.setattr("swarmgrad.node.setup.founding.Twin", lambda *_: None)  # Others test repeatability.
+    return run
+
+
+def cases(**named):
+    return [pytest.param(case, id=name) for name, case in named.items()]
+
+
+CLIP = "nn.utils.clip_grad_norm_({}.parameters(), 0.1)"
+HEAD = {"optimizer": "SGD(model[2].parameters(), 0.1)"}
+RESTING = {
+    "model": "model[0] = nn.Sequential(model[0], nn.BatchNorm1d(8)).eval()",
+    "loss": "F.cross_entropy(model[2](model[0](x).detach()), y)",
+}
+COSINE = {"build": "scheduler = CosineAnnealingLR(optimizer, 10)", "after_epoch": "scheduler.step()"}
+IN_FOURS = {"backward": "(loss(batch) / 4).backward()", "before_step": "if number % 4 != 3: continue"}
+
+
+@pytest.mark.parametrize(
+    "parts",
+    cases(
+        noise_and_statistics={
+            "model": "model[1] = nn.Sequential(nn.BatchNorm1d(8), nn.ReLU(), nn.Dropout(0.2))",
+            "loss": "F.cross_entropy(model(x + random.random() * torch.randn_like(x)), y)",
+            "start": "next(iter(loader))",
+            "epoch": "model.train()",
+            "after_epoch": "model.eval(); [loss(batch) for batch in (*validation, *loader)]",
+            "arithmetic": None,
+        },
+        one_cycle={"build": "scheduler = OneCycleLR(optimizer, 0.02, 100)", "after_step": "scheduler.step()"},
+        by_epoch=COSINE | {"extras": "schedule_by_epoch=True"},
+        clipped_head=HEAD | {"before_step": CLIP.format("model[2]"), "extras": "clip_norm=0.1"},
+        woken_backbone=RESTING | {"epoch": "model.train()"},
+        after_a_return={"word": "return"},
+    ),
+)
+def test_a_sound_script_is_founded_and_init_says_how_far_it_looked(init, parts):
+    run, said = init(**parts)
+    assert said == MATCHES.format(60, 10) + " Later steps and other rows were not tested."
+    assert run.task.arithmetic == ("exact" if "arithmetic" in parts else "plain")
+
+
+@pytest.mark.parametrize(
+    ("condition", "steps"), [("number % 4 != 3", 20), ("number % 4 != 3 and number < 9", 30)]
+)
+def test_a_script_may_accumulate_gradients(init, condition, steps):
+    run, said = init(
+        **IN_FOURS | {"before_step": f"if {condition}: continue"},
+        model="model[1] = nn.Dropout(0.2)",
+        build=f"scheduler = OneCycleLR(optimizer, 0.02, {steps})",
+        after_step="scheduler.step()",
+        epoch="optimizer.zero_grad()",
+        extras="accumulate=4",
+        arithmetic="exact",
+    )
+    assert said.startswith(MATCHES.format(20, 10)) and run.steps == 30
+
+
+RATE = "optimizer.param_groups[0]['lr']"
+
+
+@pytest.mark.parametrize(
+    ("parts", "message"),
+    [
+        ({"before_step": f"{RATE} = 0.001 * (number + 1)"}, r"step 1, .* moves '0\.weight'"),
+        ({"epoch": f"if epoch == 7: {RATE} /= 2"}, r"step 43, in epoch 8, .* moves '0\.weight'"),
+        ({"epoch": f"if epoch == 7: {RATE} /= 2", "word": "return"}, "step 43"),
+        ({"epoch": "model[0].requires_grad_(epoch < 5)"}, r"step 31, .* '0\.\w+' other gradients"),
+        ({"before_step": CLIP.format("model")}, "step 1, .* other gradients.*clip_norm"),
+        ({"after_step": "model[2].weight.data.clamp_(-0.3, 0.3)"}, r"step 1, .* moves '2\.weight'"),
+        ({"start": "nn.init.zeros_(model[2].bias)"}, r"step 1, .* moves '2\.bias'"),
+        (
+            {"backward": "(loss(batch) + 0.01 * model[0].weight.abs().sum()).backward()"},
+            r"step 1, .* '0\.weight' other gradients",
+        ),
+        ({"loss": "F.cross_entropy(model(x), y, label_smoothing=0.05 * epoch)"}, "step 7, in epoch 2"),
+        (
+            {
+                "model": "model[1].teacher = copy.deepcopy(model[2]).requires_grad_(False)",
+                "after_step": "model[1].teacher.weight.lerp_(model[2].weight.detach(), 0.01)",
+            },
+            r"step 1, .* changed '1\.teacher\.weight'",
+        ),
+        (COSINE, "step 2, .* stepped its scheduler 0 times.*schedule_by_epoch=True"),
+        (IN_FOURS, "adds up 4 batches for step 1.*accumulate=4"),
+        (IN_FOURS | {"backward": "loss(batch).backward()", "extras": "accumulate=4"}, "75% apart"),
+        ({"after_epoch": "loader.sampler.data_source = range(50)"}, "step 7: it changes which rows"),
+        ({"epoch": "if epoch: loader = DataLoader(ROWS, 5)"}, "step 7: .* without a new batch"),
+        ({"start": "undefined"}, r"no step .* NameError.* at line \d+: mend the loop"),
+    ],
+)
+def test_what_only_the_loop_does_is_refused(init, parts, message):
+    with pytest.raises(UserError, match=message):
+        init(**parts)
+
+
+def test_a_refusal_does_not_depend_on_the_arithmetic(init):
+    with pytest.raises(UserError, match=r"^the task differs from the script's loop at step 1, .*'0\.weight'"):
+        init(backward="(loss(batch) + model[0].weight.sum()).backward()", arithmetic=None)
+
+
+def test_a_norm_that_covers_what_the_optimizer_lacks_is_refused(init):
+    with pytest.raises(UserError, match=r"step 1, .* '2\.\w+' other gradients"):
+        init(**HEAD, before_step=CLIP.format("model"), extras="clip_norm=0.1")
+
+
+def test_a_resting_part_that_a_swarm_would_wake_is_refused(init):
+    with pytest.raises(UserError, match=r"step 1, .* '2\.weight' other gradients.*mode"):
+        init(**RESTING)
+
+
+@pytest.mark.filterwarnings("ignore:The PyTorch API of nested tensors")
+@pytest.mark.parametrize("loop", [LOOP, ""], ids=["own loop", "no loop"])
+def test_a_frozen_encoder_whose_padding_is_read_gets_an_arithmetic_that_keeps_it(init, loop):
+    layer = "nn.TransformerEncoderLayer(4, 2, 8, batch_first=True)"
+    padded = "encoder(x.view(-1, 4, 4), src_key_padding_mask=(torch.arange(4) > 2).expand(len(x), 4))"
+    run, _ = init(
+        model=f"model[1].encoder = encoder = nn.TransformerEncoder({layer}, 1).eval().requires_grad_(False)",
+        loss=f"F.cross_entropy(model({padded}.flatten(1)), y)",
+        arithmetic=None,
+        loop=loop,
+    )
+    assert run.task.arithmetic != "exact" and "differs from" in run.task.obstacle
+
+
+@pytest.mark.parametrize(
+    ("late", "arithmetic"),
+    [
+        ("x.to(torch.float64) > 0.35", "plain"),
+        ("x.double().to(x.dtype) == 0.7", "plain"),
+        ("x > 0", "float64"),
+    ],
+)
+def test_a_script_whose_late_batches_may_cast_by_dtype_is_not_widened(init, late, arithmetic):
+    wide = "nn.Sequential(nn.Unflatten(1, (2, 4)), nn.ConvTranspose1d(2, 2, 1), nn.Flatten(), nn.Tanh())"
+    run, said = init(
+        model=f"model[1] = {wide}; model.register_buffer('count', torch.zeros(()))",
+        loss=f"F.cross_entropy(model(x * ({late}) if model.count.add_(model.training) > 300 else x), y)",
+        arithmetic=None,
+    )
+    assert run.task.arithmetic == arithmetic and said.startswith(MATCHES.format(60, 10))
+
+
+COOLED = """class Cooled(nn.Sequential):
+    heat = 1.0
+    def eval(self):
+        self.heat = 0.1
+        return super().eval()"""
+
+
+@pytest.mark.filterwarnings("ignore:None of the inputs")
+@pytest.mark.parametrize(
+    "parts",
+    cases(
+        eval_outlasts_train={
+            "top": COOLED,
+            "model": "model = Cooled(*model)",
+            "loss": "F.cross_entropy(model(x) * model.heat, y)",
+        },
+        buffer_in_float64={
+            "model": "model.register_buffer('mean', torch.tensor(1.7e9 + 50, dtype=torch.float64))",
+            "loss": "F.cross_entropy(model((x.double() + 1.7e9 + 50 - model.mean).float()), y)",
+        },
+        reentrant_checkpoint={
+            "model": "model[1] = nn.Linear(8, 8)",
+            "optimizer": "SGD(model[1:].parameters(), 0.1)",
+            "loss": "F.cross_entropy(model[2](checkpoint(model[1], model[0](x), use_reentrant=True)), y)",
+        },
+        reads_requires_grad=HEAD | {"loss": "F.cross_entropy(model(x), y) * (1 + model[0](x).requires_grad)"},
+        writes_while_thawed=HEAD
+        | {
+            "model": "model[1].twin = twin = copy.deepcopy(model[2].weight)",
+            "loss": "(twin.requires_grad and twin.data.lerp_(model[2].weight.data, 0.1), model(x).sum())[1]",
+        },
+    ),
+)
+def test_a_script_without_a_loop_is_held_against_a_usual_one(init, parts):
+    with pytest.raises(UserError, match=r"differs from a usual PyTorch loop at step \d, .*'\d\.\w+'"):
+        init(**parts, loop="", word="return")
+
+
+@pytest.mark.parametrize("word", ["return", "yield"])
+def test_a_script_without_a_loop_stays_valid(init, word):
+    assert init(loop="", word=word)[1].startswith("The script has no loop")
+
+
+@pytest.fixture
+def owned(tmp_path, monkeypatch):
+    """The owner's working folder, with a checkpoint that must stay as it is."""
+    (folder := tmp_path / "owned").mkdir()
+    (folder / "best.pt").write_bytes(b"precious")
+    monkeypatch.chdir(folder)
+    yield folder
+    assert {path.name: path.read_bytes() for path in folder.iterdir()} == {"best.pt": b"precious"}
+
+
+@pytest.mark.parametrize(
+    "parts",
+    cases(
+        relative={"after_epoch": "torch.save(model.state_dict(), 'out/best.pt'); torch.load('out/best.pt')"},
+        absolute={
+            "after_epoch": "torch.save(model, BEST); BEST.write_text(''); os.makedirs(BEST.parent / 'a')"
+        },
+        safetensors={
+            "start": "from safetensors.torch import save_file",
+            "build": "import safetensors.torch",
+            "after_epoch": "save_file(model.state_dict(), BEST)",
+        },
+        opened_before={"build": "log = BEST.open('ab', 0)", "after_epoch": "log.write(b'epoch')"},
+        after_the_loop={"end": "BEST.unlink()"},
+    ),
+)
+def test_a_loop_that_saves_goes_on_and_leaves_its_owners_files_alone(init, owned, parts):
+    assert init(**parts, top=f"BEST = pathlib.Path({str(owned / 'best.pt')!r})")[1].startswith(
+        MATCHES.format(60, 10)
+    )
+
+
+@pytest.mark.parametrize("change", ["BEST.unlink()", "os.system(f'rm {BEST}')", "BEST.rename('other')"])
+def test_another_change_to_a_file_ends_the_test_and_init_says_so(init, owned, change):
+    said = init(after_epoch=change, top=f"BEST = pathlib.Path({str(owned / 'best.pt')!r})")[1]
+    assert said.startswith(MATCHES.format(6, 1)) and "no further, because it raised a trial of" in said
+
+
+def has_landlock():
+    return sys.platform == "linux" and __import__("ctypes").CDLL(None).syscall(444, None, 0, 1) > 0
+
+
+@pytest.mark.skipif(not has_landlock(), reason="only the kernel can stop a native library")
+def test_a_native_library_cannot_write_there_either(init, owned):
+    write = f"torch._C.PyTorchFileWriter({str(owned / 'best.pt')!r})"
+    assert init(after_epoch=write)[1].startswith(MATCHES.format(6, 1))
