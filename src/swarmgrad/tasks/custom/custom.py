@@ -98,7 +98,7 @@ def hold_to_founders_files(
             with (
                 noting_files(spec.name, data, founders, batch=batch) as read,
                 timed(spec.name, machine) if evaluation else nullcontext(),
-                listings(by_name=spec.sorts_listings is True),
+                listings(by_name=spec.sorts_listings is True, strict=spec.strict is True),
             ):
                 yield
         except ModuleNotFoundError as error:
