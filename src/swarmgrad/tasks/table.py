@@ -34,12 +34,12 @@ def with_table(spec: TaskSpec, task: Task, shard_dir: Path) -> TaskSpec:
 
 
 def adopt_table(spec: TaskSpec, task: Task, read: Callable[[bytes], bytes]) -> None:
-    task.adopt(spec.tensors, _shipped_reader(spec, read))
+    task.adopt(spec.tensors, shipped_reader(spec, read))
 
 
 def tensors_by_table(spec: TaskSpec, parameters: Vector, read: Callable[[bytes], bytes]) -> dict[str, Vector]:
     """The model's saved tensors from the run alone, for when the task's code is not to be had."""
-    founders_bytes, start = _shipped_reader(spec, read), 0
+    founders_bytes, start = shipped_reader(spec, read), 0
     tensors: dict[str, Vector] = {}
     for entry in spec.tensors:
         if entry.role in ("trained", "averaged"):
@@ -54,7 +54,7 @@ def tensors_by_table(spec: TaskSpec, parameters: Vector, read: Callable[[bytes],
     return tensors
 
 
-def _shipped_reader(spec: TaskSpec, read: Callable[[bytes], bytes]) -> Callable[[TensorSpec], bytes]:
+def shipped_reader(spec: TaskSpec, read: Callable[[bytes], bytes]) -> Callable[[TensorSpec], bytes]:
     shipped = [entry for entry in spec.tensors if entry.shipped]
     ends = dict(zip(shipped, accumulate(entry.shipped for entry in shipped), strict=True))
 

@@ -42,8 +42,14 @@ from swarmgrad.tasks.pytorch.samplers import begin_any_epoch
 from swarmgrad.tasks.pytorch.script import Part, ScriptTask
 from swarmgrad.tasks.pytorch.torch_random import seeded
 from swarmgrad.tasks.pytorch.torch_roles import is_fused_zero_point
-from swarmgrad.tasks.pytorch.torch_state import find_slots, keep_in_evaluation, kept_in_evaluation
+from swarmgrad.tasks.pytorch.torch_state import (
+    find_slots,
+    keep_in_evaluation,
+    kept_in_evaluation,
+    tensor_digest,
+)
 from swarmgrad.tasks.registry import run_own_code
+from swarmgrad.tasks.table import shipped_reader
 
 STEPS, LEAST_STEPS_IN_AN_EPOCH = 60, 2
 USUAL_LOOP_STEPS = 8
@@ -272,6 +278,16 @@ def _for_a_while(batches: Iterator[Any], seconds: float) -> Iterator[Any]:
             return
 
 
+def _take_fixed_tensors(model: nn.Module, spec: TaskSpec, machine: Machine) -> None:
+    """A run that continues another keeps that one's values, such as a mean that came from earlier data."""
+    slots, founders_bytes = find_slots(model), shipped_reader(spec, machine.read)
+    for row in spec.tensors:
+        tensor = slots[row.name].tensor
+        if row.shipped and str(tensor.dtype) == f"torch.{row.dtype}" and tensor_digest(tensor) != row.digest:
+            values = torch.frombuffer(bytearray(founders_bytes(row)), dtype=tensor.dtype)
+            tensor.detach().copy_(values.view(row.shape))
+
+
 def main() -> NoReturn:
     """Reads the task's spec and its shards' folder from standard input. `TMPDIR` is the scratch folder."""
     spec, shards = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=tuple[TaskSpec, bytes])
@@ -295,6 +311,7 @@ def main() -> NoReturn:
     machine = Machine(lambda name: Path(os.fsdecode(shards), name.hex()))
     loop, _folder = run_own_code(spec, machine)
     assert isinstance(loop, Iterator)
+    _take_fixed_tensors(given["model"], spec, machine)
     has_loop = script_has_loop(spec.name)
     confine(scratch)
     Recorder(given, spec, out).run(loop, has_loop=has_loop)
