@@ -9,9 +9,10 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from msgspec import msgpack
+from msgspec import msgpack, structs
 
 from swarmgrad.errors import Invalid
+from swarmgrad.node.formats.format6.amendments import RATES, Change, Data, Edition, versions
 from swarmgrad.node.formats.format6.folder import Folder
 from swarmgrad.node.formats.records import convert
 from swarmgrad.node.storage.shelf import Shelf
@@ -99,6 +100,19 @@ def test_an_earlier_step_is_handed_on_with_its_own_place_and_the_last_members(un
         given = folder.hand_on(folder.models.latest(5))
     assert (given.step, given.place_step, given.dealt, given.unused) == (5, 0, 0, b"")
     check_members(given, said)
+
+
+def test_an_amendment_changes_a_scripts_local_rate_and_files(unpack):
+    (home,) = unpack("script_rounds")
+    (old,) = versions(run_file := (home / "run.bin").read_bytes(), [])
+    rates = [0.5, *(old.fields["task"]["local_optimizer"][name] for name in RATES[1:])]
+    data = Data(1, (bytes(32),), None, 700, 600, 500, 9.0)
+    _, new = versions(run_file, [Edition(1, 4, msgpack.encode(Change(12, None, rates, data)))])
+    before, after = convert(old.fields["task"], TaskSpec), convert(new.fields["task"], TaskSpec)
+    assert after.local_optimizer == structs.replace(before.local_optimizer, learning_rate=0.5)
+    assert after.data_shards == (before.shards[0], bytes(32))
+    assert (after.data_bytes, after.plain_bytes, after.folder_bytes) == (700, 600, 4_000_000)
+    assert (new.run.steps, new.data_since, new.fields["calibration"]["initial_loss"]) == (12, 4, 9.0)
 
 
 def test_a_successor_names_its_ancestor_which_still_opens(unpack):
