@@ -5,14 +5,13 @@ if the reader's state ever differs from the release's. SHADOW_LOG names a file f
 """
 
 import os
-import sys
 from collections import Counter
 from importlib import import_module
 from pathlib import Path
 
 import pytest
 
-from swarmgrad.node import migration
+from swarmgrad import node
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.trials import cases
 
@@ -21,20 +20,9 @@ counted_invitations unanswered handover_until hands dealt returned draw juror_de
 convicted unfit""".split()  # noqa: SIM905
 
 
-def load_reader():
-    """The release's own modules of these names are put back afterwards."""
-    own, migration.__path__ = (
-        migration.__path__,
-        [f"{Path(__file__).parents[2]}/src/swarmgrad/node/migration"],
-    )
-    found = import_module(f"{migration.__name__}.format4.ledger")
-    for name in [name for name in sys.modules if name.startswith(f"{migration.__name__}.")]:
-        del sys.modules[name]
-    migration.__path__ = own
-    return found
-
-
-reader = load_reader()
+# The release has no package of this name, so only the reader comes from this tree.
+node.__path__.append(f"{Path(__file__).parents[2]}/src/swarmgrad/node")
+reader = import_module("swarmgrad.node.formats.format4.ledger")
 
 
 def differences(mine, view):

@@ -14,13 +14,12 @@ from safetensors.numpy import load_file
 from swarmgrad.cli.main import main
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import UserError
+from swarmgrad.node.formats.format4 import ledger
+from swarmgrad.node.formats.records import Commit, decode
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import salvage
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.migration.format3.records import Commit, decode
-from swarmgrad.node.migration.format4 import ledger
-from swarmgrad.node.migration.format4.folder import Folder
-from swarmgrad.node.migration.format4.successor import Format4
+from swarmgrad.node.migration.from_format4 import FolderWithTask, Format4
 from swarmgrad.node.migration.procedure import check_old_ledgers, migrate, needs_migration
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession.lineage import continues, earlier
@@ -39,7 +38,7 @@ def first_peer(released, name):
 
 def test_the_state_is_the_one_that_the_release_cached(released):
     home = first_peer(released, "rounds")
-    with closing(Folder(home, home.shards)) as old:
+    with closing(FolderWithTask(home, home.shards)) as old:
         cached, state = msgpack.decode(old.store.get("state-3")), ledger.genesis(old.state.run, old.run_id)
         for row in old.store.records(1, cached["height"]):
             _, state = ledger.accept(state, decode(row, Commit), old.run_id, Verifier())
@@ -52,8 +51,8 @@ def test_the_state_is_the_one_that_the_release_cached(released):
 
 def test_the_optimizer_the_members_and_the_bans_are_kept(released):
     home = first_peer(released, "synthetic")
-    with closing(Folder(home, home.shards)) as old:
-        before = old.model(21)
+    with closing(FolderWithTask(home, home.shards)) as old:
+        before = old.models.latest(21)
     migrate(home)
     with closing(Reader(home)) as reader:
         view = reader.view()
@@ -111,12 +110,12 @@ def test_voters_that_left_together_and_still_took_the_last_step_keep_their_seats
     with closing(Format4(home, home.shards)) as old:
         for state in old._old.at_last_step, old._old.state:
             state.away, state.away_since = {0, 1} - staying, dict.fromkeys({0, 1} - staying, 0)
-        assert old._roll().absent == []
+        assert old._old.roll().absent == []
 
 
 def test_a_trial_that_is_open_lapses_and_bans_nobody(released):
     home = first_peer(released, "synthetic")
-    with closing(Folder(home, home.shards)) as old:
+    with closing(FolderWithTask(home, home.shards)) as old:
         state = ledger.genesis(old.state.run, old.run_id)
         while not state.cases:
             (row,) = old.store.records(state.height + 1, 1)
@@ -136,7 +135,7 @@ def test_a_voter_that_had_left_loses_its_seat_if_the_others_were_a_quorum(releas
     with closing(Format4(home, home.shards)) as old:
         last = old._old.at_last_step
         last.away, last.away_since = {1}, {1: 10}
-        assert 1 in last.voters and 1 in old._roll().absent
+        assert 1 in last.voters and 1 in old._old.roll().absent
 
 
 def test_the_absentees_keep_the_order_in_which_they_left(released):
@@ -145,21 +144,21 @@ def test_the_absentees_keep_the_order_in_which_they_left(released):
         last = old._old.at_last_step
         last.away, last.away_since = {1, 2, 3}, {1: 10, 2: 30, 3: 20}
         last.voters -= last.away
-        assert old._roll().absent[:3] == [2, 3, 1]
+        assert old._old.roll().absent[:3] == [2, 3, 1]
 
 
 @pytest.fixture
 def spike(released, monkeypatch):
     """A folder whose loss has blown up in its last steps only, of which the run has more to take."""
-    home, opened = first_peer(released, "synthetic"), Folder.__init__
-    with closing(Folder(home, home.shards)) as old:
-        high = {old.task.loss(old.model(step).parameters) for step in (19, 20, 21)}
+    home, opened = first_peer(released, "synthetic"), FolderWithTask.__init__
+    with closing(FolderWithTask(home, home.shards)) as old:
+        high = {old.task.loss(old.models.latest(step).parameters) for step in (19, 20, 21)}
 
     def unfinished(self, *arguments):
         opened(self, *arguments)
         self.run = replace(self.run, steps=1000)
 
-    monkeypatch.setattr(Folder, "__init__", unfinished)
+    monkeypatch.setattr(FolderWithTask, "__init__", unfinished)
     monkeypatch.setattr(salvage, "has_grown", lambda _, loss: loss in high)
     return home
 
@@ -191,8 +190,8 @@ def test_a_member_that_saw_no_divergence_follows_a_migration_on_its_owners_word(
 
 
 def test_a_migration_that_keeps_a_spike_still_exports_the_step_before_it(spike, tmp_path, capsys):
-    with closing(Folder(spike, spike.shards)) as old:
-        good = old.model(18).state_hash().hex()
+    with closing(FolderWithTask(spike, spike.shards)) as old:
+        good = old.models.latest(18).state_hash().hex()
     migrate(spike, at_step=21)
     assert main(["export", str(spike.path), str(tmp_path / "m.safetensors")]) == 0
     assert f"Wrote step 18, with state hash {good}" in capsys.readouterr().out

@@ -14,8 +14,7 @@ from swarmgrad.cli.main import main
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.migration.format4.folder import Folder
-from swarmgrad.node.migration.format4.successor import Format4
+from swarmgrad.node.migration.from_format4 import FolderWithTask, Format4
 from swarmgrad.node.migration.procedure import check_old_ledgers, migrate
 from swarmgrad.node.migration.single_steps import single_steps
 from swarmgrad.node.storage.shelf import Shelf
@@ -49,16 +48,16 @@ def test_a_folder_that_has_been_through_every_format_has_each_ledger_checked(rel
 def test_what_a_successor_had_inherited_is_passed_on(released):
     home = peer(released, "successor")
     with closing(Format4(home, home.shards)) as old:
-        run = old._old.run
-        old._old.run = replace(run, origin=replace(run.origin, data_since=3, admitted=5))
-        old.roll = old._roll()
+        run = old._old.state.run
+        old._old.state.run = replace(run, origin=replace(run.origin, data_since=3, admitted=5))
+        old.roll = old._old.roll()
         successor = old.successor()[0]
         assert (successor.data_since, successor.admitted) == (3, 5)
 
 
 def test_the_batches_of_steps_that_a_migration_gives_up_are_dealt_again(released):
     def used(step):
-        given = old._hand_on(old._old.model(step))
+        given = old._old.hand_on(old._old.models.latest(step))
         unused = len(zlib.decompress(given.unused)) // 4
         return (given.dealt << old._old.run.task.dataset.shard_level) - unused
 
@@ -69,7 +68,7 @@ def test_the_batches_of_steps_that_a_migration_gives_up_are_dealt_again(released
 
 def test_exact_rounds_go_on_as_they_were(released):
     home = peer(released, "rounds")
-    with closing(Folder(home, home.shards)) as old:
+    with closing(FolderWithTask(home, home.shards)) as old:
         before = old.run
     migrate(home)
     assert (home.run().task, home.run().optimizer) == (before.task, before.optimizer)
@@ -90,9 +89,9 @@ def test_sgd_with_momentum_gets_what_keeps_a_new_run_from_diverging(released):
 @pytest.mark.parametrize("name", ["inexact_script", "inexact_text"])
 def test_rounds_that_are_not_exact_become_single_steps_that_lower_the_loss(released, name, capsys):
     home, follower, told = peer(released, name), peer(released, name, 1), []
-    with closing(Folder(home, home.shards)) as old:
-        local, loss = old.run.task.local_optimizer, old.task.loss(old.model(6).parameters)
-    opened = Folder.__init__
+    with closing(FolderWithTask(home, home.shards)) as old:
+        local, loss = old.run.task.local_optimizer, old.task.loss(old.models.latest(6).parameters)
+    opened = FolderWithTask.__init__
 
     def unfinished(self, *arguments):
         opened(self, *arguments)
@@ -100,7 +99,7 @@ def test_rounds_that_are_not_exact_become_single_steps_that_lower_the_loss(relea
         self.run = replace(self.run, steps=11, task=replace(self.run.task, local_optimizer=longer))
 
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Folder, "__init__", unfinished)
+        patch.setattr(FolderWithTask, "__init__", unfinished)
         migrate(home), migrate(follower, home.run_file.read_bytes(), told.extend)
     assert "single steps up to step 26" in capsys.readouterr().out
     assert told[0].startswith("it starts from step 6,") and "single steps up to step 26" in told[1]

@@ -22,13 +22,12 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.divergence import has_blown_up
 from swarmgrad.node.events import parse_events
+from swarmgrad.node.formats.format3 import folder as format3_folder
+from swarmgrad.node.formats.format3.folder import Folder
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import salvage
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.migration.format3 import records as format3_records
-from swarmgrad.node.migration.format3 import successor as format3_successor
-from swarmgrad.node.migration.format3.folder import Folder
-from swarmgrad.node.migration.format4 import folder as format4_folder
+from swarmgrad.node.migration import from_format3, from_format4
 from swarmgrad.node.migration.procedure import (
     check_old_ledgers,
     migrate,
@@ -341,16 +340,17 @@ def test_a_folder_that_lacks_a_saved_step_founds_no_successor_but_may_follow_one
 @every_format
 def test_a_run_that_has_begun_does_not_wait_for_its_first_peers_again(released, release, monkeypatch):
     """Its `min_peers` may be more than it still has."""
-    home, decoder = peer(released, 0), format3_records if release == 3 else format4_folder
+    home = peer(released, 0)
+    module, name = (format3_folder, "decode") if release == 3 else (from_format4, "convert")
 
-    def decode(data, kind, real=decoder.decode):
+    def decode(data, kind, real=getattr(module, name)):  # noqa: B008
         found = real(data, kind)
         if not hasattr(found, "rules"):
             return found
         more = {"min_peers": 50}
         return replace(found, rules=found.rules | more if release == 3 else replace(found.rules, **more))
 
-    monkeypatch.setattr(decoder, "decode", decode)
+    monkeypatch.setattr(module, name, decode)
     migrate(home)
     with closing(Reader(home)) as migrated:
         view = migrated.view()
@@ -415,7 +415,7 @@ def high(released, monkeypatch):
         self.run = replace(self.run, steps=1000)
 
     monkeypatch.setattr(Folder, "__init__", unfinished)
-    with closing(format3_successor.Format3(home, home.shards)) as old:
+    with closing(from_format3.Format3(home, home.shards)) as old:
         high = {old._task.loss(old.state_at(step).parameters) for step in (19, 20, 21)}
     monkeypatch.setattr(salvage, "has_grown", lambda _, loss: loss in high)
     return high

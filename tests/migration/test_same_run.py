@@ -10,16 +10,17 @@ from argparse import ArgumentParser
 from contextlib import closing
 from functools import partial
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from swarmgrad.cli import enrolment, join
 from swarmgrad.cli.main import main
 from swarmgrad.errors import UserError
+from swarmgrad.node.formats import unused_batches
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.migration.format4.folder import Folder
-from swarmgrad.node.migration.format4.streams import same_everywhere
+from swarmgrad.node.migration.from_format4 import FolderWithTask
 from swarmgrad.node.migration.procedure import migrate, needs_migration
 from swarmgrad.protocol.rules.state import batches, roll
 
@@ -86,14 +87,14 @@ def test_old_folders_follow_the_line_that_migrate_prints(released, monkeypatch, 
 
 def test_a_migration_allows_for_as_many_hostile_from_its_first_block(released, monkeypatch):
     """Ten members are on the roll, and the old ledger has counted nine more who were invited."""
-    (home, follower), opened = peers(released, "synthetic", 2), Folder.__init__
+    (home, follower), opened = peers(released, "synthetic", 2), FolderWithTask.__init__
 
     def with_invited(self, *arguments):
         opened(self, *arguments)
         self.state.members += self.state.members[:3]
         self.state.unused_invitations = self.state.counted_invitations = 19 - self.state.roll_size
 
-    monkeypatch.setattr(Folder, "__init__", with_invited)
+    monkeypatch.setattr(FolderWithTask, "__init__", with_invited)
     migrate(home)
     with closing(Reader(home)) as reader:
         view = reader.view()
@@ -125,7 +126,8 @@ def test_members_with_different_compressors_found_the_same_run(released, monkeyp
     assert batches.inherited(one.run(), one.run().origin.state["returned"])
 
 
-@pytest.mark.parametrize("size", [1, 65_535, 65_536, 200_000])
+@pytest.mark.parametrize("size", [1, 16_383, 16_384, 50_000])
 def test_any_zlib_reads_a_migrations_stream(size):
-    data = random.Random(size).randbytes(size)
-    assert zlib.decompress(same_everywhere(data)) == data
+    numbers = np.array(random.Random(size).sample(range(1 << 30), size), ">u4")
+    gaps = np.frombuffer(zlib.decompress(unused_batches.pack([numbers.tobytes()])), ">u4")
+    assert gaps.cumsum().tolist() == sorted(numbers.tolist())

@@ -56,7 +56,7 @@ def test_a_folder_hands_on_what_its_release_saw(name, unpack):
             folder.check_ledger()
             model, run = folder.models.latest(), folder.versions[-1].run
             given = folder.hand_on(model)
-            assert [folder.store.first(), folder.link.height] == said["heights"]
+            assert [folder.store.first(), folder.blocks] == said["heights"]
         check_model(model, said)
         check_members(given, said)
         assert (given.run_id.hex(), given.step) == (said["run_id"], said["step"])
@@ -196,8 +196,8 @@ def test_a_later_damaged_block_ends_the_ledger_and_the_lost_steps_are_known(amen
     home, said = amended
     damage_block(home, 42)
     with opened(home) as folder:
-        assert (folder.damaged, folder.link.height, folder.saved_step) == ([42], 41, said["step"])
-        assert folder.models.latest().step == folder.link.step == 41
+        assert (folder.damage, folder.blocks) == ((42, said["step"]), 41)
+        assert folder.models.latest().step == folder.steps == 41
 
 
 def test_a_ledger_that_has_lost_its_end_fails_the_check(amended):
@@ -237,7 +237,7 @@ def test_replay_stops_before_a_damaged_aggregate(amended):
     home, said = amended
     damage_packs(home, "aggregate.40.*")
     with opened(home) as folder:
-        assert (folder.models.latest().step, folder.saved_step) == (39, said["step"])
+        assert (folder.models.latest().step, folder.steps) == (39, said["step"])
 
 
 def test_a_striped_checkpoint_needs_no_aggregate_from_before_its_first_stripe(unpack):

@@ -2,11 +2,18 @@
 
 from contextlib import closing
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import Struct
 
-from swarmgrad.node.formats.records import Record, decode
+from swarmgrad.node.formats.records import Commit, Record, decode
 from swarmgrad.node.storage.store import Store
+
+
+class Damage(NamedTuple):
+    block: int
+    saved: int
+    """The step of the last block that can still be read."""
 
 
 class _Snapshot(Struct, frozen=True):
@@ -24,3 +31,16 @@ def height_reached(folder: Path) -> int:
         heights = [decode(data, _Snapshot).height for data in map(store.get, ("state-2", "state-3")) if data]
         promises = store.get("promises")
     return int(max([*heights, decode(promises, _Promises).height - 1 if promises else 0]))
+
+
+def stop_at_damage(store: Store, block_type: type[Record]) -> Damage | None:
+    """Afterwards `store` ends before its first damaged block."""
+    sound = store.sound_heights()
+    gaps = tuple(height for height in range(1, store.height() + 1) if height not in sound)
+    if not gaps:
+        return None
+    last = store.records(max(sound), 1) if sound else ()
+    store.gaps = gaps
+    return Damage(
+        gaps[0], max((decode(decode(row, Commit).block, block_type).step for row in last), default=0)
+    )

@@ -1,7 +1,8 @@
 """What a run hands on to a new one, in plain values that depend on no run format."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from math import inf
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -33,6 +34,11 @@ class Roll:
     """How many newcomers the source still expected. Their invitations lapse."""
     counted: int = 0
     """The number of members, invited ones included, of which the source took a share to be hostile."""
+
+
+def latest_first(peers: Iterable[int], since: Mapping[int, int], seated: Collection[int]) -> list[int]:
+    """The order of `Roll.absent`. Members who are not known to have left come last."""
+    return sorted(peers, key=lambda peer: (-since.get(peer, -inf), peer not in seated, peer))
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from math import ceil, inf
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -16,6 +16,8 @@ from swarmgrad.numeric.specs import OptimizerSpec
 STRIPE_FLOATS = 1 << 20
 STRIPE_SPREAD = 4
 """A checkpoint's stripes were taken within this fraction of the steps since the one before."""
+Initializer = Callable[[dict[str, Any]], Floats]
+"""Computes a run's initial parameters from the `task` of its run file. No reader can load a task itself."""
 
 
 class Aggregate(NamedTuple):

@@ -1,17 +1,16 @@
 """The models to export that may lie in a run's predecessors, of any format."""
 
 from contextlib import closing, suppress
-from dataclasses import replace
 
 from swarmgrad.errors import Diverged, UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.salvage import course_of
-from swarmgrad.node.migration.format3.successor import Format3
-from swarmgrad.node.migration.format4.folder import Folder
+from swarmgrad.node.migration.from_format3 import Format3
+from swarmgrad.node.migration.old_models import course_of_old, open_models
 from swarmgrad.node.succession.lineage import held_ancestors, lineage_of
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.types.run import FORMAT, format_of
+from swarmgrad.protocol.types.run import format_of
 from swarmgrad.tasks.base import Task
 
 
@@ -44,8 +43,8 @@ def _step_of(folder: Home, reader: Reader, step: int) -> Model | None:
         return (
             Model(run.optimizer, run.calibration.trainable, state.parameters, state.step) if state else None
         )
-    with closing((Reader if number == FORMAT else Folder)(folder, reader.home.shards)) as old:
-        return old.model(step)
+    with open_models(folder.path, number, reader.home.shards) as models:
+        return models.latest(step)
 
 
 def _best_of(folder: Home, reader: Reader, task: Task | None) -> Model:
@@ -55,5 +54,6 @@ def _best_of(folder: Home, reader: Reader, task: Task | None) -> Model:
         with closing(Format3(folder, reader.home.shards)) as oldest:
             state = oldest.course(first_loss).best()
         return Model(run.optimizer, run.calibration.trainable, state.parameters, state.step)
-    with closing((Reader if number == FORMAT else Folder)(folder, reader.home.shards)) as old:
-        return replace(course_of(old, task), first_loss=first_loss).best()
+    with open_models(folder.path, number, reader.home.shards) as models:
+        last = max(models.published.aggregates, default=models.start)
+        return course_of_old(models, task, run.seed, first_loss, last).best()

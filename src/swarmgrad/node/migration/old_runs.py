@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
+from swarmgrad.node.formats.damage import Damage
 from swarmgrad.node.formats.hand_on import Roll
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import last_logged_step
-from swarmgrad.node.migration.damage import Damage
 from swarmgrad.node.succession.origin import with_places
 from swarmgrad.node.succession.source import Source
 from swarmgrad.protocol.types.run import Rules, Run

@@ -6,12 +6,14 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from swarmgrad.errors import Invalid, UserError
+from swarmgrad.errors import UserError
 from swarmgrad.node.amending.consent import as_accepted
+from swarmgrad.node.formats.folder import OldFolder
+from swarmgrad.node.formats.format3 import folder as format3
+from swarmgrad.node.formats.format4 import folder as format4
 from swarmgrad.node.home import Home
-from swarmgrad.node.migration.damage import height_reached
-from swarmgrad.node.migration.format3.successor import Format3
-from swarmgrad.node.migration.format4.successor import Format4
+from swarmgrad.node.migration.from_format3 import Format3
+from swarmgrad.node.migration.from_format4 import Format4
 from swarmgrad.node.migration.old_runs import FOLLOW, ModelIsBehind, OldRun
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.files import sync_directory
@@ -25,6 +27,7 @@ from swarmgrad.protocol.types.run import format_of
 from swarmgrad.terminal import say
 
 _READERS: dict[int, Callable[[Home, Path], OldRun]] = {3: Format3, 4: Format4, 5: Format4}
+_FOLDERS: dict[int, Callable[[Path], OldFolder]] = {3: format3.Folder, 4: format4.Folder, 5: format4.Folder}
 
 
 class Checked(NamedTuple):
@@ -137,13 +140,9 @@ def migrate_together(homes: Sequence[Home], at_step: int | None = None) -> None:
 def check_old_ledgers(home: Home) -> list[Checked]:
     """Check the certificates of each ledger of an earlier format in the folder."""
     checked = []
-    for folder, old in _old_runs(home):
-        if old.damage:
-            raise Invalid(f"block {old.damage.block:,} of the ledger in {folder.path} is damaged")
-        if (reached := height_reached(folder.path)) > old.blocks:
-            raise Invalid(
-                f"the ledger in {folder.path} ends at block {old.blocks:,}, but had reached block {reached:,}"
-            )
+    for folder in filter(needs_migration, (home, *held_runs(home))):
+        with closing(_FOLDERS[_format(folder)](folder.path)) as old:
+            old.check_ledger()
         checked.append(Checked(old.format, old.steps, old.blocks))
     return sorted(checked)
 

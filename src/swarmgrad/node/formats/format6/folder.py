@@ -4,7 +4,7 @@ A peer stored the ledger's whole state at each checkpoint, and cached it every 3
 with the last such state, and follows the blocks after it by their entries and seals alone.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -14,38 +14,37 @@ from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.node.formats import unused_batches
-from swarmgrad.node.formats.damage import height_reached
+from swarmgrad.node.formats.damage import Damage
+from swarmgrad.node.formats.folder import OldFolder
 from swarmgrad.node.formats.format6 import seals
 from swarmgrad.node.formats.format6.amendments import Version, versions
 from swarmgrad.node.formats.format6.records import FORMAT, Run
 from swarmgrad.node.formats.format6.state import State, first_state
 from swarmgrad.node.formats.hand_on import HandOn
-from swarmgrad.node.formats.models import Aggregate, Models, Published
+from swarmgrad.node.formats.models import Aggregate, Initializer, Models, Published
 from swarmgrad.node.formats.records import decode, require
 from swarmgrad.node.sectors import read_whole
 from swarmgrad.node.storage.store import Store
-from swarmgrad.numeric.codec import Codec, Floats
+from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 
 CACHED_STATE = "state-3"
 LAST_REVISION = 2
 
 
-class Folder:
-    """It changes nothing. Opening it checks every certificate, and raises `Invalid` if one is wrong.
+class Folder(OldFolder):
+    """A damaged block ends the ledger only if no stored state lies beyond it."""
 
-    A damaged block ends the ledger, unless a stored state lies beyond it.
-    """
+    format = FORMAT
 
     def __init__(
         self,
         path: Path,
-        initial: Callable[[dict[str, Any]], Floats] | None = None,
+        initial: Initializer | None = None,
         verifier: Verifier | None = None,
     ) -> None:
-        """`initial` computes the initial parameters from the run file's `task`, if they are not stored."""
         run_file = read_whole(path / "run.bin")
-        self._path, self.run_id, self._run = path, digest(run_file), decode(run_file, Run)
+        self.path, self.run_id, self._run = path, digest(run_file), decode(run_file, Run)
         run: Run = self._run
         require(run.format == FORMAT, f"{path} has format {run.format}, and not {FORMAT}")
         start = run.source.step
@@ -61,8 +60,10 @@ class Folder:
             self._state = next(self._stored_states())
             self.link = self._follow(published, verifier or Verifier())
             """That of the last block which could be followed."""
-            self.saved_step = max([start, *(self._link_at(height).step for height in self._sound[-1:])])
-            """That of the last sound block. It is later than the link's if damage lies between the two."""
+            self.blocks, self.steps, self.damage = self.link.height, self.link.step, None
+            if self.blocks < self.store.height():
+                saved = max([self.steps, *(self._link_at(height).step for height in self._sound[-1:])])
+                self.damage = Damage(self.blocks + 1, saved)
             self.versions = versions(run_file, self._state.amendments.editions)
             opened.pop_all()
         self.models = Models(
@@ -80,11 +81,9 @@ class Folder:
         self.store.close()
 
     def check_ledger(self) -> None:
-        """Raises `Invalid` for the damage that opening has passed over."""
         require(not self.damaged, f"record {min(self.damaged, default=0)} of the ledger is damaged")
         require(self.store.has_all_kept(), "the ledger has lost an old block that it had kept")
-        last, reached = self.link.height, height_reached(self._path)
-        require(reached <= last, f"the ledger ends at block {last}, but had reached block {reached}")
+        super().check_ledger()
         if (cached := self.store.get(CACHED_STATE)) and (
             height := decode(cached, State).height
         ) in self._sound:

@@ -21,7 +21,7 @@ from swarmgrad.node.formats.format6.records import (
     statements,
 )
 from swarmgrad.node.formats.format6.seals import Link, fewest_voters
-from swarmgrad.node.formats.hand_on import Heir, Roll
+from swarmgrad.node.formats.hand_on import Heir, Roll, latest_first
 from swarmgrad.node.formats.records import Member, Record
 
 PROBATION_BATCHES = 3
@@ -87,12 +87,12 @@ class Membership(Struct, kw_only=True):
         self.census = Census(max(counted, len(self._on_roll())))
 
     def roll(self, run: Run, voters: frozenset[int]) -> Roll:
-        on_roll, since = self._on_roll(), self.away_since
+        on_roll = self._on_roll()
         absent = on_roll - (voters - self.away)
         return Roll(
             members=[Heir(*astuple(member)) for member in self.members],
             banned=sorted(self.banned),
-            absent=sorted(absent, key=lambda p: (p not in since, -since.get(p, 0), p not in voters, p)),
+            absent=latest_first(absent, self.away_since, voters),
             former=sorted(set(range(len(self.members))) - on_roll - self.banned),
             admitted=run.source.admitted + len(self.invitations),
             invited=self._expected(run) - len(self.awaited),

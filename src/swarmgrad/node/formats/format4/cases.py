@@ -1,9 +1,9 @@
 """Whom the verdicts of a ledger of format 4 or 5 banned, and whom its open cases kept from training."""
 
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.node.migration.format4 import juries, records
-from swarmgrad.node.migration.format4.grid import most_hostile
-from swarmgrad.node.migration.format4.records import (
+from swarmgrad.node.formats.format4 import juries, records
+from swarmgrad.node.formats.format4.grid import most_hostile
+from swarmgrad.node.formats.format4.records import (
     GRADIENT,
     GUILTY,
     INNOCENT,
@@ -16,7 +16,7 @@ from swarmgrad.node.migration.format4.records import (
     Signed,
     Verdict,
 )
-from swarmgrad.node.migration.format4.state import Case, State, Term
+from swarmgrad.node.formats.format4.state import Case, State, Term
 
 TERMS, OVERDUE_BLOCKS, DISTRUST_BLOCKS, WATCH_BLOCKS, CONVICTION_STEPS = 4, 4, 64, 8192, 1024
 

@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from swarmgrad.node.migration.format4.grid import fewest_voters, most_hostile
-from swarmgrad.node.migration.format4.records import Application, Invitations, Presence
-from swarmgrad.node.migration.format4.state import State
+from swarmgrad.node.formats.format4.grid import fewest_voters, most_hostile
+from swarmgrad.node.formats.format4.records import Application, Invitations, Presence
+from swarmgrad.node.formats.format4.state import State
 
 DAY_SECONDS, PROBATION_AUDITS = 86_400, 3
 

@@ -3,10 +3,10 @@
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
-from swarmgrad.node.migration.format4 import roll
-from swarmgrad.node.migration.format4.grid import Layout, Roster, capture_odds, committee_count, fewest_voters
-from swarmgrad.node.migration.format4.records import Block
-from swarmgrad.node.migration.format4.state import State, Term
+from swarmgrad.node.formats.format4 import roll
+from swarmgrad.node.formats.format4.grid import Layout, Roster, capture_odds, committee_count, fewest_voters
+from swarmgrad.node.formats.format4.records import Block
+from swarmgrad.node.formats.format4.state import State, Term
 
 NOTICE_BLOCKS, ROSTER_BLOCKS, ROLL_CALL_BLOCKS, HANDOVER_BLOCKS = 2, 14, 12, 48
 

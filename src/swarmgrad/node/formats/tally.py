@@ -4,7 +4,7 @@ import struct
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
-from swarmgrad.node.migration.format3.records import marked
+from swarmgrad.node.formats.records import marked
 
 EIGHTHS = 8
 

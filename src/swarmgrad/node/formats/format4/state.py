@@ -4,11 +4,11 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import NamedTuple, Self
 
-from swarmgrad.node.migration.format3.records import Member
-from swarmgrad.node.migration.format4 import grid
-from swarmgrad.node.migration.format4.grid import Layout, Roster
-from swarmgrad.node.migration.format4.lanes import NOTHING_OWED, Lane
-from swarmgrad.node.migration.format4.records import GRADIENT, GUILTY, UNCOMPUTABLE, Round, Run
+from swarmgrad.node.formats.format4 import grid
+from swarmgrad.node.formats.format4.grid import Layout, Roster
+from swarmgrad.node.formats.format4.lanes import NOTHING_OWED, Lane
+from swarmgrad.node.formats.format4.records import GRADIENT, GUILTY, UNCOMPUTABLE, Round, Run
+from swarmgrad.node.formats.records import Member
 
 NO_LAYOUT = Layout((), (), 1, 0, 0, 0)
 

@@ -4,13 +4,17 @@ from typing import NamedTuple
 
 from msgspec import Raw, Struct
 
-from swarmgrad.node.migration.format3.records import (
+from swarmgrad.node.formats.records import Calibration as Sizes
+from swarmgrad.node.formats.records import (
     Certificate,
     Member,
+    Outcome,
     Record,
+    Statement,
     decode,
     is_marked,
 )
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
 INNOCENT, UNCOMPUTABLE, GUILTY, NEAR = range(4)
 GRADIENT, TILE, SLICE, WITHHOLDING = range(4)
@@ -33,7 +37,7 @@ class Task(Struct, frozen=True):
     dataset: Dataset | None
 
 
-class Calibration(Struct, frozen=True):
+class Calibration(Sizes, frozen=True):
     suspend_gap: float
 
 
@@ -47,9 +51,11 @@ class Rules(Struct, frozen=True):
     layout_blocks: int
     absence_blocks: int
     shuffle_batches: int
+    checkpoint_steps: int
 
 
 class Origin(Struct, frozen=True):
+    run_id: bytes = b""
     step: int = 0
     banned: tuple[int, ...] = ()
     absent: tuple[int, ...] = ()
@@ -58,6 +64,8 @@ class Origin(Struct, frozen=True):
     unused: bytes = b""
     probation: tuple[tuple[int, int], ...] = ()
     admitted: int = 0
+    data_since: int = 0
+    ancestors: tuple[tuple[bytes, int], ...] = ()
 
 
 class Run(Struct, frozen=True):
@@ -66,7 +74,10 @@ class Run(Struct, frozen=True):
     steps: int
     task: Task
     calibration: Calibration
+    optimizer: OptimizerSpec
+    precision: Precision
     rules: Rules
+    checkpoint: bytes
     founders: tuple[Member, ...]
     origin: Origin | None
 
@@ -97,10 +108,6 @@ class Signed(Record, tag="signed", frozen=True):
     body: bytes
     signature: bytes
     parent: bytes | None = None
-
-
-class Outcome(Record, frozen=True):
-    digest: bytes
 
 
 class SliceResult(Record, frozen=True):
@@ -175,10 +182,6 @@ class Block(Record, frozen=True):
     entries: tuple[Entry, ...]
     seconds: int = 0
     handover: bool = False
-
-
-class Statement(Record, tag=True, frozen=True):
-    height: int
 
 
 class Input(Statement, frozen=True):

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
-from swarmgrad.node.migration.format4.records import Work
+from swarmgrad.node.formats.format4.records import Work
 
 LANES, RESEND_STEPS, KEEP_STEPS, FORGIVE_STEPS = 4, 16, 32, 192
 

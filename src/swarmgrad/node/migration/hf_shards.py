@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from swarmgrad.node.migration.format3.records import decode
+from swarmgrad.node.formats.records import decode
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.builtin.hf_files import CONFIG, TOKENIZER

@@ -6,9 +6,9 @@ from math import gcd
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.node.migration.format4.lanes import LANES, Dues
-from swarmgrad.node.migration.format4.records import Dataset, Run
-from swarmgrad.node.migration.format4.state import State
+from swarmgrad.node.formats.format4.lanes import LANES, Dues
+from swarmgrad.node.formats.format4.records import Dataset, Run
+from swarmgrad.node.formats.format4.state import State
 
 WIDTH, DRAW_BYTES, ENDING_BYTES = 4, 16, 6
 """Of a batch's number in a hand, of the beacon's part of a draw, and of the number at its end."""

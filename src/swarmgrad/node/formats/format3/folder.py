@@ -6,14 +6,17 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import astuple
 
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.node.migration.damage import stop_at_damage
-from swarmgrad.node.migration.format3 import arithmetic, records
-from swarmgrad.node.migration.format3.arithmetic import Floats
-from swarmgrad.node.migration.format3.ledger import Ledger
+from swarmgrad.node.formats.damage import stop_at_damage
+from swarmgrad.node.formats.folder import OldFolder
+from swarmgrad.node.formats.format3 import arithmetic, records
+from swarmgrad.node.formats.format3.arithmetic import Floats
+from swarmgrad.node.formats.format3.ledger import Ledger
+from swarmgrad.node.formats.hand_on import HandOn, Heir, Roll, latest_first
+from swarmgrad.node.formats.records import Manifest, decode, require
 from swarmgrad.node.storage.store import DATABASE, Store
-from swarmgrad.protocol.types.blocks import require
 
 STRIPE_FLOATS = 1 << 20
 
@@ -28,21 +31,48 @@ class State(NamedTuple):
         return digest(self.parameters.view(np.uint8).data)
 
 
-class Folder:
-    """It changes nothing. Opening it checks every certificate."""
+class Folder(OldFolder):
+    format = records.FORMAT
 
     def __init__(self, path: Path) -> None:
         data = (path / "run.bin").read_bytes()
-        self.run: records.Run = records.decode(data, records.Run)
-        self.ledger = Ledger(self.run, digest(data))
+        self.run: records.Run = decode(data, records.Run)
+        self.path, self.run_id = path, digest(data)
+        self.ledger = Ledger(self.run, self.run_id)
         self._store = Store(path, readonly=True) if (path / DATABASE).exists() else None
         self.damage = stop_at_damage(self._store, records.Block) if self._store else None
         if self._store:
             self.ledger.read(self._store.records)
+        self.steps, self.blocks = len(self.ledger.steps), self.ledger.height
 
     def close(self) -> None:
         if self._store:
             self._store.close()
+
+    def roll(self) -> Roll:
+        """Format 3 did not count the invited."""
+        ledger = self.ledger
+        absent = set(range(len(ledger.members))) - ledger.last_voters - ledger.banned
+        untried = absent.intersection(ledger.probation)
+        return Roll(
+            members=[Heir(*astuple(member)) for member in ledger.members],
+            banned=sorted(ledger.banned),
+            absent=latest_first(absent - untried, ledger.last_seated, ()),
+            former=sorted(untried),
+        )
+
+    def hand_on(self, state: State) -> HandOn:
+        ledger, roll = self.ledger, self.roll()
+        trained, checked = ledger.tally.packed(len(ledger.members), self.run.task.get("local_steps", 1))
+        return HandOn(
+            run_id=self.run_id,
+            step=state.step,
+            arrays=[state.parameters, state.moments],
+            roll=roll,
+            credit=trained,
+            checked=checked,
+            records={"probation": {peer: ledger.probation[peer] for peer in roll.former}},
+        )
 
     def latest(self, initial: Callable[[], Floats], up_to: float = inf) -> State | None:
         """The last state that the stored steps reach. `initial` computes what a folder need not store."""
@@ -91,7 +121,7 @@ class Folder:
         """A large checkpoint was taken in stripes, over the steps that led up to it."""
         if not (manifest := self._read(self.ledger.manifests[step])):
             return None
-        sizes, pieces = self.run.calibration, iter(records.decode(manifest, records.Manifest).pieces)
+        sizes, pieces = self.run.calibration, iter(decode(manifest, Manifest).pieces)
         starts = range(0, sizes.floats, STRIPE_FLOATS)
         per_step = ceil(len(starts) / ceil(self.run.rules["checkpoint_steps"] / 4)) if step else len(starts)
         first = step + 1 - ceil(len(starts) / per_step)

@@ -14,18 +14,10 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
-from swarmgrad.node.migration.format3 import records
-from swarmgrad.node.migration.format3.records import (
-    Block,
-    Certificate,
-    Run,
-    Work,
-    decode,
-    is_marked,
-    marked,
-    require,
-)
-from swarmgrad.node.migration.tally import Tally
+from swarmgrad.node.formats.format3 import records
+from swarmgrad.node.formats.format3.records import Block, Run, Work
+from swarmgrad.node.formats.records import Certificate, Commit, Signed, decode, is_marked, marked, require
+from swarmgrad.node.formats.tally import Tally
 
 PAGE = 256
 NOTICE_BLOCKS, ROSTER_BLOCKS, PROBATION_AUDITS = 2, 14, 3
@@ -80,9 +72,9 @@ class Ledger:
     def read(self, stored: Callable[[int, int], list[bytes]]) -> None:
         while page := stored(self.height + 1, PAGE):
             for data in page:
-                self.accept(decode(data, records.Commit))
+                self.accept(decode(data, Commit))
 
-    def accept(self, commit: records.Commit) -> None:
+    def accept(self, commit: Commit) -> None:
         block: Block = decode(commit.block, Block)
         self.height += 1
         require((block.height, block.parent) == (self.height, self._tip), f"block {self.height} is misplaced")
@@ -113,9 +105,7 @@ class Ledger:
         keys = [self.members[peer].bls_key for peer in signers]
         require(self._verifier.bls_verify(keys, message, certificate.signature), fault)
 
-    def _enter(
-        self, entry: records.Signed | records.Verdict | records.Equivocation | records.Application
-    ) -> None:
+    def _enter(self, entry: Signed | records.Verdict | records.Equivocation | records.Application) -> None:
         match entry:
             case records.Application():
                 if not entry.invitation:
@@ -126,10 +116,10 @@ class Ledger:
                 self.banned.add(entry.first.signer)
             case records.Verdict(final=True):
                 self._rule(entry)
-            case records.Signed():
+            case Signed():
                 self._note(entry)
 
-    def _note(self, signed: records.Signed) -> None:
+    def _note(self, signed: Signed) -> None:
         peer = signed.signer
         match statement := decode(signed.body, records.Accusation | records.Presence | records.Effort):
             case records.Accusation():

@@ -19,13 +19,11 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Inexact, UserError
 from swarmgrad.node.compute import checkpoints
-from swarmgrad.node.formats.hand_on import HandOn, Heir, Roll
+from swarmgrad.node.formats.format3.folder import Folder, State
+from swarmgrad.node.formats.format3.records import FORMAT
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.salvage import Course
-from swarmgrad.node.migration.format3 import hf_shards
-from swarmgrad.node.migration.format3.folder import Folder, State
-from swarmgrad.node.migration.format3.ledger import Ledger
-from swarmgrad.node.migration.format3.records import FORMAT
+from swarmgrad.node.migration import hf_shards
 from swarmgrad.node.migration.old_runs import (
     REVISION,
     OldRun,
@@ -43,7 +41,6 @@ from swarmgrad.node.succession.source import prune_to
 from swarmgrad.numeric.braking import with_brakes
 from swarmgrad.numeric.rates import learning_rate
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
-from swarmgrad.protocol.rules.state.roll import latest_first
 from swarmgrad.protocol.types.run import Rules, Run, TaskSpec
 from swarmgrad.tasks.base import Machine, Task, Vector
 from swarmgrad.tasks.registry import load_task
@@ -62,9 +59,9 @@ class Format3(OldRun):
 
     def __init__(self, home: Home, shards: Path) -> None:
         self._home, self._shards, self._old = home, shards, Folder(home.path)
-        self.steps, self.blocks = len(self._old.ledger.steps), self._old.ledger.height
+        self.steps, self.blocks = self._old.steps, self._old.blocks
         self.damage, self.has_rounds = self._old.damage, self._old.run.task.get("local_steps", 1) > 1
-        self.saved, self.roll = saved_step(home, self.steps, self.damage), _roll(self._old.ledger)
+        self.saved, self.roll = saved_step(home, self.steps, self.damage), self._old.roll()
 
     def close(self) -> None:
         self._old.close()
@@ -148,7 +145,7 @@ class Format3(OldRun):
 
     @cached_property
     def _task(self) -> Task:
-        return load_task(_charter(self._old, self._shards).task, Machine(Shelf(self._shards).path))
+        return load_task(_task_spec(self._old, self._shards), Machine(Shelf(self._shards).path))
 
     def state_at(self, up_to: int, floats: int | None = None) -> State | None:
         """`floats` is the length of the successor's vector, if that is known without loading the task."""
@@ -182,15 +179,18 @@ def _carried(kind: type[S], fields: dict[str, Any]) -> S:
     return msgspec.convert({key: fields[key] for key in kind.__struct_fields__ if key in fields}, kind)
 
 
+def _task_spec(old: Folder, shards: Path | None) -> TaskSpec:
+    task = _carried(TaskSpec, old.run.task | {"lenient": True})
+    return hf_shards.converted(task, shards) if task.name == "hf" and shards else task
+
+
 def _charter(old: Folder, shards: Path | None) -> Charter:
     run = old.run
     # A level now also says how large its value is, which takes about one bit more.
     bits = {stage: min(8, max(3, count + 1)) for stage, count in run.precision.items()}
     precision = Precision() if run.precision == DEFAULT_BITS else _carried(Precision, bits)
-    task, optimizer = _carried(TaskSpec, run.task | {"lenient": True}), _carried(OptimizerSpec, run.optimizer)
-    if task.name == "hf" and shards:
-        task = hf_shards.converted(task, shards)
-    rules = rules_after(_carried(Rules, run.rules), len(old.ledger.steps), _roll(old.ledger))
+    task, optimizer = _task_spec(old, shards), _carried(OptimizerSpec, run.optimizer)
+    rules = rules_after(_carried(Rules, run.rules), old.steps, old.roll())
     charter = Charter(run.name, run.seed, run.steps, task, optimizer, precision, rules)
     if not task.has_rounds:
         return charter
@@ -238,34 +238,8 @@ def _first_checkpoint(state: State) -> list[Blob]:
     return checkpoints.initial(state.parameters, state.step, [state.moments])
 
 
-def _roll(ledger: Ledger) -> Roll:
-    """Format 3 did not count the invited."""
-    absent = set(range(len(ledger.members))) - ledger.last_voters - ledger.banned
-    untried = absent.intersection(ledger.probation)
-    return Roll(
-        members=[Heir(old.key, old.bls_key, old.bls_proof, old.address) for old in ledger.members],
-        banned=sorted(ledger.banned),
-        absent=latest_first(absent - untried, ledger.last_seated, ()),
-        former=sorted(untried),
-    )
-
-
-def _hand_on(old: Folder, state: State) -> HandOn:
-    ledger, roll = old.ledger, _roll(old.ledger)
-    trained, checked = ledger.tally.packed(len(ledger.members), old.run.task.get("local_steps", 1))
-    return HandOn(
-        run_id=ledger.run_id,
-        step=state.step,
-        arrays=[state.parameters, state.moments],
-        roll=roll,
-        credit=trained,
-        checked=checked,
-        records={"probation": {peer: ledger.probation[peer] for peer in roll.former}},
-    )
-
-
 def _found(old: Folder, charter: Charter, state: State, shards: Path) -> Run:
-    given = _hand_on(old, state)
+    given = old.hand_on(state)
     parameters, *moments = given.arrays
     origin = origin_from(given, charter.rules)
     inheritance = Inheritance(origin, parameters, moments, old.run.inviter, by_each_member=True)

@@ -5,8 +5,8 @@ from functools import cache
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.node.migration.format4.grid import most_hostile, odds, tolerated
-from swarmgrad.node.migration.format4.state import Case, State
+from swarmgrad.node.formats.format4.grid import most_hostile, odds, tolerated
+from swarmgrad.node.formats.format4.state import Case, State
 
 JURY_SIZE, JURY_VOTES, FIRST_JURORS, FIRST_VOTES, WIDENING_BLOCKS = 60, 36, 32, 25, 5
 

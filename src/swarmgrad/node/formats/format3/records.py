@@ -2,32 +2,22 @@
 
 from typing import Any
 
-import msgspec
 from msgspec import Raw, Struct
 
-from swarmgrad.errors import Invalid
+from swarmgrad.node.formats.records import (
+    Calibration,
+    Certificate,
+    Member,
+    Outcome,
+    Record,
+    Signed,
+    Statement,
+)
 
 FORMAT = 3
 AUDITED, COMMIT = 0, 3
 INNOCENT, GUILTY = 0, 2
 WITHHOLDING = 3
-
-
-class Record(Struct, frozen=True, array_like=True):
-    pass
-
-
-class Member(Record, frozen=True):
-    key: bytes
-    bls_key: bytes
-    bls_proof: bytes
-    address: str
-
-
-class Calibration(Struct, frozen=True):
-    floats: int
-    trainable: int
-    initial_digest: bytes
 
 
 class Run(Struct, frozen=True):
@@ -43,23 +33,6 @@ class Run(Struct, frozen=True):
     checkpoint: bytes
     inviter: bytes
     founders: tuple[Member, ...]
-
-
-class Signed(Record, tag="signed", frozen=True):
-    signer: int
-    nonce: bytes
-    body: bytes
-    signature: bytes
-
-
-class Certificate(Record, frozen=True):
-    round: int
-    signers: bytes
-    signature: bytes
-
-
-class Outcome(Record, frozen=True):
-    digest: bytes
 
 
 class Slice(Record, frozen=True):
@@ -110,16 +83,6 @@ class Block(Record, frozen=True):
     entries: tuple[Signed | Verdict | Equivocation | Application, ...]
 
 
-class Commit(Record, frozen=True):
-    block: bytes
-    audit: Certificate | None
-    certificate: Certificate
-
-
-class Statement(Record, tag=True, frozen=True):
-    height: int
-
-
 class AuditNote(Statement, frozen=True):
     ticket: Raw
     target: int
@@ -139,30 +102,3 @@ class Presence(Statement, frozen=True):
 
 class Effort(Statement, frozen=True):
     effort: int
-
-
-class Manifest(Record, frozen=True):
-    format: int
-    step: int
-    pieces: tuple[bytes, ...]
-
-
-def require(condition: object, reason: str) -> None:
-    if not condition:
-        raise Invalid(reason)
-
-
-def marked(bitmap: bytes) -> list[int]:
-    bits = int.from_bytes(bitmap, "little")
-    return [number for number in range(bits.bit_length()) if bits >> number & 1]
-
-
-def is_marked(bitmap: bytes, number: int) -> bool:
-    return bool(int.from_bytes(bitmap, "little") >> number & 1)
-
-
-def decode(data: bytes, kind: Any) -> Any:
-    try:
-        return msgspec.msgpack.decode(data, type=kind)
-    except msgspec.DecodeError as error:
-        raise Invalid(f"a record of an earlier format is malformed: {error}") from error

@@ -6,20 +6,13 @@ that release's rules, and must not follow today's.
 
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
-from swarmgrad.node.migration.format3.records import (
-    AUDITED,
-    COMMIT,
-    Certificate,
-    Commit,
-    decode,
-    marked,
-    require,
-)
-from swarmgrad.node.migration.format4 import cases, hands, records, roll, seating
-from swarmgrad.node.migration.format4.hands import DRAW_BYTES
-from swarmgrad.node.migration.format4.lanes import LANES, NOTHING_OWED, RESEND_STEPS, Dues
-from swarmgrad.node.migration.format4.records import Block, Origin, Round, Run, Signed, Work
-from swarmgrad.node.migration.format4.state import Case, State
+from swarmgrad.node.formats.format3.records import AUDITED, COMMIT
+from swarmgrad.node.formats.format4 import cases, hands, records, roll, seating
+from swarmgrad.node.formats.format4.hands import DRAW_BYTES
+from swarmgrad.node.formats.format4.lanes import LANES, NOTHING_OWED, RESEND_STEPS, Dues
+from swarmgrad.node.formats.format4.records import Block, Origin, Round, Run, Signed, Work
+from swarmgrad.node.formats.format4.state import Case, State
+from swarmgrad.node.formats.records import Certificate, Commit, decode, marked, require
 
 FULL_EFFORT = 8
 
