@@ -12,8 +12,7 @@ from pathlib import Path
 import pytest
 
 from swarmgrad import node
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.trials import cases
+from swarmgrad.protocol.rules import cases, ledger
 
 FIELDS = """step seen away away_since waiting probation newcomers banned invitations unused_invitations
 counted_invitations unanswered handover_until hands dealt returned draw juror_debt distrust_until vetoes
