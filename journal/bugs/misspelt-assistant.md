@@ -6,6 +6,6 @@
 
 **Cause.** Only the exact word marks an answer.
 
-**Fix.** `init` refuses that word in another case, or with blanks or a stop around it, and names the line. A template would write it as it was typed.
+**Fix.** `init` reads that word as `assistant` in any case, and with blanks or a stop around it, and says so.
 
-**Test.** `test_an_answer_whose_role_is_misspelt_is_refused` in `tests/tasks/test_hf_recipes.py`.
+**Test.** `test_each_usual_shape_is_the_same_conversation_without_a_field` in `tests/tasks/test_shapes.py`.

@@ -7,8 +7,10 @@ from contextlib import suppress
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
+from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.tasks import Machine, Setup
 from swarmgrad.tasks.data.corpus import Corpus, cut_corpus
 from swarmgrad.tasks.data.documents import read_passages
@@ -223,14 +225,14 @@ def test_links_are_followed_and_nothing_is_read_twice_in_silence(tmp_path):
         (tmp_path / name).write_text("same" if name != "disk/b" else "else")
     for name, target in ("books", "../disk"), ("loop", "."), ("z", "a"):
         (tmp_path / "data" / name).symlink_to(target)
-    source = find_files([tmp_path / "data", tmp_path / "disk/b"])
+    source = find_files([tmp_path / "data", tmp_path / "disk/b"], follow_links=True)
     assert [str(path.relative_to(tmp_path / "data")) for path in source.files] == ["a", "books/b", "books/c"]
     _, once, copy = source.account()
     assert "only once" in once and all(name in once for name in ("data/loop", "data/z", "disk/b"))
     assert "a copy" in copy and "books/c" in copy
     (tmp_path / "data/novel").symlink_to("../unmounted/novel")
     with pytest.raises(UserError, match="novel' is a link to"):
-        find_files([tmp_path / "data"])
+        find_files([tmp_path / "data"], follow_links=True)
 
 
 def test_no_key_becomes_a_shard_by_any_road(tmp_path):
@@ -269,7 +271,7 @@ def test_an_epoch_predicts_each_token_once_in_mixed_batches_and_avoids_held_out_
     tokens = np.arange(2_100_000, dtype="<u4")
     corpus, batches = corpus_of(founder, [tokens.tobytes()], 9, 64)
     held_out = np.frombuffer(founder.fetch(corpus._setup.shards[0]).read_bytes(), "<u4")
-    assert len(held_out) == pytest.approx(210_000, rel=0.1)
+    assert len(held_out) == pytest.approx(8192, abs=256)
     counts = np.bincount(np.concatenate([batches[:, :, 1:].ravel(), held_out]))
     assert np.count_nonzero(counts == 0) <= 1
     assert np.count_nonzero(counts > 1) < 64 * 9, "only the last batch is filled up"
@@ -428,3 +430,123 @@ def test_compressed_tokens_are_refused_with_the_remedy(shards_of, tmp_path):
     np.save(plain := tmp_path / "a.npy", np.arange(200))
     with pytest.raises(UserError, match="unpack it"):
         shards_of("a.npy.gz", gzip.compress(plain.read_bytes()))
+
+
+def write_files(folder, *names):
+    for name in names:
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(name)
+
+
+def found(folder, *names, **options):
+    return [
+        str(path.relative_to(folder)) for path in find_files([folder / x for x in names], **options).files
+    ]
+
+
+@pytest.mark.parametrize("kind", ["text", "by_name"])
+@pytest.mark.parametrize("target", ["../private", "../private/diary"])
+def test_a_link_out_of_the_data_is_followed_only_if_the_owner_asks(tmp_path, kind, target):
+    write_files(tmp_path, "data/a", "private/diary")
+    (tmp_path / "data/link").symlink_to(target)
+    for named in "data", "data/*", "data/**/*":
+        with pytest.raises(UserError, match=r"link' leads out of the data's folder to .*private"):
+            found(tmp_path, named, **{kind: True})
+    both = found(tmp_path, "data", follow_links=True, **{kind: True})
+    assert len(both) == 2 and found(tmp_path, "data", "data/link", **{kind: True}) == both
+
+
+def test_a_run_file_can_allow_links_and_the_run_does_not_record_that(tmp_path, story):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/link").symlink_to(story)
+    text = 'name = "a"\nsteps = 5\n[task]\nname = "text"\nlocal_steps = 1\ndata = "data"\n'
+    (path := tmp_path / "run.toml").write_text(text)
+    with pytest.raises(UserError, match="follow_links = true"):
+        RunFile(path).charter(tmp_path / "shards")
+    path.write_text(text + "follow_links = true")
+    assert "follow_links" not in RunFile(path).charter(tmp_path / "shards").task.options
+
+
+@pytest.mark.parametrize(
+    ("folder", "store"), [("snapshots/1c/data", "blobs/0a"), ("corpus", ".git/annex/objects/Zp/0a")]
+)
+def test_links_into_the_store_of_the_hubs_cache_or_of_git_annex_are_followed(tmp_path, folder, store):
+    write_files(tmp_path, store, "diary")
+    (tmp_path / folder).mkdir(parents=True)
+    (tmp_path / folder / "a.txt").symlink_to(tmp_path / store)
+    assert found(tmp_path, folder, text=True) == [f"{folder}/a.txt"]
+    (tmp_path / store).unlink()
+    (tmp_path / store).symlink_to(tmp_path / "diary")
+    with pytest.raises(UserError, match="leads out"):
+        found(tmp_path, folder, text=True)
+
+
+def test_a_pattern_gives_the_files_that_it_matches(tmp_path):
+    write_files(
+        root := tmp_path / "[odd]", "src/train.py", "src/test.py", "src/x/b.py", "src/x/b.pyc", "c[1]"
+    )
+    (root / "src/__init__.py").touch()
+    assert texts(root / "src/**/*.py") == ["src/test.py", "src/train.py", "src/x/b.py"]
+    assert found(root, "src/x/**", "c[1]") == ["src/x/b.py", "src/x/b.pyc", "c[1]"]
+    with pytest.raises(UserError, match=r"pattern .*\*\.rs' has no files"):
+        found(root, "src/*.rs")
+
+
+def test_only_the_shards_and_splits_that_a_saved_data_set_lists_are_read(tmp_path):
+    current = "part/data-00000-of-00001.arrow"
+    write_files(tmp_path, current, "part/data-00000-of-00002.arrow", "old/data.arrow", "old/state.json")
+    (tmp_path / "dataset_dict.json").write_text('{"splits": ["part"]}')
+    (tmp_path / "part/state.json").write_text('{"_data_files": [{"filename": "data-00000-of-00001.arrow"}]}')
+    assert found(tmp_path, ".", text=True) == found(tmp_path, "part/*.arrow", text=True) == [current]
+    said = " ".join(find_files([tmp_path], text=True).account())
+    assert "no longer part" in said and "of-00002" in said and "/old'" in said
+    with pytest.raises(UserError, match="no longer part of its saved data set, but every member"):
+        found(tmp_path, "part", by_name=True)
+    (tmp_path / current).unlink()
+    with pytest.raises(UserError, match=r"lists 'data-00000-of-00001\.arrow', which is missing"):
+        found(tmp_path, "part", text=True)
+
+
+def test_a_parquet_file_may_be_compressed_inside_or_outside(shards_of):
+    arrow, parquet = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
+    parquet.write_table(
+        arrow.table({"text": DOCUMENTS}), sink := arrow.BufferOutputStream(), compression="gzip"
+    )
+    table, expected = sink.getvalue().to_pybytes(), shards_of("a.jsonl", CLEAN["a.jsonl"])
+    assert shards_of("a.parquet.gz", table) == shards_of("b.parquet.gz", gzip.compress(table)) == expected
+
+
+def test_validation_files_that_are_too_large_to_measure_are_counted_truly(founder, story, tmp_path):
+    (large := tmp_path / "large.txt").write_text("x".join(map(str, range(9000))), encoding="utf-8")
+    for batches, held_out, rest in (2, 2145, 41746), (64, 43891, 0):
+        said = []
+        spec = prepare_task(
+            "text", {"validation_batches": batches}, [story], founder.folder, 1, said.append, [large]
+        )
+        size = founder.fetch(spec.shards[0]).stat().st_size
+        assert size == pytest.approx(held_out, abs=195) and f"Held out {size:,} tokens for the loss." in said
+        assert any(f"Another {43891 - size:,} tokens" in line for line in said) == bool(rest)
+
+
+RELEASED_SHARDS = (
+    bytes.fromhex("4e6a992c54f6be10f9188f587618333e06216ae50f8fa5f17774b3dbfa63dd7c"),
+    bytes.fromhex("8fdd15083a9241c29e4ed41918b153343cb76b1c5933bcd1773c8dc7c768272c"),
+)
+RELEASED_ROOT = "1a6df32267b41c205dfca2ac4e957b5ce55babb2fd90"
+"""What release 0.4.0 made of a.txt."""
+
+
+def test_a_released_run_keeps_its_data_until_its_organizer_asks_for_the_new_reading(founder, tmp_path):
+    (text := tmp_path / "a.txt").write_text(CLEAN["a.txt"], encoding="utf-8")
+    (table := tmp_path / "a.csv").write_text("id,text\n" + "".join(f"{n},Line {n}\n" for n in range(400)))
+    released = replace(founder.prepare("text", text), shards=RELEASED_SHARDS)
+
+    def again(path, earlier, **options):
+        return prepare_task("text", options, [path], founder.folder, 1, earlier=earlier)
+
+    kept = again(text, released)
+    assert (kept.shards, kept.dataset.root.hex()) == (RELEASED_SHARDS, RELEASED_ROOT)
+    with pytest.raises(UserError, match=r"Read 1 CSV file .* read_anew = true"):
+        again(table, kept)
+    renewed = again(table, kept, read_anew=True)
+    assert renewed == founder.prepare("text", table) == again(table, renewed)

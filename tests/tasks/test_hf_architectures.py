@@ -82,7 +82,7 @@ def generate(folder, model=None):
 
 
 def check(founder, folder, story, out):
-    task = founder.task("hf", story, model=str(folder), context=CONTEXT, batch=2)
+    task = founder.task("hf", story, model=str(folder), context=CONTEXT, batch=2, validation_batches=8)
     model, initial = load(folder), task.initial()
     weights = dict(model.named_parameters())
     for name, built in AutoModelForCausalLM.from_config(model.config).named_parameters():
@@ -99,8 +99,10 @@ def check(founder, folder, story, out):
     with torch.no_grad():
         for weight in trained:
             weight -= 0 if weight.grad is None else 0.1 * weight.grad
-        batches = torch.from_numpy(task._corpus.held_out(16)).split(2)
-        held_out = np.mean([reference_loss(model.eval(), batch) for batch in batches])
+        *whole, last = torch.from_numpy(task._corpus.measured(16)).split(2)
+        batches = [*whole, *(row[row >= 0][None] for row in last)]
+        losses = [reference_loss(model.eval(), batch) for batch in batches]
+        held_out = np.average(losses, weights=[batch[:, 1:].numel() for batch in batches])
     stepped = initial - np.float32(0.1) * gradient
     assert task.loss(stepped) == pytest.approx(held_out, rel=1e-3)
 
@@ -162,10 +164,12 @@ def test_documents_begin_as_the_tokenizer_begins_them(tmp_path):
     from swarmgrad.tasks.builtin.hf_options import HfOptions
     from swarmgrad.tasks.builtin.hf_source import Pretrained
     from swarmgrad.tasks.data.documents import Passage
+    from swarmgrad.tasks.sources import Source
 
     folder = save(tmp_path / "tiny", "llama", first_token=True)
     source, tokenizer = Pretrained(HfOptions(str(folder), 8)), AutoTokenizer.from_pretrained(folder)
-    stream = b"".join(source.tokenize([Passage("one ", False), Passage("text", True), Passage("two", True)]))
+    passages = [Passage("one ", False), Passage("text", True), Passage("two", True)]
+    stream = b"".join(source.tokenize(passages, Source()))
     expected = [*tokenizer("one text").input_ids, 0, *tokenizer("two").input_ids, 0]
     assert expected[0] == 1 and np.frombuffer(stream, source.token_type).tolist() == expected
 

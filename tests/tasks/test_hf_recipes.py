@@ -13,7 +13,8 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.tasks import Machine, Setup
 from swarmgrad.tasks.data.corpus import Corpus
-from swarmgrad.tasks.data.documents import Chat, Passage, read_passages
+from swarmgrad.tasks.data.documents import Passage, read_passages
+from swarmgrad.tasks.data.messages import Chat
 from swarmgrad.tasks.registry import prepare_task
 from swarmgrad.tasks.sources import Source
 
@@ -206,7 +207,11 @@ def test_init_says_which_conversations_do_not_fit(founder, base, tmp_path):
     ]
     said, options = [], {"model": base, "field": "messages", "context": 40}
     prepare_task("hf", options, [chats(tmp_path / "a.jsonl", short + others)], founder.folder, 1, said.append)
-    assert "Cut 1 conversation short" in said[1] and "Left out 2 conversations" in said[2]
+    assert said[1:4] == [
+        "Cut 1 conversation short at the task's `context`.",
+        "Left out 1 conversation whose prompt fills the task's `context`.",
+        "Left out 1 conversation without an answer to learn.",
+    ]
     with pytest.raises(UserError, match=r"refuses line 21 of .*no robots"):
         founder.prepare("hf", chats(tmp_path / "b.jsonl", [*short, [("robot", "a")]]), **options)
     with pytest.raises(UserError, match="use the hf task"):
@@ -408,7 +413,7 @@ def test_exactly_the_answers_count_however_the_template_treats_the_last_turn(bas
 
 def test_a_template_whose_answers_cannot_be_found_is_refused(base):
     with pytest.raises(UserError, match="does not keep the answers of line 1 apart"):
-        read_and_learned(base, "{{ messages|length }}" + TEMPLATE.replace("content", "content[:3]"), TURNS)
+        read_and_learned(base, "{{ messages|length }}" + TEMPLATE.replace("content", "content * 2"), TURNS)
 
 
 def test_an_answer_without_weight_does_not_count(base):
@@ -491,12 +496,6 @@ def test_a_conversation_in_a_string_that_is_not_json_is_refused(tmp_path):
         list(read_passages(Source([path]), "messages"))
 
 
-@pytest.mark.parametrize("role", ["Assistant", " assistant ", "assistant."])
-def test_an_answer_whose_role_is_misspelt_is_refused(base, role):
-    with pytest.raises(UserError, match=f"line 1 has the `role` {role!r}"):
-        read_and_learned(base, TEMPLATE, [*TURNS[:3], TURNS[3] | {"role": role}])
-
-
 @pytest.mark.parametrize("gap", ["", "\n"])
 @pytest.mark.parametrize("asks_again", [False, True])
 def test_a_stop_token_that_begins_the_next_turn_is_learned(base, gap, asks_again):
@@ -511,7 +510,7 @@ def test_a_stop_token_that_begins_the_next_turn_is_learned(base, gap, asks_again
 def test_an_answer_that_calls_a_tool_ends_as_the_tools_turn_begins(base):
     template = (
         "{% for m in messages %}{{ {'tool': '<end>', 'user': '<start>'}.get(m.role, ':') }}{{ m.content }}"
-        "{% endfor %}{{ ':' if add_generation_prompt }}"
+        "{{ m.tool_calls[0].name if m.tool_calls }}{% endfor %}{{ ':' if add_generation_prompt }}"
     )
     turns = [TURNS[0], TURNS[1] | {"tool_calls": [{"name": "add"}]}]
-    assert read_and_learned(base, template, turns, stops=[0, 1])[1] == "one<end>"
+    assert read_and_learned(base, template, turns, stops=[0, 1])[1] == "oneadd<end>"

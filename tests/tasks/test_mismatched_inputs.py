@@ -86,9 +86,6 @@ def test_records_under_another_ending_are_not_taken_for_text(founder, tmp_path, 
 def test_a_field_that_has_no_effect_is_refused(founder, tmp_path, story):
     with pytest.raises(UserError, match="no data file is read by `field`"):
         founder.prepare("text", story, field="body")
-    (table := tmp_path / "a.csv").write_text("id,text\n" + "".join(f"{n},Line {n}\n" for n in range(400)))
-    with pytest.raises(UserError, match="would be read whole"):
-        founder.prepare("text", table, field="text")
     (records := tmp_path / "a.jsonl").write_text('{"body": "A line."}')
     founder.prepare("text", story, records, field="body")
     founder.prepare("text", story, field="text")
@@ -99,7 +96,8 @@ def test_padding_is_not_counted_as_tokens(tmp_path, base):
     prepare_task("hf", options, [chats(tmp_path / "chats.jsonl")], tmp_path / "shards", 0, said.append)
     each = len(f"u000.a{ANSWER}.")
     assert f"100 documents and {100 * each:,} tokens" in said[0]
-    assert int(said[-1].split()[2].replace(",", "")) in range(each, 30 * each, each)
+    assert said[1].startswith("Held out")
+    assert int(said[1].split()[2].replace(",", "")) in range(each, 30 * each, each)
 
 
 @pytest.mark.parametrize("line", ['data = ""', 'data = ["story.txt", ""]'])

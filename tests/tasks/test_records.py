@@ -103,9 +103,55 @@ def test_the_text_task_refuses_a_prompt_that_it_would_train_on(founder, tmp_path
         founder.prepare("text", path, field="input_ids")
 
 
-def test_a_column_of_a_csv_file_is_not_taken_for_all_of_it(read):
-    with pytest.raises(UserError, match="not by `field`"):
-        read("id,review\n1,good\n", "review", "a.csv")
+@pytest.mark.parametrize(
+    ("name", "saved"),
+    [
+        ("a.csv", 'id,text\n1,"One, ""two""\nthree"\n2,NA\n'),
+        ("a.csv", '\ufeff\r\nID; Text ;\r\n1;"One, ""two""\r\nthree";\r\n;;\r\n\r\n2;NA;'),
+        ("a.csv", 'sep=;\n;text\n1;"One, ""two""\nthree"\n2;NA\n3;\n'),
+        ("a.csv", 'text\n"One, ""two""\nthree"\nNA\n'),
+        ("a.csv", 'id, text\n1, "One, ""two""\nthree"\n2, NA\n'),
+        ("a.tsv", 'text\tid\n"One, ""two""\nthree"\t1\nNA\t2\n'),
+    ],
+)
+def test_a_csv_file_gives_its_text_column(read, name, saved):
+    assert read(saved, None, name) == ['One, "two"\nthree', "NA"]
+
+
+def test_the_field_names_another_column(read):
+    assert read("id,Review\n1,good\n", "Review", "a.csv") == ["good"]
+
+
+@pytest.mark.parametrize(
+    ("saved", "message"),
+    [
+        ("id,review\n1,good\n", r"no field 'text', but \['id', 'review'\]"),
+        ('id,text\n1,"a\nb"\n2,one, two\n', "line 4 of .* has 3 cells"),
+        ("id,text\n1\n", "line 2 of .* has 1 cell"),
+        ('id,text\n1,a\n2,"cut\nshort', "line 3 of .* is not CSV"),
+        ("text,text\na,b\n", "two columns named 'text'"),
+    ],
+)
+def test_a_csv_file_that_would_be_misread_is_refused(read, saved, message):
+    with pytest.raises(UserError, match=message):
+        read(saved, None, "a.csv")
+
+
+def test_the_first_record_decides_how_a_file_is_read(read):
+    assert read([{"prompt": "Q", "completion": "A", "text": "Q A"}], None) == ["Q A"]
+    with pytest.raises(UserError, match=r"record 2 .* has no field 'text', unlike the file's first"):
+        read([{"text": "a"}, {"prompt": "Q", "completion": "A"}], None)
+    with pytest.raises(UserError, match=r"record 2 .* has 'instruction', unlike the file's first"):
+        read([{"input": "I", "output": "A"}, {"instruction": "Q", "input": "I", "output": "A"}], None)
+
+
+def test_the_text_task_never_drops_a_prompt_unasked(founder, tmp_path):
+    pytest.importorskip("torch")
+    pairs = [{"prompt": f"{n} + 1 =", "completion": f"It is {n + 1}."} for n in range(400)]
+    (path := tmp_path / "a.json").write_text(json.dumps(pairs))
+    with pytest.raises(UserError, match=r"a prompt with its answer, .* use the hf task"):
+        founder.prepare("text", path, field="completion")
+    founder.prepare("text", path, field=["completion"])
 
 
 @pytest.mark.parametrize("kind", ["text", "by_name"])

@@ -136,7 +136,9 @@ def test_two_rounds_give_their_pinned_hash(founder, monkeypatch, tmp_path, devic
         monkeypatch.setattr(torch_task, "is_beside", lambda *_: False)
     # The default text is Python's own reference, which changes with its releases.
     (text := tmp_path / "squares.txt").write_text("".join(f"{n} squared is {n * n}.\n" for n in range(3000)))
-    spec = founder.prepare("text", text, **TINY, local_steps=3, arithmetic="exact")
+    # The hash is that of a released run, whose data keeps the split that it was founded with.
+    options, released = TINY | {"local_steps": 3, "arithmetic": "exact"}, TaskSpec("text", {}, ())
+    spec = prepare_task("text", options, [text], founder.folder, 1, earlier=released)
     optimizer = OptimizerSpec("muon", 0.01, clip_norm=0.5, warmup_steps=1, decay_steps=4)
     task = founder.load(replace(spec, local_optimizer=optimizer), device=device)
     point = task.initial()

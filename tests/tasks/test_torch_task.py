@@ -121,12 +121,11 @@ def test_the_text_model_cannot_see_ahead(founder, story):
     assert not torch.allclose(one[3], other[3], atol=1e-2)
 
 
-def test_the_language_loss_is_cross_entropy(founder, story):
-    from swarmgrad.tasks.data.corpus import Corpus
-
+def test_the_language_loss_is_the_cross_entropy_of_all_held_out_tokens(founder, story):
     spec = founder.prepare("text", story, width=32, layers=1, context=8, batch=2)
-    task = founder.load(spec)
-    windows = torch.from_numpy(Corpus(Setup({}, 1, spec.data_shards, Machine(founder.fetch)), 9).held_out(16))
+    task, tokens = founder.load(spec), torch.tensor(list(founder.fetch(spec.shards[0]).read_bytes()))
+    assert len(tokens) > 8 * 2 * 9 and len(tokens) % 8 != 1
     with task.model_at(task.initial()) as model:
-        expected = nn.functional.cross_entropy(model(windows[:, :-1]).transpose(1, 2), windows[:, 1:])
+        scores = torch.cat([model(window[None])[0] for window in tokens[:-1].split(8)])
+        expected = nn.functional.cross_entropy(scores, tokens[1:])
     assert task.loss(task.initial()) == pytest.approx(float(expected), rel=1e-5)

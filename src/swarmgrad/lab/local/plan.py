@@ -73,7 +73,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
 
 def _digest(paths: list[Path]) -> str:
     whole = hashlib.sha256()
-    for path in find_files(paths).files:
+    for path in find_files(paths, follow_links=True).files:
         with path.open("rb") as file:
             whole.update(hashlib.file_digest(file, "sha256").digest())
     return whole.hexdigest()

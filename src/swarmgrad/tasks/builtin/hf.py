@@ -4,7 +4,7 @@ Only the founder reads the hub or a model folder. The weights, the tokenizer and
 become shards, so volunteers need neither, and cannot disagree about a revision or a tokenizer's version.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import chain
 from pathlib import Path
 from typing import Any
@@ -16,8 +16,11 @@ from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Task
 from swarmgrad.tasks.builtin.hf_options import PLACES, HfOptions
 from swarmgrad.tasks.data.corpus import CONVERSATIONS, HELD_OUT_ONE_IN, check_length, cut_corpus
-from swarmgrad.tasks.data.documents import Chat, read_passages
+from swarmgrad.tasks.data.documents import read_passages
+from swarmgrad.tasks.data.example import with_example
 from swarmgrad.tasks.data.labels import Labelled
+from swarmgrad.tasks.data.layouts import Field
+from swarmgrad.tasks.data.messages import Chat
 from swarmgrad.tasks.extras import require
 from swarmgrad.tasks.factory import BuiltIn, Setup, micro_batch, read_options
 from swarmgrad.tasks.sources import Source
@@ -25,7 +28,7 @@ from swarmgrad.tasks.sources import Source
 TRIAL_CHARACTERS = 1 << 25
 
 
-def _try_data(data: Source, field: str, window: int) -> bool:
+def _try_data(data: Source, field: Field, window: int) -> bool:
     """Find bad data in seconds, before a model is downloaded. Return whether it holds conversations."""
     length, chats = 0, False
     for path in data.files:
@@ -39,11 +42,11 @@ def _try_data(data: Source, field: str, window: int) -> bool:
                 length += len(content.encode()) + 1 if isinstance(content, str) else len(content)
             if length >= enough:
                 break
-    check_length(length, window)
+    check_length(length, window, is_padded=chats)
     return chats
 
 
-def _has_prompts(data: Source, field: str) -> bool:
+def _has_prompts(data: Source, field: Field) -> bool:
     """Whether labels leave any token out of the loss. A file counts up to its first record without labels."""
     for path in data.files:
         for content, _ in read_passages(Source([path], data.named), field):
@@ -52,6 +55,17 @@ def _has_prompts(data: Source, field: str) -> bool:
             if content.has_prompt:
                 return True
     return data.validation is not None and _has_prompts(data.validation, field)
+
+
+def _with_enough_answers(windows: Iterable[bytes], data: Source, *, may_cut: bool) -> Iterator[bytes]:
+    """The same windows. Only a context that the founder chose `may_cut` off most of the answers."""
+    count = 0
+    for window in windows:
+        count += 1
+        yield window
+    loses_most = 2 * data.lost_answer_tokens > data.answer_tokens
+    if (data.lost_answer_tokens and count < HELD_OUT_ONE_IN) or (loses_most and not may_cut):
+        raise UserError(f"{data.lost_answers()} Set a larger `context` under [task]")
 
 
 def _check_places(options: HfOptions) -> None:
@@ -86,24 +100,25 @@ def _prepare(given: dict[str, Any], data: Source, seed: int) -> tuple[Struct, It
     if not data.files:
         raise UserError("the hf task needs text to train on: give it data files")
     require(*libraries(given))
-    window = options.context + 1
-    chats = _try_data(data, options.field, window)
-    prompts = not chats and _has_prompts(data, options.field)
+    window, field = options.context + 1, options.field if "field" in given else None
+    chats = _try_data(data, field, window)
+    prompts = not chats and _has_prompts(data, field)
     from swarmgrad.tasks.builtin.hf_source import Pretrained
 
-    source = Pretrained(options, seed, read_passages(Source(data.files, data.named), options.field))
+    source = Pretrained(options, seed, read_passages(Source(data.files, data.named), field))
 
     def tokens(files: Source) -> Iterable[bytes]:
-        passages = read_passages(files, options.field)
+        passages = read_passages(files, field)
         if prompts:
             return source.labelled(passages, window, files)
-        return source.chats(window).tokenize(passages, files) if chats else source.tokenize(passages)
+        return (source.chats(window) if chats else source).tokenize(passages, files)
 
     held_out = tokens(data.validation) if data.validation else None
     token_type = CONVERSATIONS if chats or prompts else source.token_type
-    corpus = cut_corpus(
-        source.learnable(tokens(data), token_type), token_type, window, options.batch, data, held_out
-    )
+    training = with_example(source.learnable(tokens(data), token_type), token_type, source.decode, data)
+    training = _with_enough_answers(training, data, may_cut="context" in given or data.keeps_old_split)
+    batches = given.get("validation_batches")
+    corpus = cut_corpus(training, token_type, window, options.batch, data, held_out, batches)
     settled = structs.replace(
         options,
         model=_label(options.model),

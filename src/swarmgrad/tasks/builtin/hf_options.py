@@ -24,7 +24,8 @@ class HfOptions(Struct, frozen=True):
     """Windows in each pass. It is part of an exact gradient, so founding fixes it for every machine."""
     freeze: tuple[str, ...] = ()
     """Shell patterns for the names of parameters that are not trained."""
-    field: str = "text"
+    field: str | Annotated[tuple[str, ...], Meta(min_length=1)] = "text"
+    """Only the founder reads it. If the run file leaves it out, each file's own fields decide."""
     config: dict[str, Any] | str | None = None
     """In place of `model`, an architecture for random weights: its settings, or a name, folder or file."""
     tokenizer: str = ""

@@ -42,7 +42,7 @@ from swarmgrad.tasks.builtin.hf_tokens import end_of_turn, indistinct_tokens, re
 from swarmgrad.tasks.data.chat import ChatEncoder
 from swarmgrad.tasks.data.corpus import TokenType
 from swarmgrad.tasks.data.documents import Passage
-from swarmgrad.tasks.data.tokenizing import Encoder, labelled_windows
+from swarmgrad.tasks.data.tokenizing import Encoder, Frame, labelled_windows
 from swarmgrad.tasks.generators import seeded_generators
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, even_pieces
 from swarmgrad.tasks.sources import Source
@@ -189,31 +189,20 @@ class Pretrained:
         )
         yield from even_pieces((tensor.numpy().tobytes() for tensor in stored), MAX_SHARD_BYTES)
 
-    def tokenize(self, passages: Iterable[Passage]) -> Iterator[bytes]:
+    def decode(self, tokens: list[int]) -> str:
+        return str(self._tokenizer.backend_tokenizer.decode(tokens, skip_special_tokens=False))
+
+    def tokenize(self, passages: Iterable[Passage], source: Source) -> Iterator[bytes]:
         def encode(texts: list[str]) -> list[list[int]]:
             return [encoding.ids for encoding in backend.encode_batch_fast(texts, add_special_tokens=False)]
 
         # Framing calls the tokenizer, which also switches off any truncation and padding of its backend.
-        (start, end), backend = self._frame(), self._tokenizer.backend_tokenizer
-        return Encoder(
-            encode,
-            lambda token: backend.decode([token], False),
-            start,
-            end,
-            self._vocabulary,
-            self.token_type,
-        ).tokenize(passages)
-
-    def _frame(self) -> tuple[list[int], list[int]]:
-        """The tokens that the tokenizer puts before a document, and those that mark its end."""
-        framed = self._tokenizer("a", return_special_tokens_mask=True)
-        plain = [place for place, added in enumerate(framed.special_tokens_mask) if not added] or [0]
-        stop = [
-            token
-            for token in self._stops[:1]
-            if token == self._tokenizer.eos_token_id or token < self._vocabulary
-        ]
-        return framed.input_ids[: plain[0]], framed.input_ids[plain[-1] + 1 :] or stop
+        frame = Frame.of(self._tokenizer, self._stops, self._vocabulary)
+        backend = self._tokenizer.backend_tokenizer
+        encoder = Encoder(
+            encode, lambda token: self.decode([token]), frame, self._vocabulary, self.token_type
+        )
+        return encoder.tokenize(passages, source)
 
     def _save_files(self) -> Files:
         with tempfile.TemporaryDirectory() as folder:

@@ -11,8 +11,9 @@ from torch import Tensor
 
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.data.corpus import TokenType
-from swarmgrad.tasks.data.documents import Chat, Passage
+from swarmgrad.tasks.data.documents import Passage
 from swarmgrad.tasks.data.labels import Labelled
+from swarmgrad.tasks.data.messages import Chat
 
 SAMPLED_PASSAGES = 100
 UNTRAINED_DISTANCE = 0.07
@@ -37,8 +38,10 @@ def end_of_turn(tokenizer: Any, passages: Iterable[Passage]) -> int | None:
         return None
 
     def has_it(content: Any) -> bool:
-        if isinstance(content, Chat | str):
-            return isinstance(content, Chat) or spelling in content
+        if isinstance(content, Chat):
+            return content.kind != "completion" or spelling in content.messages[-1]["content"]
+        if isinstance(content, str):
+            return spelling in content
         return added[spelling] in (content.tokens if isinstance(content, Labelled) else content)
 
     taught = any(has_it(passage.content) for passage in islice(passages, SAMPLED_PASSAGES))

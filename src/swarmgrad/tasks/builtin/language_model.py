@@ -70,17 +70,18 @@ class LanguageModelTask(TorchTask[Model]):
         return self._shares_of_loss(model, self._corpus.batch(batch.seed, batch.size(self._sizes.batch)))
 
     def _loss_on_held_out(self, model: Model) -> Tensor:
-        windows = self._corpus.held_out(self._sizes.validation_batches * self._sizes.batch)
+        windows = self._corpus.measured(self._sizes.validation_batches * self._sizes.batch)
         return torch.stack(list(self._shares_of_loss(model, windows))).sum()
 
     def _shares_of_loss(self, model: Model, windows: Windows) -> Iterator[Tensor]:
         """What each micro-batch adds to the mean loss."""
         predicted, rows = windows[:, 1:] >= 0, self._sizes.micro_batch or self._sizes.batch
+        total = int(predicted.sum())
         for start in range(0, len(windows), rows):
             own = predicted[start : start + rows]
             # Whatever follows the last answer is padding, or counts for nothing.
             part = windows[start : start + rows, : np.flatnonzero(own.any(0))[-1] + 2]
-            share = int(own.sum()) / int(predicted.sum())
+            share = int(own.sum()) / total
             yield self.window_loss(model, torch.from_numpy(part).to(self.device)) * share
 
 

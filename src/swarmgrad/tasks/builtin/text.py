@@ -10,8 +10,10 @@ from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Task
 from swarmgrad.tasks.builtin.text_options import TextOptions
 from swarmgrad.tasks.data.corpus import cut_corpus
-from swarmgrad.tasks.data.documents import Chat, Passage, check_tokens, read_passages
+from swarmgrad.tasks.data.documents import Passage, check_tokens, read_passages
+from swarmgrad.tasks.data.example import with_example
 from swarmgrad.tasks.data.labels import Labelled
+from swarmgrad.tasks.data.messages import Chat
 from swarmgrad.tasks.extras import require
 from swarmgrad.tasks.factory import BuiltIn, Setup, micro_batch, read_options
 from swarmgrad.tasks.sources import Source
@@ -33,9 +35,8 @@ def _encode(passage: Passage) -> bytes:
     if isinstance(passage.content, str):
         return passage.content.encode() + b"\n\n" * passage.ends_document
     if isinstance(passage.content, Chat):
-        raise UserError(
-            f"{passage.content.place} is a conversation, which needs a tokenizer: use the hf task"
-        )
+        kind = "a conversation" if passage.content.kind == "conversation" else "a prompt with its answer"
+        raise UserError(f"{passage.content.place} is {kind}, which needs a tokenizer: use the hf task")
     if isinstance(tokens := passage.content, Labelled):
         if tokens.has_prompt:
             raise UserError(
@@ -46,6 +47,10 @@ def _encode(passage: Passage) -> bytes:
     return tokens.astype("u1").tobytes()
 
 
+def _decode(tokens: list[int]) -> str:
+    return bytes(tokens).decode(errors="replace")
+
+
 def _prepare(given: dict[str, Any], source: Source, seed: int) -> tuple[Struct, Iterable[bytes]]:
     options = read_options(given, TextOptions)
     options = structs.replace(
@@ -54,11 +59,11 @@ def _prepare(given: dict[str, Any], source: Source, seed: int) -> tuple[Struct, 
         products=options.products or "quick",
     )
     require("torch")
-    passages = read_passages(source, options.field) if source.files else _python_reference()
-    held_out = map(_encode, read_passages(source.validation, options.field)) if source.validation else None
-    return options, cut_corpus(
-        map(_encode, passages), "u1", options.context + 1, options.batch, source, held_out
-    )
+    field, batches = options.field if "field" in given else None, given.get("validation_batches")
+    training = map(_encode, read_passages(source, field) if source.files else _python_reference())
+    shown = with_example(training, "u1", _decode, source) if source.files else training
+    held_out = map(_encode, read_passages(source.validation, field)) if source.validation else None
+    return options, cut_corpus(shown, "u1", options.context + 1, options.batch, source, held_out, batches)
 
 
 def _load(setup: Setup) -> Task:

@@ -18,7 +18,8 @@ class TextOptions(Struct, frozen=True):
     """Windows in each pass. It is part of an exact gradient, so founding fixes it for every machine."""
     activation: Literal["gelu", "relu"] = "gelu"
     dropout: Annotated[float, Meta(ge=0, lt=1)] = 0.0
-    field: str = "text"
+    field: str | Annotated[tuple[str, ...], Meta(min_length=1)] = "text"
+    """Only the founder reads it. If the run file leaves it out, each file's own fields decide."""
     validation_batches: Annotated[int, Meta(ge=1)] = HELD_OUT_BATCHES
     products: Literal["quick", "fine"] | None = None
     """Of exact arithmetic. Founding makes them quick, and a run that does not say has fine ones."""

@@ -1,97 +1,135 @@
-"""Turns conversations into windows in which only the assistant's answers are predicted."""
+"""Turns conversations, and prompts with answers, into windows in which only the answers are predicted."""
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
-from datetime import datetime
-from functools import cache
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
-from jinja2 import Environment, TemplateError
 from numpy.typing import NDArray
-from transformers.utils import chat_template_utils
 
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.data.corpus import padded
-from swarmgrad.tasks.data.documents import TOOLS, Chat, Passage, check_tokens, listed
+from swarmgrad.tasks.data.documents import Passage, check_tokens
+from swarmgrad.tasks.data.messages import ROLES, Chat, Message
 from swarmgrad.tasks.data.spreading import spread
-from swarmgrad.tasks.data.tokenizing import MIXED
-from swarmgrad.tasks.sources import Source
+from swarmgrad.tasks.data.templates import MARK, TEMPLATE_ERRORS, Template, with_mark
+from swarmgrad.tasks.data.tokenizing import MIXED, Frame
+from swarmgrad.tasks.sources import Note, Source
 
-_MARK = "swarmgrad7f3a9c1emark"
 
-
-class _StoppedClock:
-    """For a template that writes the date. The same data must give the same shards on any day."""
-
-    @staticmethod
-    def now() -> datetime:
-        return datetime(2026, 1, 1)
+class _Encoded(NamedTuple):
+    tokens: NDArray[np.int64]
+    """Those that are read but not predicted are stored as their complements."""
+    notes: list[Note]
 
 
 class ChatEncoder:
-    def __init__(self, tokenizer: Any, stops: Collection[int], vocabulary: int, window: int) -> None:
+    def __init__(self, tokenizer: Any, stops: Sequence[int], vocabulary: int, window: int) -> None:
         """`stops` are the tokens at which the model ends an answer."""
-        if not tokenizer.chat_template:
-            raise UserError(
-                "the data holds conversations, and the tokenizer has no chat template: "
-                "set the task's `tokenizer` to that of a chat model of the same family"
-            )
         self._tokenizer, self._stops, self._vocabulary, self._window = tokenizer, stops, vocabulary, window
+        self._template, self._frame = Template(tokenizer), Frame.of(tokenizer, stops, vocabulary)
+        self._stop_texts = [text for stop in stops if stop < len(tokenizer) and (text := self._spelt(stop))]
 
     def tokenize(self, passages: Iterable[Passage], source: Source) -> Iterator[bytes]:
-        """One window for each conversation. `source` gets the counts of those that do not fit."""
-        for window, cut_short in spread(self._windows, passages, self._size):
-            source.unanswered += not window
-            source.cut_short += cut_short
-            if window:
-                yield window
+        """One window for each conversation. `source` gets an account of all that is left out."""
+        for tokens, notes in spread(self._encode_group, passages, self._size):
+            source.notes.update(notes)
+            answers = np.flatnonzero(tokens[1:] >= 0) + 1
+            lost = np.count_nonzero(answers >= self._window)
+            source.answer_tokens += len(answers)
+            source.lost_answer_tokens += int(lost)
+            source.longest = max(source.longest, int(answers.max(initial=0)))
+            if not len(answers):
+                source.note(Note("Left out ", "conversation", " without an answer to learn"))
+            elif lost == len(answers):
+                source.note(Note("Left out ", "conversation", " whose prompt fills the task's `context`"))
+            else:
+                if lost:
+                    source.note(Note("Cut ", "conversation", " short at the task's `context`"))
+                yield padded(tokens[: self._window], self._window)
 
     def _size(self, passage: Passage) -> int:
         return self._window + len(repr(passage.content))
 
-    def _windows(self, passages: list[Passage]) -> list[tuple[bytes, bool]]:
-        # transformers passes a template no function but its own.
-        vars(chat_template_utils)["datetime"] = _StoppedClock
-        return [self._window_of(chat) for chat, _ in passages]
+    def _spelt(self, token: int) -> str:
+        """How a text spells the token, if it is one that the tokenizer never makes of ordinary words."""
+        return str(self._tokenizer.added_tokens_decoder.get(token, ""))
 
-    def _window_of(self, chat: object) -> tuple[bytes, bool]:
-        """Empty if no answer begins within it. It comes with whether an answer is cut short."""
+    def _encode_group(self, passages: list[Passage]) -> list[_Encoded]:
+        return [self._encode(chat) for chat, _ in passages]
+
+    def _encode(self, chat: object) -> _Encoded:
         if not isinstance(chat, Chat):
             raise UserError(MIXED)
+        if chat.kind == "completion" or (chat.kind == "instruction" and not self._tokenizer.chat_template):
+            return self._without_template(chat)
+        if not self._tokenizer.chat_template:
+            raise UserError(
+                "the data holds conversations, and the tokenizer has no chat template: "
+                "set the task's `tokenizer` to that of a chat model of the same family"
+            )
         try:
-            tokens = self._encode(chat._replace(tools=self._tools_of(chat)))
-        except (TemplateError, TypeError, ValueError) as error:
+            trimmed = chat._replace(messages=list(map(self._without_last_stop, chat.messages)))
+            fitted, notes = self._template.fit(trimmed)
+            tokens = self._with_template(fitted)
+        except TEMPLATE_ERRORS as error:
             raise UserError(f"the chat template refuses {chat.place} ({error}): fix it") from error
-        kept = tokens[: self._window]
-        if (kept[1:] < 0).all():
-            return b"", False
-        return padded(kept, self._window), bool((tokens[self._window :] >= 0).any())
+        if trimmed != chat:
+            notes.append(Note("Added no second end token in ", "conversation", is_new=True))
+        if any(map(self._inner_stops, fitted.messages)):
+            notes.append(
+                Note("Learnt an end token in the middle of an answer in ", "conversation", is_new=True)
+            )
+        return _Encoded(tokens, notes + _notes_on_turns(fitted))
 
-    def _tools_of(self, chat: Chat) -> list[Any] | None:
-        if not (chat.tools and _reads_tools(self._tokenizer.get_chat_template(tools=[]))):
-            return None
-        return listed(chat.tools, TOOLS, chat.place) or None
+    def _without_template(self, chat: Chat) -> _Encoded:
+        """A completion follows its prompt directly. A blank line parts all other messages."""
+        text, spans = "", []
+        for number, message in enumerate(chat.messages):
+            follows_directly = chat.kind == "completion" and number + 1 == len(chat.messages)
+            text += "" if follows_directly or not text else "\n\n"
+            if message["role"] == "assistant":
+                spans.append((len(text), len(text) + len(_text_of(message))))
+            text += _text_of(message)
+        tokens, ends = self._tokens_of(text)
+        learnt = np.any([(start < ends) & (ends <= stop) for start, stop in spans], axis=0)
+        before, after = self._frame.missing(tokens.tolist())
+        check_tokens(np.array(before + after), self._vocabulary)
+        masked = [*(~token for token in before), *np.where(learnt, tokens, ~tokens), *after]
+        unread = chat.tools or chat.settings
+        notes = [Note("Left out the tools or template settings of ", "record", ", which no template reads")]
+        return _Encoded(np.array(masked, np.int64), notes if unread else [])
 
-    def _encode(self, chat: Chat) -> NDArray[np.int64]:
+    def _without_last_stop(self, message: Message) -> Message:
+        """The template ends each answer, also one that has its end token already."""
+        if message["role"] == "assistant" and isinstance(content := message.get("content"), str):
+            for stop in filter(content.rstrip().endswith, self._stop_texts):
+                return message | {"content": content.rstrip().removesuffix(stop)}
+        return message
+
+    def _inner_stops(self, message: Message) -> int:
+        return sum(map(_text_of(message).count, self._stop_texts)) if message["role"] == "assistant" else 0
+
+    def _with_template(self, chat: Chat) -> NDArray[np.int64]:
         """An answer is what the model would write: from the template's prompt for it, up to a stop token."""
-        tokens, ends = self._tokens_of(text := self._render(chat))
+        tokens, ends = self._tokens_of(text := self._template.render(chat))
         masked, stop = ~tokens, 0
         for number, message in enumerate(chat.messages):
             if number and _counts(message, chat):
                 earlier, start = stop, self._end_of(chat, number, text, prompt=True)
                 if not earlier <= start <= (stop := self._end_of(chat, number + 1, text)):
                     raise _untraceable(chat)
-                for place in np.flatnonzero((start < ends) & (ends <= stop)):
-                    masked[place] = tokens[place]
-                    if tokens[place] in self._stops:
-                        break
-                else:
-                    if number + 1 == len(chat.messages):
-                        return np.concatenate([masked, self._last_ending(chat)])
-                    first = np.count_nonzero(ends <= stop)
-                    ending = self._ending(tokens[first:])
-                    masked[first : first + len(ending)] = ending
+                places = np.flatnonzero((start < ends) & (ends <= stop))
+                endings = places[np.isin(tokens[places], self._stops)][self._inner_stops(message) :]
+                places = places[places <= endings[0]] if len(endings) else places
+                masked[places] = tokens[places]
+                if len(endings):
+                    continue
+                if number + 1 == len(chat.messages):
+                    return np.concatenate([masked, self._last_ending(chat)])
+                first = np.count_nonzero(ends <= stop)
+                ending = self._ending(tokens[first:])
+                masked[first : first + len(ending)] = ending
         return masked
 
     def _tokens_of(self, text: str) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
@@ -114,8 +152,8 @@ class ChatEncoder:
         """The same for the last message, as if the conversation went on."""
         role = "tool" if chat.messages[-1].get("tool_calls") else "user"
         longer = chat._replace(messages=[*chat.messages, {"role": role, "content": "?"}])
-        with suppress(TemplateError, TypeError, ValueError, UserError):  # The template may forbid that.
-            tokens, ends = self._tokens_of(text := self._render(longer))
+        with suppress(*TEMPLATE_ERRORS, UserError):  # The template may forbid that.
+            tokens, ends = self._tokens_of(text := self._template.render(longer))
             return self._ending(tokens[ends > self._end_of(longer, len(chat.messages), text)])
         return np.zeros(0, np.int64)
 
@@ -125,48 +163,54 @@ class ChatEncoder:
         A template may render them otherwise once more follow: it may move the system prompt, or drop old
         reasoning. Then a mark in the last of them shows from where on to compare the two renderings.
         """
-        if text.startswith(part := self._render(chat, count, prompt=prompt)):
+        if text.startswith(part := self._template.render(chat, count, prompt=prompt)):
             return len(part)
         for number in reversed(range(count)):
             messages = chat.messages.copy()
-            messages[number] = _marked(messages[number])
+            messages[number] = with_mark(messages[number])
             marked = chat._replace(messages=messages)
-            part, whole = self._render(marked, count, prompt=prompt), self._render(marked)
-            if part.count(_MARK) == whole.count(_MARK) == 1:
-                after = whole.partition(_MARK)[2]
-                if text.endswith(rest := after[_shared_length(after, part.partition(_MARK)[2]) :]):
+            part, whole = self._template.render(marked, count, prompt=prompt), self._template.render(marked)
+            if part.count(MARK) == whole.count(MARK) == 1:
+                after = whole.partition(MARK)[2]
+                if text.endswith(rest := after[_shared_length(after, part.partition(MARK)[2]) :]):
                     return len(text) - len(rest)
             if prompt or messages[number]["role"] != "assistant":  # Beside a call, text may not be shown.
                 break
         raise _untraceable(chat)
 
-    def _render(self, chat: Chat, count: int | None = None, *, prompt: bool = False) -> str:
-        given = [{key: x for key, x in item.items() if x is not None} for item in chat.messages[:count]]
-        text = self._tokenizer.apply_chat_template(
-            given, chat.tools, tokenize=False, add_generation_prompt=prompt
-        )
-        return str(text)
 
-
-@cache
-def _reads_tools(template: str) -> bool:
-    return any((kind, word) == ("name", TOOLS) for _, kind, word in Environment().lex(template))
-
-
-def _counts(message: dict[str, Any], chat: Chat) -> bool:
-    if (role := message["role"]) != "assistant":
-        if str(role).strip(" .:").lower() == "assistant":
-            raise UserError(f"a message in {chat.place} has the `role` {role!r}: write 'assistant'")
+def _counts(message: Message, chat: Chat) -> bool:
+    if message["role"] != "assistant":
         return False
     if (weight := message.get("weight")) not in (None, 0, 1):
         raise UserError(f"an answer in {chat.place} has the `weight` {weight!r:.20}: give it 0 or 1")
     return weight != 0
 
 
-def _marked(message: dict[str, Any]) -> dict[str, Any]:
-    if isinstance(content := message.get("content") or "", list):
-        return message | {"content": [*content, {"type": "text", "text": _MARK}]}
-    return message | {"content": f"{content}{_MARK}"}
+def _text_of(message: Message) -> str:
+    content = message.get("content") or ""
+    return content if isinstance(content, str) else "".join(part["text"] for part in content)
+
+
+def _notes_on_turns(chat: Chat) -> list[Note]:
+    """What is odd about its turns. If an unknown role seems to be that of the answers, it is refused."""
+    answers = [message for message in chat.messages if _counts(message, chat)]
+    roles = [message["role"] for message in chat.messages]
+    unknown = [role for role in roles if role not in ROLES]
+    if unknown and "assistant" not in roles:
+        raise UserError(
+            f"{chat.place} has the `role` {unknown[-1]!r:.60}, and no answer to learn: "
+            "give the answers the role 'assistant'"
+        )
+    notes = [
+        Note("Read ", "message", f" with the role {role!r:.60}, but did not learn it") for role in unknown
+    ]
+    if answers and answers[0] is chat.messages[0]:
+        notes.append(Note("Did not learn ", "answer", " that nothing comes before"))
+    empty = (answer for answer in answers if not (_text_of(answer).strip() or answer.get("tool_calls")))
+    return notes + [
+        Note("Learnt ", "empty answer", ", which teaches the model to say nothing") for _ in empty
+    ]
 
 
 def _untraceable(chat: Chat) -> UserError:

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property, partial
 from itertools import accumulate, count, repeat
 from operator import itemgetter
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 import numpy as np
@@ -27,8 +27,13 @@ from swarmgrad.tasks.sources import Source
 HELD_OUT_ONE_IN = 10
 HELD_OUT_BATCHES = 8
 HELD_OUT_TOKENS = 1 << 19
-SECTION_WINDOWS = 8
-"""A document is held out, or not, in sections of so many windows."""
+"""No more are held out, with their padding, so that they fit into one shard."""
+ENOUGH_TOKENS = 1 << 13
+"""So many are held out even where batches are small, at up to eight times the usual cost of measuring."""
+SECTION_TOKENS = 256
+"""A document is held out, or not, in sections of as many whole windows as fit into this, or of one."""
+OLD_SECTION_WINDOWS = 8
+"""Releases up to 0.4.0 had sections of so many windows, and held out up to `HELD_OUT_TOKENS`."""
 
 TokenType = Literal["u1", "<u2", "<u4", "<i4"]
 CONVERSATIONS: TokenType = "<i4"
@@ -42,10 +47,23 @@ class _Index(msgspec.Struct, frozen=True):
     token_type: TokenType
     lengths: list[int] = []
     """A migrated run has no dataset. It trains on plain shards of these lengths, before the other two."""
+    measures_all: bool | msgspec.UnsetType = msgspec.UNSET
+    """Whether the loss covers all held-out tokens. Releases up to 0.4.0 measured only a few batches."""
 
 
-def check_length(tokens: int, window: int) -> None:
+def has_old_split(shards: Sequence[bytes]) -> bool:
+    """Whether a release up to 0.4.0 cut the corpus whose plain shards have these digests."""
+    indexes = (_Index(token_type, measures_all=True) for token_type in get_args(TokenType))
+    return not any(digest(msgspec.msgpack.encode(index)) in shards for index in indexes)
+
+
+def check_length(tokens: int, window: int, *, is_padded: bool = False) -> None:
     """Refuse data whose held-out share would not fill one window."""
+    if is_padded and tokens < HELD_OUT_ONE_IN * window:
+        raise UserError(
+            f"the data is too short, at {tokens // window} examples with an answer of the "
+            f"{HELD_OUT_ONE_IN} needed: add more"
+        )
     if tokens < (needed := HELD_OUT_ONE_IN * window):
         raise UserError(
             f"the data is too short, at {tokens:,} tokens of the {needed:,} needed: "
@@ -72,13 +90,19 @@ def cut_corpus(
     rows: int,
     source: Source,
     validation: Iterable[bytes] | None = None,
+    validation_batches: int | None = None,
 ) -> Iterator[bytes]:
-    """Cut encoded tokens into what `Corpus` reads, a few megabytes at a time. `source` gets the counts."""
+    """Cut encoded tokens into what `Corpus` reads, a few megabytes at a time. `source` gets the counts.
+
+    It holds out no more than the loss can measure each time, which is the tokens of `validation_batches`.
+    """
     width, overlap = np.dtype(token_type).itemsize, int(token_type != CONVERSATIONS)
     size = window * width
     if rows * size > MAX_SHARD_BYTES:
         raise UserError(f"a batch of {rows * window:,} tokens is too large: lower `batch` or `context`")
-    held_out, pending = _HeldOut(token_type, window, source, validation), bytearray()
+    measured = (validation_batches or HELD_OUT_BATCHES) * rows * window
+    room = measured if validation_batches else max(measured, min(ENOUGH_TOKENS, 8 * measured))
+    held_out, pending = _HeldOut(token_type, window, room, source, validation), bytearray()
     stride = rows * (window - overlap) * width
     span = MAX_SHARD_BYTES // stride * stride
     for section in held_out.sift(passages):
@@ -88,7 +112,7 @@ def cut_corpus(
             tokens = np.frombuffer(pending[: span + overlap * width], token_type)
             yield from _batches(tokens, window, window - overlap, rows)
             del pending[:span]
-    check_length(held_out.sifted_bytes // width, window)
+    check_length(held_out.sifted_bytes // width, window, is_padded=not overlap)
     if len(content := held_out.content) < size:
         content += pending[-size:]
         del pending[-size:]
@@ -96,8 +120,16 @@ def cut_corpus(
         raise UserError("the data only repeats a few lines, which leaves nothing to train on: add text")
     yield from _batches(np.frombuffer(pending, token_type), window, window - overlap, rows)
     source.held_out_tokens = _count(content, token_type, window)
+    if source.keeps_old_split:
+        source.held_out_tokens = _count(
+            _spread_windows(np.frombuffer(content, token_type), window, measured // window).tobytes(),
+            token_type,
+            window,
+        )
+    withheld = source.validation.tokens if source.validation else _count(content, token_type, window)
+    source.unmeasured_tokens = withheld - source.held_out_tokens
     yield content
-    yield msgspec.msgpack.encode(_Index(token_type))
+    yield msgspec.msgpack.encode(_Index(token_type, [], msgspec.UNSET if source.keeps_old_split else True))
 
 
 class _HeldOut:
@@ -107,9 +139,18 @@ class _HeldOut:
     """
 
     def __init__(
-        self, token_type: TokenType, window: int, source: Source, validation: Iterable[bytes] | None
+        self,
+        token_type: TokenType,
+        window: int,
+        room: int,
+        source: Source,
+        validation: Iterable[bytes] | None,
     ) -> None:
-        self._width, self._window, self._source = np.dtype(token_type).itemsize, window, source
+        """There is `room` for so many tokens, without their padding."""
+        self._width, self._source = np.dtype(token_type).itemsize, source
+        windows = OLD_SECTION_WINDOWS if source.keeps_old_split else max(1, SECTION_TOKENS // window)
+        self._section_bytes = windows * window * self._width
+        self._room, self._tokens = HELD_OUT_TOKENS if source.keeps_old_split else room, 0
         self._count = partial(_count, token_type=token_type, window=window)
         self.sifted_bytes = 0
         self._chooses, self._copies = validation is None, Counter[int]()
@@ -148,14 +189,21 @@ class _HeldOut:
         self._copies[name], displaced = 0, []
         heapq.heappush(self._heap, (-name, next(self._places), section))
         self._size += len(section)
-        while self._size - len(self._heap[0][2]) >= HELD_OUT_TOKENS * self._width:
+        self._tokens += self._count(section)
+        while self._is_full_without(self._heap[0][2]):
             negative, _, highest = heapq.heappop(self._heap)
             self._size -= len(highest)
+            self._tokens -= self._count(highest)
             displaced.append((-negative, highest))
         return displaced
 
+    def _is_full_without(self, section: bytes) -> bool:
+        if self._size - len(section) >= HELD_OUT_TOKENS * self._width:
+            return True
+        return self._tokens - self._count(section) >= self._room
+
     def _sections(self, passages: Iterable[bytes], source: Source) -> Iterator[bytes]:
-        size = SECTION_WINDOWS * self._window * self._width
+        size = self._section_bytes
         for passage in passages:
             source.tokens += self._count(passage)
             yield from (passage[at : at + size] for at in range(0, len(passage), size))
@@ -168,6 +216,15 @@ def _batches(tokens: NDArray[np.integer], window: int, stride: int, rows: int) -
     order = np.argsort(draw_integers("corpus order", 0, len(starts), 1 << 62), kind="stable")
     groups = np.resize(starts[order], (-(-len(starts) // rows), rows))
     return map(BatchData, np.lib.stride_tricks.sliding_window_view(tokens, window)[groups])
+
+
+def _spread_windows(tokens: NDArray[np.integer], window: int, rows: int) -> NDArray[np.integer]:
+    """Up to `rows` windows, spread evenly over the tokens."""
+    rows = min(rows, len(tokens) // window)
+    starts = np.arange(rows) * (len(tokens) // rows)
+    if tokens.dtype == CONVERSATIONS:
+        starts -= starts % window
+    return np.asarray(tokens[starts[:, None] + np.arange(window)])
 
 
 class Corpus:
@@ -194,12 +251,17 @@ class Corpus:
 
     def held_out(self, rows: int) -> Windows:
         """Up to `rows` windows, spread evenly over text that no batch contains."""
-        tokens = self._held_out
-        rows = min(rows, len(tokens) // self._window)
-        starts = np.arange(rows) * (len(tokens) // rows)
+        return _spread_windows(self._held_out, self._window, rows).astype(np.int64)
+
+    def measured(self, rows: int) -> Windows:
+        """Windows that predict each held-out token once. An old split keeps to its `rows` windows."""
+        if self._index.measures_all is not True:
+            return self.held_out(rows)
+        tokens, stride = self._held_out.astype(np.int64), self._window - 1
         if self._index.token_type == CONVERSATIONS:
-            starts -= starts % self._window
-        return self._cut(tokens, starts)
+            return tokens.reshape(-1, self._window)
+        tokens = np.pad(tokens, (0, (1 - len(tokens)) % stride), constant_values=PADDING)
+        return self._cut(tokens, np.arange(0, len(tokens) - 1, stride))
 
     @cached_property
     def _index(self) -> _Index:

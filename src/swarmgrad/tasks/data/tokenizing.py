@@ -1,51 +1,84 @@
 """Turning passages into a model's tokens on all processors, with bounded memory."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.data.corpus import TokenType, padded
-from swarmgrad.tasks.data.documents import Chat, Passage, check_tokens
-from swarmgrad.tasks.data.labels import Labelled
+from swarmgrad.tasks.data.documents import Passage, check_tokens
+from swarmgrad.tasks.data.labels import Labelled, Tokens
+from swarmgrad.tasks.data.messages import Chat
 from swarmgrad.tasks.data.spreading import spread
-from swarmgrad.tasks.sources import Source
+from swarmgrad.tasks.sources import Note, Source
 
-MIXED = "the data mixes conversations with plain text or tokens: train on one kind"
+MIXED = "the data mixes conversations or prompts with plain text or tokens: train on one kind"
+
+
+class Frame(NamedTuple):
+    """The tokens around a document of text. Tokens that are made already get none."""
+
+    start: list[int]
+    end: list[int]
+
+    @classmethod
+    def of(cls, tokenizer: Any, stops: Sequence[int], vocabulary: int) -> "Frame":
+        """Those that the tokenizer adds. If it marks no end, the first of the model's `stops` does."""
+        framed = tokenizer("a", return_special_tokens_mask=True)
+        plain = [place for place, added in enumerate(framed.special_tokens_mask) if not added] or [0]
+        stop = [token for token in stops[:1] if token == tokenizer.eos_token_id or token < vocabulary]
+        return cls(framed.input_ids[: plain[0]], framed.input_ids[plain[-1] + 1 :] or stop)
+
+    def missing(self, tokens: list[int]) -> "Frame":
+        """What these tokens still lack. Text that a chat template has rendered has its own start and end."""
+        has_start, has_end = tokens[: len(self.start)] == self.start, tokens[-len(self.end) :] == self.end
+        return Frame([] if has_start else self.start, [] if has_end else self.end)
 
 
 @dataclass(frozen=True)
 class Encoder:
     encode: Callable[[list[str]], list[list[int]]]
     spell: Callable[[int], str]
-    start: list[int]
-    end: list[int]
-    """The tokens around a document of text. Tokens that are made already get none."""
+    frame: Frame
     vocabulary: int
     token_type: TokenType
 
-    def tokenize(self, passages: Iterable[Passage]) -> Iterator[bytes]:
-        """The bytes of each passage's tokens, in order."""
-        return spread(self._tokenize_group, _with_beginnings(passages), lambda item: len(item[0].content))
+    def tokenize(self, passages: Iterable[Passage], source: Source) -> Iterator[bytes]:
+        """The bytes of each passage's tokens, in order. `source` hears of documents that were framed."""
+        work = _with_beginnings(passages)
+        for tokens, notes in spread(self._tokenize_group, work, lambda item: len(item[0].content)):
+            source.notes.update(notes)
+            yield tokens
 
-    def _tokenize_group(self, group: list[tuple[Passage, bool]]) -> list[bytes]:
+    def _framed(self, tokens: list[int], *, begins: bool, ends: bool) -> tuple[Tokens, list[Note]]:
+        wanted = Frame(self.frame.start if begins else [], self.frame.end if ends else [])
+        added = wanted.missing(tokens)
+        notes = [
+            Note(f"Added no second {self.spell(usual[0])!r} to the {side} of ", "document", is_new=True)
+            for side, usual, missing in zip(Frame._fields, wanted, added, strict=True)
+            if usual != missing
+        ]
+        return np.array(added.start + tokens + added.end, np.int64), notes
+
+    def _tokenize_group(self, group: list[tuple[Passage, bool]]) -> list[tuple[bytes, list[Note]]]:
         texts = [passage.content for passage, _ in group if isinstance(passage.content, str)]
         encoded = iter(self.encode(texts) if texts else ())
         rows = [
-            np.array(self.start * begins + next(encoded) + self.end * ends, np.int64)
+            self._framed(next(encoded), begins=begins, ends=ends)
             if isinstance(content, str)
-            else np.asarray(content)
+            else (np.asarray(content), [])
             for (content, ends), begins in group
         ]
-        tokens = np.concatenate(rows)
+        tokens = np.concatenate([row for row, _ in rows])
         if len(texts) == len(group) and (last := int(tokens.max(initial=0))) >= self.vocabulary:
             raise UserError(
                 f"the model has no embedding for the token {self.spell(last)!r}: "
                 "save the model's own tokenizer beside it"
             )
         check_tokens(tokens, self.vocabulary)
-        return [row.astype(self.token_type).tobytes() for row in rows]
+        return [(row.astype(self.token_type).tobytes(), notes) for row, notes in rows]
 
 
 def labelled_windows(
@@ -57,7 +90,8 @@ def labelled_windows(
             raise UserError("the data mixes labelled tokens with text or conversations: train on one kind")
         tokens, predicted = content[:2] if isinstance(content, Labelled) else (content.astype(np.int64), True)
         check_tokens(tokens, vocabulary)
-        source.split_records += len(tokens) > window
+        if len(tokens) > window:
+            source.note(Note("Split ", "labelled record", " longer than the task's `context`"))
         marked = np.where(predicted, tokens, ~tokens)
         for start in range(0, len(tokens), window - 1):
             if ((rest := marked[start + 1 : start + window]) >= 0).any():

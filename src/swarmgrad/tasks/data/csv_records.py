@@ -1,0 +1,58 @@
+"""Reads a CSV or TSV file whose first row names its columns, a row at a time."""
+
+import csv
+from collections.abc import Iterator
+from itertools import chain
+from typing import IO
+
+from swarmgrad.errors import UserError
+from swarmgrad.tasks.data.json_records import MAX_RECORD_CHARACTERS
+from swarmgrad.tasks.data.layouts import Field
+from swarmgrad.tasks.data.records import Record
+from swarmgrad.tasks.sources import count
+
+_SEPARATORS = ",;\t|"
+"""Spreadsheets write the others in many countries."""
+
+
+def csv_records(file: IO[str], name: str, separator: str, field: Field) -> Iterator[Record]:
+    """The file has that `name`. The usual `separator` for it gives way to one that its first row has."""
+    csv.field_size_limit(MAX_RECORD_CHARACTERS)
+    skipped, first = 0, file.readline()
+    while first and (not first.strip(f'{_SEPARATORS}" \n') or first.lower().startswith("sep=")):
+        skipped, first = skipped + 1, file.readline()
+    if "\0" in first:
+        raise UnicodeDecodeError("utf-8", b"", 0, 0, "it has null bytes")
+    separator = max(separator + _SEPARATORS, key=first.count)
+    spaced = f"{separator} " in first
+    rows = csv.reader(chain([first], file), delimiter=separator, skipinitialspace=spaced, strict=True)
+    start = skipped + 1
+    try:
+        columns = _columns(next(rows, []), name, field)
+        start = skipped + rows.line_num + 1
+        for row in rows:
+            place, start = f"line {start} of {name}", skipped + rows.line_num + 1
+            if not "".join(row).strip():
+                continue
+            if len(row) < len(columns) or "".join(row[len(columns) :]).strip():
+                raise UserError(
+                    f"{place} has {count(len(row), 'cell')}, and the first row has {len(columns)}: "
+                    f"begin with a row that names every column, and quote any cell that holds {separator!r}"
+                )
+            yield Record(place, dict(zip(columns, row, strict=False)))
+    except csv.Error as error:
+        raise UserError(
+            f"line {start} of {name} is not CSV ({error}): "
+            "put quotes around a cell that holds any, and double those inside it"
+        ) from error
+
+
+def _columns(header: list[str], name: str, field: Field) -> list[str]:
+    """People type these by hand, so blanks around a name and capital letters make no difference."""
+    asked = {each.lower(): each for each in ([field] if isinstance(field, str) else field or ())}
+    names = [cell.strip().lower() for cell in header]
+    while names and not names[-1]:
+        names.pop()
+    if twice := [each for each in names if each and names.count(each) > 1]:
+        raise UserError(f"{name} has two columns named {twice[0]!r:.60}: rename one in its first row")
+    return [asked.get(each, each) or f"column {number}" for number, each in enumerate(names, 1)]

@@ -1,0 +1,134 @@
+"""Brings the usual spellings of a conversation into the one form that chat templates take."""
+
+from contextlib import suppress
+from typing import Any, Literal, NamedTuple
+
+import msgspec
+
+from swarmgrad.errors import UserError
+from swarmgrad.tasks.sources import Note, Source
+
+Message = dict[str, Any]
+
+REASONING = "reasoning_content", "reasoning", "thinking"
+"""The names under which data sets and templates keep what a model thought before it answered."""
+ROLES = "system", "developer", "user", "assistant", "tool", "ipython"
+
+_ROLE_KEYS, _CONTENT_KEYS = ("role", "from"), ("content", "value", "parts")
+_OTHER_NAMES = {
+    "human": "user",
+    **dict.fromkeys(("gpt", "chatgpt", "model", "bot", "ai", "function_call", "tool_call"), "assistant"),
+    **dict.fromkeys(("observation", "function", "function_response", "tool_response"), "tool"),
+}
+_TEXT_PARTS, _REASONING_PARTS = ("text", "input_text", "output_text"), ("thinking", "reasoning")
+_SWITCHES = "train", "training", "loss"
+"""Other trainers leave an answer out of the loss if one of these is false."""
+
+
+class Chat(NamedTuple):
+    """A conversation, or a prompt with its answer."""
+
+    messages: list[Message]
+    place: str
+    """Where it was read, for an error."""
+    tools: object = None
+    """As the record has them. They need be a list only for a template that reads them."""
+    settings: dict[str, Any] | None = None
+    """Further variables for the template."""
+    kind: Literal["conversation", "instruction", "completion"] = "conversation"
+    """A conversation needs a chat template. An instruction uses one if it can, and a completion never."""
+
+
+def is_conversation(value: object) -> bool:
+    return isinstance(value, list) and bool(value) and all(map(_is_message, value))
+
+
+def _is_message(value: object) -> bool:
+    if not isinstance(value, dict) or value.keys().isdisjoint(_ROLE_KEYS):
+        return False
+    return not value.keys().isdisjoint((*_CONTENT_KEYS, "tool_calls", "function_call"))
+
+
+def read_message(given: Message, place: str, source: Source) -> Message:
+    """The message with a usual `role`, with text or text parts as its `content`, and with `tool_calls`."""
+    message = {key: value for key, value in given.items() if value is not None}
+    role = next((message.pop(key) for key in _ROLE_KEYS if key in message), None)
+    content = next((message.pop(key) for key in _CONTENT_KEYS if key in message), None)
+    if not isinstance(role, str):
+        raise UserError(f"a message in {place} has the `role` {role!r:.40}: write 'user' or 'assistant'")
+    name = role.strip(" .:").lower()
+    usual = _OTHER_NAMES.get(name, name if name in ROLES else role)
+    if usual != role:
+        source.note(Note(f"Read the role {role!r} as {usual!r} in ", "message", is_new="role" in given))
+    if name in ("function_call", "tool_call") and content:
+        calls, content = decoded(content), ""
+        message["tool_calls"] = [_call(call, place) for call in (calls if type(calls) is list else [calls])]
+    elif call := message.pop("function_call", None):
+        source.note(Note("Read `function_call` as a tool call in ", "message", is_new=True))
+        message["tool_calls"] = [_call(call, place)]
+    if calls := message.get("tool_calls"):
+        message["tool_calls"] = calls = decoded(calls)
+        if not (isinstance(calls, list) and all(isinstance(call, dict) for call in calls)):
+            raise UserError(f"`tool_calls` in {place} is not a list of calls: write it as one")
+    if False in [message.pop(key) for key in _SWITCHES if key in message] and usual == "assistant":
+        source.note(Note("Left ", "answer", " out of the loss, as the data asks", is_new=True))
+        message["weight"] = 0
+    if usual == "tool" and not isinstance(content, str | None) and not _has_parts(content):
+        source.note(Note("Wrote what a tool returned as JSON in ", "message", is_new=True))
+        content = as_json(content)
+    if isinstance(content, list):
+        content = _text_parts(content, message, place)
+    elif not isinstance(content, str | None):
+        raise UserError(f"a message in {place} has the `content` {content!r:.40}: write text there")
+    return {"role": usual} | ({} if content is None else {"content": content}) | message
+
+
+def _has_parts(content: object) -> bool:
+    kinds = (*_TEXT_PARTS, "image", "image_url")
+    return isinstance(content, list) and any(type(x) is dict and x.get("type") in kinds for x in content)
+
+
+def _text_parts(parts: list[Any], message: Message, place: str) -> list[dict[str, str]]:
+    """The parts that are text. Those that are reasoning move into the `message`."""
+    texts = []
+    for given in parts:
+        part = given if isinstance(given, dict) else {"text": given}
+        kind = part.get("type") or ("thinking" if part.get("thought") else "text")
+        text = part.get("text", part.get(str(kind)))
+        if kind in _TEXT_PARTS and isinstance(text, str):
+            texts.append({"type": "text", "text": text})
+        elif kind in _REASONING_PARTS and isinstance(text, str):
+            message[REASONING[0]] = f"{message.get(REASONING[0], '')}{text}"
+        else:
+            raise UserError(
+                f"a message in {place} has a part that is not text ({given!r:.60}), and the model reads only "
+                "text: leave such records out, and write a tool's call under `tool_calls`"
+            )
+    return texts
+
+
+def _call(call: object, place: str) -> dict[str, Any]:
+    if not (isinstance(call, dict) and "name" in call):
+        raise UserError(f"a tool call in {place} is not JSON with a `name` and `arguments`: write it so")
+    return {"type": "function", "function": call}
+
+
+def decoded(value: object) -> object:
+    """What a string of JSON stands for. Anything else comes back as it is."""
+    if isinstance(value, str):
+        with suppress(msgspec.DecodeError, RecursionError):
+            return msgspec.json.decode(value)
+    return value
+
+
+def as_json(value: object) -> str:
+    return msgspec.json.format(msgspec.json.encode(value), indent=0).decode()
+
+
+def listed(value: object, field: str, place: str) -> list[Any]:
+    """Tables often keep a list of unlike things as a string of JSON."""
+    try:
+        given = msgspec.json.decode(value) if isinstance(value, str) else value
+        return msgspec.convert(given or [], list)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise UserError(f"{field!r} in {place} is not a list in JSON ({error}): write it as one") from error

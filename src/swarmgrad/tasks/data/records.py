@@ -1,0 +1,202 @@
+"""Turns the records of one file into text, tokens or conversations, and says which fields it left out."""
+
+import json
+import re
+from collections.abc import Iterable, Iterator
+from math import isnan
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from swarmgrad.errors import UserError
+from swarmgrad.tasks.data.labels import BESIDE_TOKENS, LABELS, Labelled, Tokens, sequences
+from swarmgrad.tasks.data.layouts import (
+    HISTORY,
+    INPUTS,
+    MEDIA,
+    PROMPTS,
+    SETTINGS,
+    SYSTEMS,
+    TOKENS,
+    TOOLS,
+    VERDICT,
+    Field,
+    Layout,
+    choose_layout,
+)
+from swarmgrad.tasks.data.messages import Chat, Message, decoded, is_conversation, listed, read_message
+from swarmgrad.tasks.sources import UNREAD_FIELDS, Note, Source
+
+Content = str | Tokens | Labelled | Chat
+
+_BLANK_LINES = re.compile(r"\A\s*[\r\n]")
+_NO_MESSAGES = re.compile(r"\s*(\[\s*\]|null)")
+_MESSAGES = re.compile(r"""(?=\s*\[\s*\{\s*['"]).*?['"](role|from)['"]\s*:""", re.DOTALL)
+
+
+class Record(NamedTuple):
+    place: str
+    fields: dict[str, Any]
+    """A column of a table that need not be read has the value None."""
+
+
+def read_records(records: Iterable[Record], field: Field, source: Source) -> Iterator[Content]:
+    """The documents in the records. The first record decides by which fields all are read."""
+    reader = None
+    for record in records:
+        reader = reader or _Reader(choose_layout(list(record.fields), field, record.place), field, source)
+        yield from reader.read(record)
+
+
+class _Reader:
+    def __init__(self, layout: Layout, field: Field, source: Source) -> None:
+        self._layout, self._source = layout, source
+        self._adds_prompt = isinstance(field, str) and bool(layout.prompt)
+        self._quoted = {"text": False}
+        """For each field, whether its strings hold conversations. The first with content decides."""
+        self._left_out = set(source.remarks.get(UNREAD_FIELDS, ()))
+        self._place, self._unread = "", dict[str, Any]()
+        """The place of the present record, and those of its fields that have not been taken yet."""
+
+    def read(self, record: Record) -> list[Content]:
+        self._place, self._unread = record.place, dict(record.fields)
+        for name in self._layout.required:
+            if name not in record.fields:
+                raise UserError(
+                    f"{record.place} has no field {name!r}, unlike the file's first record: "
+                    "add it, or put records of each kind into a file of their own"
+                )
+        if not (found := self._pair() if self._layout.prompt else self._single(record)):
+            self._source.empty_records += 1
+        elif new := [name for name in self._unread if name not in self._left_out]:
+            self._left_out.update(new)
+            self._source.remarks[UNREAD_FIELDS] += new
+        return found
+
+    def _single(self, record: Record) -> list[Content]:
+        value = self._take_content(name := self._layout.main)
+        if value is None:
+            return []
+        if isinstance(value, str):
+            _refuse_unread_labels(record, name)
+            return [_BLANK_LINES.sub("", value.rstrip())]
+        if _is_tokens(value):
+            self._unread = {key: item for key, item in self._unread.items() if key not in BESIDE_TOKENS}
+            return list(sequences(np.array(value), record.fields, record.place))
+        return [self._chat(self._messages(value, name))]
+
+    def _pair(self) -> list[Content]:
+        """Only the answer is learnt, also where the prompt is a conversation with earlier answers."""
+        layout, answer = self._layout, self._take_content(self._layout.main, numbers=True)
+        if self._unread.get(VERDICT) is False:
+            raise UserError(
+                f"{self._place} has the {VERDICT!r} false, which marks an answer that should not be learnt: "
+                "leave such records out"
+            )
+        parts = {name: self._take_content(name, numbers=True) for name in layout.prompt}
+        if answer is None:
+            return []
+        if layout.prompt == INPUTS and (late := [name for name in PROMPTS if self._unread.get(name)]):
+            raise UserError(f"{self._place} has {late[0]!r}, unlike the file's first record: add it there")
+        if self._adds_prompt:
+            self._source.note(Note(f"Read the prompt before {layout.main!r} in ", "record", is_new=True))
+        prompt: list[Message] = []
+        for name, part in parts.items():
+            if isinstance(part, str) and prompt and prompt[-1].keys() == {"role", "content"}:
+                prompt[-1]["content"] += f"\n\n{part}"
+            elif isinstance(part, str):
+                prompt.append({"role": "user", "content": part})
+            elif part is not None:
+                prompt += [message | {"weight": 0} for message in self._messages(part, name)]
+        if not isinstance(answer, str):
+            answers = self._messages(answer, layout.main)
+            # Some data sets repeat the prompt at the start of the answer's messages.
+            repeats = [x.get("content") for x in answers[: len(prompt)]] == [x.get("content") for x in prompt]
+            return [self._chat(answers if repeats else prompt + answers)]
+        if not prompt:
+            self._source.note(Note("Learnt ", "answer", " whose prompt is empty"))
+        messages = [*self._history(), *(prompt or [{"role": "user", "content": ""}])]
+        chat = self._chat([*messages, {"role": "assistant", "content": answer}])
+        if not all(isinstance(part, str | None) for part in parts.values()):
+            return [chat]
+        return [chat._replace(kind="completion" if layout.main == "completion" else "instruction")]
+
+    def _history(self) -> list[Message]:
+        """Instruction data may list the earlier turns as pairs of a question and its answer."""
+        pairs = listed(self._take(HISTORY), HISTORY, self._place)
+        if is_conversation(pairs):
+            return self._messages(pairs, HISTORY)
+        if not all(isinstance(pair, list) and list(map(type, pair)) == [str, str] for pair in pairs):
+            raise UserError(
+                f"{HISTORY!r} in {self._place} is not a list of pairs of a question and its answer: mend it"
+            )
+        turns = (zip(("user", "assistant"), pair, strict=True) for pair in pairs)
+        return [{"role": role, "content": text} for turn in turns for role, text in turn]
+
+    def _messages(self, value: Any, name: str) -> list[Message]:
+        if not is_conversation(value):
+            raise UserError(
+                f"{name!r} in {self._place} is not text or tokens, nor messages with a `role` and a "
+                f"`content`, but {value!r:.60}: mend it, or set the task's `field` to another"
+            )
+        return [read_message(message, self._place, self._source) for message in value]
+
+    def _chat(self, messages: list[Message]) -> Chat:
+        """The messages, with all that the record has beside them for a chat template."""
+        for name in MEDIA:
+            if self._unread.pop(name, None):
+                raise UserError(
+                    f"{self._place} has {name!r} beside its text, and the model reads only text: "
+                    "leave such records out, or remove that field"
+                )
+        for name in SYSTEMS:
+            if messages[0]["role"] != "system" and (system := self._take_content(name)):
+                self._source.note(Note(f"Read {name!r} as the system prompt of ", "record", is_new=True))
+                messages = [read_message({"role": "system", "content": system}, self._place, self._source),
+                            *messages]  # fmt: skip
+        if not isinstance(settings := decoded(self._take(SETTINGS) or None), dict | None):
+            raise UserError(f"{SETTINGS!r} in {self._place} is not a JSON object: write it as one")
+        if settings:
+            self._source.note(Note(f"Gave the chat template the {SETTINGS!r} of ", "record", is_new=True))
+        return Chat(messages, self._place, self._take(TOOLS), settings)
+
+    def _take_content(self, name: str, *, numbers: bool = False) -> object:
+        """The field's value, with a conversation in a string decoded. It is None if the field is empty."""
+        value = self._take(name)
+        if numbers and type(value) in (int, float):
+            return str(value)
+        if isinstance(value, str) and (text := value.strip()):
+            if name not in self._quoted and not _NO_MESSAGES.fullmatch(text):
+                self._quoted[name] = bool(_MESSAGES.match(text))
+            if self._quoted.get(name, not numbers):
+                value = listed(text, name, self._place)
+        return None if value == [] or (isinstance(value, str) and not value.strip()) else value
+
+    def _take(self, name: str) -> object:
+        value = self._unread.pop(name, None)
+        if name not in self._layout.required and isinstance(value, float) and isnan(value):
+            return None  # pandas writes a missing value so.
+        try:
+            json.dumps(value, allow_nan=False, ensure_ascii=False, default=repr).encode()
+        except (ValueError, RecursionError) as error:
+            raise UserError(
+                f"{self._place} has NaN, infinity or half a surrogate pair in {name!r} ({error}): "
+                "write text there, or leave the record out"
+            ) from error
+        return value
+
+
+def _is_tokens(value: object) -> bool:
+    return isinstance(value, list) and all(type(token) is int and 0 <= token < 1 << 32 for token in value)
+
+
+def _refuse_unread_labels(record: Record, field: str) -> None:
+    """A data set that was tokenized often keeps its text, in which nothing marks the prompt."""
+    if record.fields.keys().isdisjoint(LABELS) or not _is_tokens(record.fields.get(TOKENS)):
+        return
+    for found in sequences(np.array(record.fields[TOKENS]), record.fields, record.place):
+        if isinstance(found, Labelled) and found.has_prompt:
+            raise UserError(
+                f"{found.place} leaves tokens out of the loss, but all of {field!r} would count: "
+                f"set the task's `field` to {TOKENS!r}, or remove the labels"
+            )
