@@ -14,6 +14,7 @@ from swarmgrad.lab.ring.swarm import RingSwarm, peer_of
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.core_jobs import FindBase
 from swarmgrad.protocol.lifecycle import Turn
+from swarmgrad.protocol.types.amendments import Change, Motion
 from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.records import Signed, encode
 
@@ -277,3 +278,22 @@ def test_a_run_ends_with_its_last_hash_published_and_then_makes_no_block():
     swarm.wait(100)
     assert swarm.view.height == height and not swarm.noted("paused")
     assert swarm.view.state.training.published == (5, bytes.fromhex(swarm.state_hashes[5]))
+
+
+def test_a_quorums_consent_pauses_the_run_and_its_wish_resumes_it():
+    swarm = RingSwarm(4)
+    swarm.advance(2)
+    swarm.wish(swarm.hosts[:1], motion=Motion(1, encode(Change(steps=40)), then="pause"))
+    swarm.expect(lambda: swarm.view.state.amendments.pending)
+    swarm.wish(swarm.hosts[:2], agrees=swarm.view.state.amendments.pending.name)
+    swarm.advance(5)
+    assert not swarm.view.paused
+    swarm.wish(swarm.hosts[2:3], agrees=swarm.view.state.amendments.pending.name)
+    swarm.expect(lambda: swarm.view.paused)
+    step = swarm.view.step
+    swarm.restart(swarm.hosts[1:2])
+    swarm.wait(100)
+    assert swarm.view.step == step and {peer_of(host).ctx.view.run.steps for host in swarm.hosts} == {40}
+    swarm.wish(swarm.hosts[1:], lifts=swarm.view.state.amendments.paused_at)
+    swarm.expect(lambda: len(swarm.noted("finished")) == 4)
+    assert swarm.view.step == 40

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Invalid
 from swarmgrad.format7.context import Context
 from swarmgrad.format7.links import Links
 from swarmgrad.protocol import effects as fx
@@ -15,11 +16,13 @@ from swarmgrad.protocol.net.reachability import Reachability
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.types import net_messages as net
-from swarmgrad.protocol.types.records import Record
+from swarmgrad.protocol.types.records import Forged, Record
 from swarmgrad.protocol.types.run import PeerId
 
 REPLIES_PER_BEAT = 40
 """The requests of one peer that I answer between two heartbeats."""
+REJECTS_PER_BEAT = 200
+"""So many invalid messages between two heartbeats cost a peer its link."""
 
 
 class Network:
@@ -40,10 +43,23 @@ class Network:
         self.puncher = Puncher(ctx, self._courier, on_profile, lambda: self.links.update())
         self.links: Links = Links(ctx, self.puncher, neighbours)
         self._replies = Quota(REPLIES_PER_BEAT)
+        self._rejects = Quota(REJECTS_PER_BEAT)
+        self.ignored: set[PeerId] = set()
+        """The peers that have made me check a forgery since the last heartbeat."""
 
     def may_reply(self, sender: PeerId, author: PeerId | None = None) -> bool:
         """Charge one reply. What is relayed for an `author` has an account of its own."""
         return self._replies.spend((sender, sender if author is None else author))
+
+    def reject(self, sender: PeerId, author: PeerId, error: Invalid) -> None:
+        """A relay does not answer for what it has passed on.
+
+        `Forged` is raised only after an author's own signature has been checked, so nobody can be framed.
+        """
+        if isinstance(error, Forged):
+            self.ignored.add(author)
+        if author == sender and self._rejects.spend(sender) and self._rejects.is_spent(sender):
+            self._ctx.effects.append(fx.Disconnect(sender, str(error)))
 
     def may_have(self, peer: PeerId, digest: bytes) -> bool:
         is_run_file = digest == self._ctx.view.domain.run_id
@@ -122,6 +138,8 @@ class Network:
         self.router.refill()
         self._courier.refill()
         self._replies.refill()
+        self._rejects.refill()
+        self.ignored.clear()
         self.guests.review()
         self.reachability.review()
         self.puncher.review()

@@ -4,6 +4,7 @@ import heapq
 from collections.abc import Sequence
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Invalid
 from swarmgrad.format7 import adapters
 from swarmgrad.format7.consensus.attendance import Attendance
 from swarmgrad.format7.consensus.height import Height, OfHeight, Wants
@@ -26,8 +27,9 @@ from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.net.early import Early
 from swarmgrad.protocol.options import Options
 from swarmgrad.protocol.sync.memory import Memory
+from swarmgrad.protocol.types.amendments import Edition, with_edition
 from swarmgrad.protocol.types.commits import Certified, Phase
-from swarmgrad.protocol.types.net_messages import Whereabouts
+from swarmgrad.protocol.types.net_messages import Parcel, Whereabouts
 from swarmgrad.protocol.types.records import Record, Signed
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.sync_messages import Locked, Poll, Status, StatusReply
@@ -47,7 +49,7 @@ class Peer:
         self._opened, self._stepped_at = ctx.view.opened, 0.0
         self._followed: tuple[int, ModelState | None] | None = None
         """The height and the model that training was last told of."""
-        self._has_news = False
+        self._has_news, self._amended_at = False, 0
         self._early = Early(blob_room=lambda: 0)
         self._stopwatch = Stopwatch(ctx)
         self.trainer = Trainer(ctx, self, ctx.view)
@@ -112,6 +114,9 @@ class Peer:
             case fx.Issued():
                 ctx.membership.issued = event
                 self.changed()
+            case fx.Wishes():
+                self._attendance.wishes = event
+                self.changed()
             case fx.Leave():
                 self._leaving.leave(event)
                 self.changed()
@@ -123,6 +128,7 @@ class Peer:
                     self._stopwatch.restart(exact=False)
                     follower.chain.compare_with_invitation(self.reconsider)
                     network.links.update()
+                    self._tell_of_amendments()
                 self._heartbeat()
 
     def _heartbeat(self) -> None:
@@ -150,7 +156,19 @@ class Peer:
     # Messages
 
     def _receive(self, sender: PeerId, message: Record, blob: Blob | None) -> None:
-        self.ctx.attempt(self._route, sender, message, blob)
+        signed = message.signed if isinstance(message, Parcel) else message
+        author = signed.signer if isinstance(signed, Signed) else sender
+
+        def route() -> None:
+            try:
+                self._route(sender, message, blob)
+            except Invalid as error:
+                if sender == author == self.ctx.me:
+                    raise
+                self.network.reject(sender, author, error)
+
+        if author not in self.network.ignored:
+            self.ctx.attempt(route)
 
     def _route(self, sender: PeerId, message: Record, blob: Blob | None) -> None:
         ctx = self.ctx
@@ -276,7 +294,16 @@ class Peer:
             ctx.exchanges += 1
             ctx.last_opened, self._opened = self._opened, ctx.view.opened
         self._attendance.learn()
+        if ctx.view.state.amendments.changed_at > self._amended_at:
+            self._tell_of_amendments()
         self._early.expire(ctx.view.height)
+
+    def _tell_of_amendments(self) -> None:
+        view, record = self.ctx.view, self.ctx.view.state.amendments
+        self._amended_at, proposed = record.changed_at, view.run
+        if motion := record.pending and record.pending.proposal.motion:
+            proposed = with_edition(view.run, Edition(motion.number, view.step, motion.change))
+        self.ctx.effects.append(fx.Amend(view.run, proposed))
 
     def reconsider(self) -> None:
         ctx, follower = self.ctx, self.follower

@@ -8,15 +8,18 @@ from swarmgrad.format7.context import Context
 from swarmgrad.format7.rules import ledger
 from swarmgrad.format7.types.entries import (
     MAX_WITHDRAWALS,
+    Amendment,
     Announcement,
     InvitationNews,
     Invitations,
     Presence,
     Profile,
+    Proposal,
     Sum,
 )
 from swarmgrad.format7.types.messages import Request, Submit
 from swarmgrad.protocol.core import NOBODY
+from swarmgrad.protocol.effects import Wishes
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.run import PeerId
@@ -33,6 +36,7 @@ class Attendance:
         self._ctx, self._batch_ms = ctx, batch_ms
         self._carried: dict[tuple[PeerId, type], Request] = {}
         self._knock_at = -inf
+        self.wishes = Wishes()
 
     @property
     def profile(self) -> Profile:
@@ -47,8 +51,8 @@ class Attendance:
             team=options.team,
             revision=options.revision,
             version=options.version,
-            consent=listed.consent,
-            resume=listed.resume,
+            consent=self.wishes.agrees,
+            resume=self.wishes.lifts,
             punches=own.offering,
             nonce=ctx.nonce if own.needs_entry else listed.nonce,
         )
@@ -72,7 +76,7 @@ class Attendance:
                 ctx.membership.address, view.last_height
             )
             return [application] if application else []
-        return [entry for entry in (self._announcement(), self._invitations()) if entry]
+        return [entry for entry in (self._announcement(), self._invitations(), self._amendment()) if entry]
 
     def _announcement(self) -> Announcement | None:
         """A member that has expired or has missed a job must announce itself again, even without news."""
@@ -97,6 +101,15 @@ class Attendance:
             return None
         news = InvitationNews(issued.count, tuple(withdrawn), issued.void_below, tuple(revoked))
         return Invitations(news, ctx.options.identity.sign(ctx.view.domain.invitation_news(news)))
+
+    def _amendment(self) -> Amendment | None:
+        """Only the organizer has a motion. It is sent for as long as the ledger could take it."""
+        ctx, view = self._ctx, self._ctx.view
+        if self.wishes.motion is None:
+            return None
+        proposal = Proposal(self.wishes.motion)
+        signature = ctx.options.identity.sign(view.domain.amendment(view.last_height, proposal))
+        return None if self._objection(entry := Amendment(view.last_height, proposal, signature)) else entry
 
     def owes_presence(self, last: Commit | None) -> bool:
         """Whether the next block would show nothing that I have signed since the last tick."""

@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from swarmgrad.format7.types.entries import (
+    Amendment,
     Announcement,
     Entry,
     Invitations,
@@ -18,7 +19,7 @@ from swarmgrad.protocol.types.joining import Application
 from swarmgrad.protocol.types.records import BlsSignature, Digest, Record, Statement
 
 MAX_SUBMITTED, MAX_SHARES = 128, 8
-Request = Application | Announcement | Presence | Invitations
+Request = Application | Announcement | Presence | Invitations | Amendment
 """The entries that a peer without a seat can have."""
 
 

@@ -4,14 +4,18 @@ import random
 
 from swarmgrad.format7 import adapters
 from swarmgrad.lab.promises import BrokenPromise
+from swarmgrad.lab.ring.attacks import ATTACKS
 from swarmgrad.lab.ring.swarm import RingSwarm, peer_of
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.simulator.hosts import Host
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.types.commits import Phase, Vote
+from swarmgrad.protocol.types.net_messages import Routed
 from swarmgrad.protocol.types.records import Signed
 
 SIZES = 2, 3, 4, 4, 5, 7, 7, 8, 10, 13
+ATTACKED_SIZES = 7, 7, 8, 10, 14
 FAULTS = 8
 HEALING_SECONDS = 300
 
@@ -19,13 +23,15 @@ HEALING_SECONDS = 300
 class Schedule:
     """One host at most loses its disk or gets an old one, and only where the others can vote without it."""
 
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, *, attacked: bool = False) -> None:
         chance = self._chance = random.Random(seed)
-        peers = chance.choice(SIZES)
+        peers = chance.choice(ATTACKED_SIZES if attacked else SIZES)
+        liars = range(2, 2 + most_hostile(peers) * attacked)
         self.swarm = RingSwarm(
             peers,
             seed=seed,
-            hidden=[number for number in range(2, peers) if chance.random() < 0.4],
+            hidden=[number for number in range(2, peers) if chance.random() < 0.4 and number not in liars],
+            hostile={number: chance.choice(ATTACKS) for number in liars},
             delay=chance.choice([0.005, 0.02, 0.1]),
             batch_seconds=chance.choice([0.2, 1.0]),
             checkpoint_steps=4,
@@ -37,8 +43,14 @@ class Schedule:
         self.swarm.observers.append(self._check_vote)
 
     def _check_vote(self, host: Host, effect: fx.Effect) -> None:
-        if isinstance(effect, fx.Send) and isinstance(effect.message, Signed):
-            vote, signer = adapters.read_sent(effect.message), effect.message.signer
+        message = effect.message if isinstance(effect, fx.Send) else None
+        signed = message.signed if isinstance(message, Routed) else message
+        if (
+            isinstance(signed, Signed)
+            and host.number not in self.swarm.hostile
+            and signed.signer == peer_of(host).ctx.me
+        ):
+            vote, signer = adapters.read_sent(signed), signed.signer
             if isinstance(vote, Vote):
                 earlier = self._votes.setdefault((signer, vote.height, vote.round, vote.phase), vote.subject)
                 if earlier != vote.subject:
@@ -52,13 +64,13 @@ class Schedule:
         swarm.wait(self._chance.uniform(0, 20))
         self._mend()
         swarm.expect(self._is_whole, HEALING_SECONDS)
-        swarm.advance(3, swarm.hosts, HEALING_SECONDS)
+        swarm.advance(3, swarm.honest, HEALING_SECONDS)
 
     def _is_whole(self) -> bool:
         """A leaver may exit only after the others have been mended."""
         self._start(self.swarm.hosts)
         staying = not any(peer_of(host).ctx.membership.leaving for host in self.swarm.hosts)
-        return staying and len(self.swarm.view.voters) == len(self.swarm.hosts)
+        return staying and all(peer_of(host).ctx.me in self.swarm.view.voters for host in self.swarm.honest)
 
     def _start(self, hosts: list[Host]) -> None:
         for host in hosts:

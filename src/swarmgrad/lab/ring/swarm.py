@@ -1,6 +1,6 @@
 """A simulated swarm of format 7 peers, which checks that they never disagree on a block or a model."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, cast
 
@@ -41,6 +41,7 @@ class RingSwarm(World):
         seed: int = 0,
         steps: int = ENDLESS,
         hidden: Collection[int] = (),
+        hostile: Mapping[int, type[Peer]] | None = None,
         delay: float = 0.02,
         batch_seconds: float = 0.5,
         floats: int = 10_000,
@@ -70,11 +71,15 @@ class RingSwarm(World):
         """`view` follows the longest ledger of any host."""
         self.blocks: dict[int, bytes] = {}
         self.state_hashes: dict[int, str] = {}
-        self.make_peer: Callable[..., Peer] = Peer
+        self.hostile = hostile or {}
         self.observers.append(self._check)
         for host in hosts:
             host.store.write_pack("checkpoint", 0, [FIRST_CHECKPOINT])
             self.start(host)
+
+    @property
+    def honest(self) -> list[Host]:
+        return [host for host in self.hosts if host.number not in self.hostile]
 
     def profile(self, **traits: Any) -> Profile:
         return replace(Profile(self._batch_seconds, delay_seconds=self._delay), **traits)
@@ -89,6 +94,8 @@ class RingSwarm(World):
             case fx.Note("applied", {"step": step, "state_hash": state_hash}):
                 if self.state_hashes.setdefault(step, state_hash) != state_hash:
                     raise BrokenPromise(f"host {host.number} has another model at step {step}")
+            case fx.Note("convicted" | "banned", {"peer": peer}) if peer in self.hostile:
+                pass
             case fx.Note("diverged" | "unfollowed" | "rival" | "convicted" | "banned"):
                 raise BrokenPromise(f"host {host.number} reports {effect.event}: {effect.fields}")
 
@@ -112,9 +119,15 @@ class RingSwarm(World):
             revision=revisions.KNOWN,
         )
         disk = Disk(host.store, self.genesis, self._history_steps)
-        peer = self.make_peer(options, disk.recall(unproven=unproven, owners_word=moved))
+        peer = self.hostile.get(host.number, Peer)(options, disk.recall(unproven=unproven, owners_word=moved))
         host.engine, host.peer = cast(Any, (Machine(disk, self.genesis, host.profile.gradient_seconds), peer))
         self.feed(host, fx.Start())
+        self.feed(host, host.wishes)
+
+    def wish(self, hosts: Sequence[Host], **wishes: Any) -> None:
+        for host in hosts:
+            host.wishes = replace(host.wishes, **wishes)
+            self.feed(host, host.wishes)
 
     def join(self, **traits: Any) -> Host:
         self.start(host := self._add(self.profile(**traits)))
@@ -126,6 +139,9 @@ class RingSwarm(World):
         for host in hosts:
             host.store = MemoryStore(created=True) if wipe else host.store
             self.start(host, **how)
+
+    def _amend(self, host: Host, news: fx.Amend) -> None:
+        """No setting changes what a `Machine` computes."""
 
     def _begin(self, host: Host, request: fx.Perform) -> None:
         job, profile = request.job, host.profile

@@ -36,8 +36,9 @@ class World(ABC):
     def _begin(self, host: Host, request: fx.Perform) -> None:
         """Put a job into `host.working`, and have `_finish` called once it has taken its time."""
 
+    @abstractmethod
     def _amend(self, host: Host, news: fx.Amend) -> None:
-        raise NotImplementedError("this simulator knows no amendments")
+        """Have the host's later jobs follow these settings."""
 
     def run_until(self, done: Callable[[], bool], seconds: float) -> bool:
         """Run for at most `seconds`. `done` is asked after each event that leaves a note."""

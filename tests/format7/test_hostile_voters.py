@@ -1,0 +1,14 @@
+"""Hostile leaders, voters and relays may cost time, but no honest member its seat and no step its hash."""
+
+import pytest
+
+from swarmgrad.lab.ring.attacks import ATTACKS
+from swarmgrad.lab.ring.swarm import RingSwarm
+
+
+@pytest.mark.parametrize("hidden", [(), range(3, 14)], ids=["all dialable", "one honest relay"])
+@pytest.mark.parametrize("attack", ATTACKS, ids=lambda attack: attack.__name__)
+def test_steps_go_on_and_the_honest_keep_their_seats(attack, hidden):
+    swarm = RingSwarm(14, hostile={1: attack, 2: attack}, hidden=hidden, batch_seconds=0.2)
+    swarm.advance(20, swarm.honest, 300)
+    assert swarm.view.voters >= {host.number for host in swarm.honest}
