@@ -140,6 +140,18 @@ def test_each_usual_shape_is_the_same_conversation_without_a_field(encode, recor
         ({"prompt": "Sky is", "completion": " blue"}, "completion", "<s>Sky is« blue<e>»"),
         ({"prompt": "<s>Q", "completion": "A<e>"}, None, "<s>Q«A<e>»"),
         ({"en": "one", "de": "eins"}, ["en", "de"], "user:one<e>assistant:«eins<e>»"),
+        ({"input": "Q", "output": '[{"from": 1}]'}, None, 'user:Q<e>assistant:«[{"from": 1}]<e>»'),
+        (
+            {"question": "Q", "answer": "A", "history": "ill", "label": False},
+            None,
+            "user:Q<e>assistant:«A<e>»",
+        ),
+        ({"prompt": [user("Hi")], "completion": [answer("Hi")]}, None, "user:Hi<e>assistant:«Hi<e>»"),
+        (
+            {"prompt": "Q", "completion": [{"role": "system", "content": "S"}, user(), answer()]},
+            None,
+            "system:S<e>user:Q<e>assistant:«A<e>»",
+        ),
         ({"question": "2+2", "answer": 4}, None, "user:2+2<e>assistant:«4<e>»"),
         ({"prompt": "Q", "chosen": "A", "rejected": "B"}, "chosen", "user:Q<e>assistant:«A<e>»"),
         ({"instruction": "Q", "context": "C", "response": "A"}, None, "user:Q\n\nC<e>assistant:«A<e>»"),
@@ -250,6 +262,7 @@ STRIPS_THOUGHTS = template("{{ m.content.split('</think>')[-1] }}")
         ({"messages": [user(), {"role": "oracle", "content": "A"}]}, PLAIN, "`role` 'oracle'"),
         ({"prompt": "Q", "chosen": "A", "rejected": "B"}, PLAIN, "does not train on preferences"),
         ({"prompt": "Q", "completion": "A", "label": False}, PLAIN, "should not be learnt"),
+        ({"prompt": repr([user()]), "completion": "A"}, PLAIN, "as Python prints them"),
         ({"problem": "Q", "solution": "S", "answer": "A"}, PLAIN, "by 'answer' or by 'solution'"),
         ({"instruction": "I", "question": "Q", "answer": "A"}, PLAIN, "in 'instruction' or in 'question'"),
         (

@@ -52,8 +52,8 @@ class _Reader:
     def __init__(self, layout: Layout, field: Field, source: Source) -> None:
         self._layout, self._source = layout, source
         self._adds_prompt = isinstance(field, str) and bool(layout.prompt)
-        self._quoted = {"text": False}
-        """For each field, whether its strings hold conversations. The first with content decides."""
+        self._quoted = False if layout.main == "text" else None
+        """Whether the main field's strings hold conversations. The first with content decides."""
         self._left_out = set(source.remarks.get(UNREAD_FIELDS, ()))
         self._place, self._unread = "", dict[str, Any]()
         """The place of the present record, and those of its fields that have not been taken yet."""
@@ -87,13 +87,13 @@ class _Reader:
 
     def _pair(self) -> list[Content]:
         """Only the answer is learnt, also where the prompt is a conversation with earlier answers."""
-        layout, answer = self._layout, self._take_content(self._layout.main, numbers=True)
-        if self._unread.get(VERDICT) is False:
+        layout, answer = self._layout, self._take_part(self._layout.main)
+        if layout.main == "completion" and str(self._unread.get(VERDICT)).lower() == "false":
             raise UserError(
                 f"{self._place} has the {VERDICT!r} false, which marks an answer that should not be learnt: "
                 "leave such records out"
             )
-        parts = {name: self._take_content(name, numbers=True) for name in layout.prompt}
+        parts = {name: self._take_part(name) for name in layout.prompt}
         if answer is None:
             return []
         if layout.prompt == INPUTS and (late := [name for name in PROMPTS if self._unread.get(name)]):
@@ -109,10 +109,7 @@ class _Reader:
             elif part is not None:
                 prompt += [message | {"weight": 0} for message in self._messages(part, name)]
         if not isinstance(answer, str):
-            answers = self._messages(answer, layout.main)
-            # Some data sets repeat the prompt at the start of the answer's messages.
-            repeats = [x.get("content") for x in answers[: len(prompt)]] == [x.get("content") for x in prompt]
-            return [self._chat(answers if repeats else prompt + answers)]
+            return [self._chat(_continued(prompt, self._messages(answer, layout.main)))]
         if not prompt:
             self._source.note(Note("Learnt ", "answer", " whose prompt is empty"))
         messages = [*self._history(), *(prompt or [{"role": "user", "content": ""}])]
@@ -123,6 +120,8 @@ class _Reader:
 
     def _history(self) -> list[Message]:
         """Instruction data may list the earlier turns as pairs of a question and its answer."""
+        if isinstance(given := self._unread.get(HISTORY), str) and not given.lstrip().startswith("["):
+            return []  # It is an ordinary field of that name.
         pairs = listed(self._take(HISTORY), HISTORY, self._place)
         if is_conversation(pairs):
             return self._messages(pairs, HISTORY)
@@ -150,7 +149,7 @@ class _Reader:
                     "leave such records out, or remove that field"
                 )
         for name in SYSTEMS:
-            if messages[0]["role"] != "system" and (system := self._take_content(name)):
+            if messages[0]["role"] != "system" and (system := self._take_part(name)):
                 self._source.note(Note(f"Read {name!r} as the system prompt of ", "record", is_new=True))
                 messages = [read_message({"role": "system", "content": system}, self._place, self._source),
                             *messages]  # fmt: skip
@@ -160,17 +159,26 @@ class _Reader:
             self._source.note(Note(f"Gave the chat template the {SETTINGS!r} of ", "record", is_new=True))
         return Chat(messages, self._place, self._take(TOOLS), settings)
 
-    def _take_content(self, name: str, *, numbers: bool = False) -> object:
+    def _take_content(self, name: str) -> object:
         """The field's value, with a conversation in a string decoded. It is None if the field is empty."""
-        value = self._take(name)
-        if numbers and type(value) in (int, float):
-            return str(value)
-        if isinstance(value, str) and (text := value.strip()):
-            if name not in self._quoted and not _NO_MESSAGES.fullmatch(text):
-                self._quoted[name] = bool(_MESSAGES.match(text))
-            if self._quoted.get(name, not numbers):
+        if isinstance(value := self._take(name), str) and (text := value.strip()):
+            if self._quoted is None and not _NO_MESSAGES.fullmatch(text):
+                self._quoted = bool(_MESSAGES.match(text))
+            if self._quoted is not False:
                 value = listed(text, name, self._place)
-        return None if value == [] or (isinstance(value, str) and not value.strip()) else value
+        return _unless_empty(value)
+
+    def _take_part(self, name: str) -> object:
+        """The same for a prompt or an answer, which may also be a number, or JSON that is no conversation."""
+        value = self._take(name)
+        if isinstance(value, str) and _MESSAGES.match(value):
+            if is_conversation(messages := decoded(value)):
+                return messages
+            if value.lstrip().startswith(("[{'role'", "[{'content'")):
+                raise UserError(
+                    f"{name!r} in {self._place} has messages as Python prints them: write them as JSON"
+                )
+        return str(value) if type(value) in (int, float) else _unless_empty(value)
 
     def _take(self, name: str) -> object:
         value = self._unread.pop(name, None)
@@ -184,6 +192,19 @@ class _Reader:
                 "write text there, or leave the record out"
             ) from error
         return value
+
+
+def _unless_empty(value: object) -> object:
+    return None if value == [] or (isinstance(value, str) and not value.strip()) else value
+
+
+def _continued(prompt: list[Message], answers: list[Message]) -> list[Message]:
+    """Some data sets repeat the prompt at the start of the answer's messages, or after a system message."""
+    asked, turns = ([(each["role"], each.get("content")) for each in side] for side in (prompt, answers))
+    for start in range(2 if answers[0]["role"] == "system" else 1):
+        if turns[start : start + len(prompt)] == asked:
+            return answers[:start] + prompt + answers[start + len(prompt) :]
+    return prompt + answers
 
 
 def _is_tokens(value: object) -> bool:
