@@ -7,7 +7,9 @@ from contextlib import closing
 from msgspec.structs import replace
 
 from swarmgrad.node.bookmark import Bookmark
+from swarmgrad.node.compute import bases
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.marks import INNER
 from swarmgrad.node.storage.store import Store
 
@@ -78,3 +80,14 @@ def test_a_lost_ledger_comes_back_by_its_bookmark_when_the_invitation_is_too_old
     member = collective.join("member").takes_part()
     member.advances()
     assert member.events("snapshot")
+
+
+def test_a_bookmark_names_the_block_that_published_a_checkpoint(collective):
+    """With any other height, a peer that lost the end of its ledger would take the true one for a rival."""
+    collective.found(checkpoint_steps=4)
+    collective.join("organizer").advances(12)
+    member = collective.join("member", *collective.invite(), "--archive").takes_part().keeps_a_bookmark()
+    member.leave()
+    home = Home(member.home)
+    with closing(Reader(home)) as reader:
+        assert Bookmark(home, reader.run_id).latest(0).trust.height in bases.heights(reader.store)
