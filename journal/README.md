@@ -119,6 +119,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Data path](data-path.md) | Where do the CPU and the memory go at 10M floats? | changed in part |
 | [Learning gap](learning-gap.md) | Why is a real swarm's loss a little higher? | review or measurement |
 | [Streaming data](streaming-data.md) | Who gets which data, and how does an auditor get it? | changed in part |
+| [Left out](left-out.md) | How does a run account for its data, and when has it failed? | current |
 | [Exact arithmetic](exact-arithmetic.md) | How can strangers get the same gradient bytes, without paying much for it? | current |
 | [Tasks](tasks.md) | How can a stranger repeat a gradient? | changed in part |
 | [Exports and doctor](exports-and-doctor.md) | How are checkpoints published on a schedule, and a machine tested before it joins? | current |

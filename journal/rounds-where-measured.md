@@ -20,16 +20,17 @@ After five rounds, the task that ends 19 times worse looks just like the one tha
 
 `synthetic` learns about as well in rounds, as the table shows. Language models from scratch and whole fine-tunes [had been measured](../docs/results.md#local-rounds). LoRA had not, and its many rare tokens made us suspect it.
 
-`benchmarks/local_rounds.py` fine-tuned Pythia-14M on Tiny Shakespeare, with the default LoRA and three trainers of 512 tokens. Single steps had 8 bits and rounds 2. The held-out loss began at 4.978, for seed 0.
+`benchmarks/local_rounds.py` fine-tuned Pythia-14M on Tiny Shakespeare, with the default LoRA and three trainers of 512 tokens. Single steps had 8 bits and rounds 2. The held-out loss began at 4.978. The seed is 0 unless noted.
 
-| Rate | 120 single steps | 15 rounds of 8, on as many tokens |
-|---|--:|--:|
-| 0.0003, the default | 4.430 | 4.487 |
-| 0.001 | **4.325** | **4.374** |
-| 0.003 | 4.336 | 4.378 |
-| 0.01 | 4.665 | 4.778 |
+| Rate | 120 single steps | 15 rounds of 8, on as many tokens | 30 rounds, on twice as many |
+|---|--:|--:|--:|
+| 0.0003, the default | 4.430 | 4.487 | 4.393 |
+| The same, seeds 1 and 2 | 4.424, 4.426 | 4.481, 4.487 | |
+| 0.001 | **4.325** | **4.374** | **4.296** |
+| 0.003 | 4.336 | 4.378 | |
+| 0.01 | 4.665 | 4.778 | |
 
-Up to the best rate, rounds get nine tenths of the gain from an eighth of the exchanges, and they want the same rate. That is the cost that the manual already states, and no collapse. LoRA trains no row for a token, which may be why. So every `hf` task may still ask for rounds, and `init` still does not choose them for a fine-tune. No larger model was tried with LoRA.
+Up to the best rate, rounds get nine tenths of the gain from an eighth of the exchanges, and they want the same rate. With twice the tokens they are ahead. That is the cost that the manual already states, and no collapse. LoRA trains no row for a token, which may be why. So every `hf` task may still ask for rounds, and `init` still does not choose them for a fine-tune. No larger model was tried with LoRA.
 
 ## The choice
 

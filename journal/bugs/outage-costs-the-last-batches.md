@@ -15,6 +15,8 @@ A first fix did so only if they filled all remaining steps. An independent test 
 Where the swarm allows for no liar and a step on other batches would leave too few steps for the postponed ones, every other draw now tries those again. A leader whose try on other batches succeeds gives it up, once in a step, and the redraw brings the postponed ones. If they fail even then, the next such try counts.
 A real lone peer that lacked memory for 20 s near its end computed 29 of its 30 batches before, and all of them now. In return, batches that always fail cost such a step four redraws in place of one, and more with more leaders.
 
+**No longer silent.** A run by `epochs` [counts those batches](../left-out.md), exits with 2, and gives the steps that would use them.
+
 **Open.** A swarm that allows for a liar can still lose one step's batches. It takes three redraws there to postpone a step's worth. Each further draw would be a further chance for a liar, and voters refuse to renew the draw of a long step that has its gradients, so to give up a try could stop the run. We did not build that.
 Where few train, a swarm of any size loses some, as an independent test of the fix found: each trainer takes only one batch after a renewed draw. Six simulated peers used 45 of 48, which `test_an_outage_near_the_end_costs_no_batch_where_few_train` expects to fail.
 A second outage in the run's last steps can cost batches in any swarm. A run with a few steps to spare loses nothing to one outage. To let the run grow by a step was not tried, since a script's schedule may end with its last.

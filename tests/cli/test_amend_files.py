@@ -75,6 +75,12 @@ def test_other_held_out_data_is_refused_where_it_would_begin_the_epoch_again(des
         desk.amended(text)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/amended-epochs-unchecked.md")
+def test_a_run_is_held_to_the_epochs_of_its_amendment(desk):
+    desk.found(f"epochs = 1\n{RECORDS}{TWO}")
+    assert desk.amended(f"epochs = 3\n{RECORDS}{TWO}").task.epochs == 3
+
+
 def test_epochs_count_from_the_last_change_of_the_batches(desk):
     desk.found(text := f"epochs = 1\n{RECORDS}{TWO}")
     for batches, steps in (200, 100), (300, 40 + 150):

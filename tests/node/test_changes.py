@@ -41,7 +41,7 @@ SHOWN = {
     "task.local_optimizer.": OPTIMIZER,
     "task.": """
         name options shards code_digest local_steps validation_steps tensors fixed_shards portable_initial
-        lenient arithmetic dataset keeps_modes configuration decides_in_float32 revised sorts_listings epochs
+        lenient arithmetic dataset keeps_modes configuration decides_in_float32 revised sorts_listings
         strict
     """,
     "calibration.": "floats trainable radius radius_floor radius_cap initial_loss",
@@ -62,7 +62,7 @@ EXEMPT = {
     "": "libraries step_seconds nonce expected_peers",
     "task.": """
         script_optimizer counts_gradients obstacle folder_bytes data_bytes plain_bytes variables names_read
-        needed_files
+        needed_files epochs
     """,
     "calibration.": "references examples small_references",
     "origin.": "absent",

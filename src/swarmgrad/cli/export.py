@@ -19,6 +19,7 @@ from swarmgrad.node.migration.last_good import last_good_model, model_of_step
 from swarmgrad.node.storage.drafts import atomically, is_vacant
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.succession.lineage import lineage_of
+from swarmgrad.node.usage.format6 import usage_of
 from swarmgrad.numeric.model import Model
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.registry import BUILT_IN
@@ -111,7 +112,7 @@ def _about_adapter(export: Path, *, merged: bool) -> str:
 
 def _latest(reader: Reader, task: Task | None, target: Path | None) -> tuple[bytes, Model, list[str]]:
     """The last good model, the id of its run, and what the user should know of it."""
-    _, latest, saved_step = reader.latest()
+    view, latest, saved_step = reader.latest()
     _check_not_worse(target, reader, latest.step, saved_step)
     run_id, model = last_good_model(reader, latest, task)
     remarks = []
@@ -127,7 +128,7 @@ def _latest(reader: Reader, task: Task | None, target: Path | None) -> tuple[byt
         remarks.append(
             f"That is not the run's last step, {reader.run.steps}. Other peers may hold later ones."
         )
-    return run_id, model, remarks
+    return run_id, model, remarks + usage_of(view, [reader.home]).sentences()
 
 
 def _check_not_worse(target: Path | None, reader: Reader, step: int, saved_step: int) -> None:

@@ -11,12 +11,15 @@ from swarmgrad.lab.local.launcher import Launcher
 from swarmgrad.lab.local.plan import add_options
 from swarmgrad.lab.local.report import Report, build_report, summary, write_report
 from swarmgrad.lab.local.sites import Loopback, Site
-from swarmgrad.lab.local.swarm import open_swarm
+from swarmgrad.lab.local.swarm import Swarm, open_swarm
 from swarmgrad.node.compute.divergence import require_success
 from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.offline import Reader, stored_view
+from swarmgrad.node.usage.format6 import usage_of
+from swarmgrad.node.usage.record import Usage
 from swarmgrad.tasks.base import Task
+from swarmgrad.terminal import say
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -40,6 +43,13 @@ def _inspect_model(home: Home, report: Report) -> str | None:
     return sample
 
 
+def _usage(swarm: Swarm, witness: int) -> Usage:
+    """By the witness's ledger, with the failed batches of every honest peer."""
+    honest = [swarm.home(number) for number in swarm.numbers if number not in swarm.attackers]
+    view = stored_view(swarm.home(witness))
+    return usage_of(view, honest, view.run.last_step(swarm.plan.steps)) if view else Usage()
+
+
 def run(options: argparse.Namespace, site: Site | None = None) -> int:
     options.dir = options.dir or Path.cwd() / "runs" / f"{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}"
     with open_swarm(options, site or Loopback()) as swarm:
@@ -55,6 +65,7 @@ def run(options: argparse.Namespace, site: Site | None = None) -> int:
             witness, chronicle = launcher.chronicle()
             report = build_report(launcher.trace, chronicle, launcher.joiner_keys(), launcher.startup_seconds)
             report["violations"] += launcher.crashes
+            report["usage"] = usage = _usage(swarm, witness)
             write_report(path, report)
         if launcher.divergence:
             raise launcher.divergence
@@ -67,4 +78,7 @@ def run(options: argparse.Namespace, site: Site | None = None) -> int:
         print(f"\nThe model writes:\n\n{sample}")
     if report["violations"]:
         raise Invalid(f"the run broke a promise: {'; '.join(report['violations'][:3])}")
+    usage.require_enough()
+    for sentence in usage.sentences():
+        say(sentence)
     return 0

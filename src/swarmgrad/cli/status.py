@@ -90,6 +90,8 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
         yield "Gradients", f"{overview.gradients:.1f} used in the last step"
     if overview.shards:
         yield "Data", f"this peer holds {overview.shards_held:,} of {overview.shards:,} shards"
+    for number, sentence in enumerate(overview.usage.sentences()):
+        yield "" if number else "Batches", sentence
     radius, audits = overview.radius, overview.audits
     yield "Radius", f"{radius.now:.3g}, between {radius.floor:.3g} and {radius.cap:.3g}"
     yield (

@@ -36,6 +36,7 @@ from swarmgrad.node.net.gauge import ALLOW_BBR, may_use_bbr
 from swarmgrad.node.setup.capacity import history_needed
 from swarmgrad.node.steward import BREAK_POLL_SECONDS, POLL_SECONDS, Steward
 from swarmgrad.node.storage.long_log import trim_log
+from swarmgrad.node.usage.record import Usage
 from swarmgrad.terminal import complain, inert
 
 T = TypeVar("T")
@@ -93,10 +94,10 @@ def take_part(arguments: Namespace) -> NoReturn:
             _sit_out(home, partial(reason_to_sit_out, home, home.settings(), home.identity().key, view))
         _sit_out(home, breaks.reason)
 
-    interrupted = False
+    interrupted, usage = False, Usage()
 
     async def attend(address: Callable[[], str] | None) -> signals.Relay | None:
-        nonlocal interrupted
+        nonlocal interrupted, usage
         steward = _once_there_is_room(
             lambda: Steward(
                 home,
@@ -125,6 +126,7 @@ def take_part(arguments: Namespace) -> NoReturn:
         if not steward.left_for_a_break:
             if not arguments.for_good:
                 steward.shell.require_success()
+                usage = steward.shell.failures.usage(steward.shell.peer.ctx.view)
             return None
         relay = signals.Relay()
         await asyncio.sleep(POLL_SECONDS)  # The loop may hold a signal that came before.
@@ -147,6 +149,7 @@ def take_part(arguments: Namespace) -> NoReturn:
             signal.signal(signal.SIGTERM, signal.default_int_handler)
             with suppress(KeyboardInterrupt):
                 exporter.finish()
+        usage.require_enough()
     except Exception as error:
         narrator.close()
         code = 2
@@ -154,6 +157,9 @@ def take_part(arguments: Namespace) -> NoReturn:
             code = complain(error, verbose=arguments.verbose)
     else:
         narrator.close()
+        if sentences := usage.sentences() if usage.ended or usage.failed else []:
+            _tell(" ".join(sentences))
+            narrator.flush()
     end_workers()
     # Python's own shutdown aborts if a worker is inside PyTorch. The store needs no closing.
     os._exit(code)

@@ -5,6 +5,7 @@ from typing import Any, Literal
 from msgspec import Struct
 
 from swarmgrad.node.amending.notices import Notice
+from swarmgrad.node.usage.record import Usage
 
 FORMAT = 1
 
@@ -211,6 +212,8 @@ class Overview(Struct, frozen=True, kw_only=True):
     shards: int = 0
     """Those of the present data."""
     shards_held: int = 0
+    usage: Usage = Usage()
+    """Which batches the run has used and left out. Its failures are those that this peer has met."""
 
     rows: int
     columns: int

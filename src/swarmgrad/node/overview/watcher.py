@@ -19,6 +19,7 @@ from swarmgrad.node.overview.report import IF_ENDED, Ban, Condition, Overview
 from swarmgrad.node.overview.timing import PHASES
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
+from swarmgrad.node.usage.format6 import usage_of
 from swarmgrad.protocol.rules.membership.membership import cause_of_wait, lack_of_members
 from swarmgrad.protocol.rules.membership.shortage import cause_of_shortage
 from swarmgrad.protocol.rules.parts.grid import committee_count, fewest_voters
@@ -230,6 +231,7 @@ class Watcher:
             resources=log.resources,
             shards=len(shards := {name.hex() for name in view.run.task.shard_names}),
             shards_held=len(shards.intersection(path.name for path in self._home.shards.glob("*"))),
+            usage=usage_of(view, [self._home], self._last_step),
             rows=view.grid.rows,
             columns=view.grid.columns,
             quorum=view.quorum,

@@ -51,6 +51,7 @@ _DERIVED = """
 _EXEMPT = {
     "advice": "libraries step_seconds nonce expected_peers task.obstacle",
     "room on the disk": "task.folder_bytes task.data_bytes task.plain_bytes",
+    "what the run's end is judged by, whose steps are shown": "task.epochs",
     "for reading later files, whose changes are shown": "task.script_optimizer task.counts_gradients",
     "tests of a machine, of which `changed_records` names the weakened": """
         task.variables task.names_read task.needed_files

@@ -22,6 +22,7 @@ from math import gcd
 import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
@@ -283,11 +284,17 @@ def _waiting_in(lane: Lane) -> set[bytes]:
 
 def unused(state: State) -> bytes:
     """All that was dealt and not used, for a successor."""
+    return pack([waiting(state).tobytes()])
+
+
+def waiting(state: State) -> NDArray[np.uint32]:
+    """The numbers of the batches that have been dealt, and that a later step can still use."""
     state = state.draft()
     take_back(state)
     take_back_leftovers(state)
     training = state.training
-    return pack([training.returned, *training.hands.values(), *(training.postponed or {}).values()])
+    parts = training.returned, *training.hands.values(), *(training.postponed or {}).values()
+    return np.frombuffer(b"".join(parts), _NUMBER)
 
 
 def pack(hands: Iterable[bytes], compress: Callable[[bytes], bytes] = zlib.compress) -> bytes:
@@ -343,11 +350,24 @@ def _next_shard(run: Run, dataset: Dataset, state: State) -> bytes:
 
 
 def _shard_in_turn(run: Run, dataset: Dataset, turn: int) -> range:
-    """Its batches. Each epoch walks through all shards, from a start and with a stride of its own."""
-    shards, size = dataset.shards, 1 << dataset.shard_level
-    epoch, place = divmod(turn, shards)
-    stride = draws.below(shards, derive("shard stride", run.seed, epoch))
-    while gcd(stride, shards) != 1:
-        stride += 1
-    first = (draws.below(shards, derive("first shard", run.seed, epoch)) + place * stride) % shards * size
+    """Its batches."""
+    size, (epoch, place) = 1 << dataset.shard_level, divmod(turn, dataset.shards)
+    start, stride = _walk(run, dataset, epoch)
+    first = (start + place * stride) % dataset.shards * size
     return range(first, min(first + size, dataset.batches))
+
+
+def times_dealt(run: Run, dataset: Dataset, turns: int, shards: NDArray[np.int64]) -> NDArray[np.int64]:
+    """How often each of these shards comes among the first `turns` that are dealt."""
+    epoch, reached = divmod(turns, dataset.shards)
+    start, stride = _walk(run, dataset, epoch)
+    places = (shards - start) * pow(stride, -1, dataset.shards) % dataset.shards
+    return (places < reached).astype(np.int64) + epoch
+
+
+def _walk(run: Run, dataset: Dataset, epoch: int) -> tuple[int, int]:
+    """Each epoch walks through all shards, from a start and with a stride of its own."""
+    stride = draws.below(dataset.shards, derive("shard stride", run.seed, epoch))
+    while gcd(stride, dataset.shards) != 1:
+        stride += 1
+    return draws.below(dataset.shards, derive("first shard", run.seed, epoch)), stride
