@@ -164,7 +164,8 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Successors claim nothing](successors-claim-nothing.md) | How can members move to a new run without knowing where the old one ended? | current |
 | [Migration](migration.md) | How do strangers change the rules of a run that has begun? | current |
 | [Reading run format 4](format-5.md) | How much of the old rules must a migration keep? | current |
-| [Reading run format 5](format-6.md) | Can one frozen reader serve two formats, and how do rounds become single steps? | current |
+| [Reading run format 5](format-6.md) | Can one frozen reader serve two formats, and how do rounds become single steps? | changed in part |
+| [Reading run format 6](reading-format-6.md) | What can be read of a folder without its rules, and what is dealt again? | current |
 | [Amendments and upgrades](amendments.md) | How do a run's settings and rules change while it trains, and how do members migrate without a common stop? | current, except for migrating at `join` and inherited invitations |
 | [Mild amendments](mild-amendments.md) | Which changes of the optimizer may a peer accept without asking its owner? | current |
 | [The signed state](signed-state.md) | What must a block name, so that a ledger can be checked without its rules, pruned and amended? | changed in part |

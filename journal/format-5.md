@@ -4,7 +4,7 @@ Several fixes change the ledger's rules or the bits of a gradient, so they share
 
 **What the reader must know.** To check a certificate it needs the voters of that height, and to go on with the data it needs the batches that were dealt. In format 4 both
 follow from most of the ledger's state. Seats depend on probation, probation in a run of rounds on who trained, and that on the open cases and their juries. So
-`node/migration/format4` applies those rules as they were, without their checks. It leaves out the radii, the rounding errors, the speeds, the owners, the leaders and the audits.
+`node/formats/format4` applies those rules as they were, without their checks. It leaves out the radii, the rounding errors, the speeds, the owners, the leaders and the audits.
 
 **What lost.**
 

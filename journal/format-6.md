@@ -10,6 +10,7 @@ probation, and the end of an epoch. A second copy of the reader would have taken
 records, and import-linter refuses any import of `protocol`, `numeric` or `tasks` from them. Each format's `folder` and `successor` are the bridge to today's types.
 For formats 4 and 5 the bridge still decodes the run file as today's `Run`, and replays packs with today's optimizer, which has the same arithmetic. It drops the rules that are gone, and a run that had a tolerance gets plain arithmetic.
 A copy of those would be a second C extension. The tests export each released folder and compare the bytes, so whoever changes either has to extend the bridge.
+Since then the readers have [moved to `node/formats`](reading-format-6.md), and only a migration still decodes the run file as today's.
 
 **How it was checked.** `tests/migration/shadow.py` has the reader follow each valid block of a release's own simulated tests, and compares 26 or more parts of the state after each.
 

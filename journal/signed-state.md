@@ -42,7 +42,7 @@ open cases queue in the order of their dictionary, which is marked `ORDERED`. To
 again to the decoded state, and to that with every dictionary reversed. Five tests then got another seal: `Batch.displaced` listed columns in the order in which debts had arisen.
 With those sorted, no seal differed in 5,602 blocks, which include the five tests. `test_seals.py` keeps the check on one ledger.
 
-**The checker** (`node/inspect/sealed.py`) imports nothing from `protocol`. It takes keys from the run file and from applications, voters from seals, and checks the stored snapshot by its bytes.
+**The checker** (now `node/formats/format6/seals.py`) imports nothing from `protocol`. It takes keys from the run file and from applications, voters from seals, and checks the stored snapshot by its bytes.
 It keeps one formula, the floor of seats, since nothing signs the first block's voters. Letting that block name its own would let one founder forge a ledger.
 It checks that an audit certificate is a quorum, but not that it holds a majority of each committee. The honest voters of the commit have checked that.
 
