@@ -165,14 +165,30 @@ RATE = "optimizer.param_groups[0]['lr']"
         (COSINE, "step 2, .* stepped its scheduler 0 times.*schedule_by_epoch=True"),
         (IN_FOURS, "adds up 4 batches for step 1.*accumulate=4"),
         (IN_FOURS | {"backward": "loss(batch).backward()", "extras": "accumulate=4"}, "75% apart"),
-        ({"after_epoch": "loader.sampler.data_source = range(50)"}, "step 7: it changes which rows"),
-        ({"epoch": "if epoch: loader = DataLoader(ROWS, 5)"}, "step 7: .* without a new batch"),
-        ({"start": "undefined"}, r"no step .* NameError.* at line \d+: mend the loop"),
+        ({"after_epoch": "loader.sampler.data_source = range(50)"}, "step 6: it changes which rows"),
+        ({"epoch": "if epoch: loader = DataLoader(ROWS, 5)"}, "step 6: .* without a new batch"),
+        ({"start": "undefined"}, r"no step .*line \d+ failed: NameError.*: mend the loop"),
     ],
 )
 def test_what_only_the_loop_does_is_refused(init, parts, message):
     with pytest.raises(UserError, match=message):
         init(**parts)
+
+
+def test_a_loop_with_more_epochs_than_its_task_is_refused(init):
+    with pytest.raises(UserError, match="it has 14 epochs, and the task 10"):
+        init(loop=LOOP.replace("range(10)", "range(14)"))
+
+
+def test_a_loop_may_count_steps_and_not_epochs(init):
+    loop = LOOP.replace("for epoch in range(10)", "while steps < 100")
+    assert init(loop=loop, start="steps = 0", after_step="steps += 1")[1].startswith(MATCHES.format(60, 10))
+
+
+@pytest.mark.parametrize(("stop", "steps", "epochs"), [("pass", 60, 10), ("if epoch == 2: break", 18, 3)])
+def test_what_follows_the_loop_never_runs(init, stop, steps, epochs):
+    said = init(after_epoch=stop, end="os._exit(1)")[1]
+    assert said.startswith(MATCHES.format(steps, epochs)) and ("because it ended" in said) == (epochs < 10)
 
 
 def test_a_refusal_does_not_depend_on_the_arithmetic(init):
@@ -247,6 +263,15 @@ COOLED = """class Cooled(nn.Sequential):
             "optimizer": "SGD(model[1:].parameters(), 0.1)",
             "loss": "F.cross_entropy(model[2](checkpoint(model[1], model[0](x), use_reentrant=True)), y)",
         },
+        checkpoint_behind_zeros={
+            "model": "model[1] = nn.Linear(8, 8); nn.init.zeros_(model[2].weight)",
+            "optimizer": "AdamW(model[1:].parameters(), 1e-7)",
+            "loss": "model[2](checkpoint(model[1], model[0](x), use_reentrant=True)).sum()",
+        },
+        scheduler_sets_more={
+            "build": "scheduler = LambdaLR(optimizer, lambda k: setattr(model, 'heat', 1 + (k > 90)) or 1)",
+            "loss": "F.cross_entropy(model(x) * model.heat, y)",
+        },
         reads_requires_grad=HEAD | {"loss": "F.cross_entropy(model(x), y) * (1 + model[0](x).requires_grad)"},
         writes_while_thawed=HEAD
         | {
@@ -288,7 +313,6 @@ def owned(tmp_path, monkeypatch):
             "after_epoch": "save_file(model.state_dict(), BEST)",
         },
         opened_before={"build": "log = BEST.open('ab', 0)", "after_epoch": "log.write(b'epoch')"},
-        after_the_loop={"end": "BEST.unlink()"},
     ),
 )
 def test_a_loop_that_saves_goes_on_and_leaves_its_owners_files_alone(init, owned, parts):
@@ -300,7 +324,11 @@ def test_a_loop_that_saves_goes_on_and_leaves_its_owners_files_alone(init, owned
 @pytest.mark.parametrize("change", ["BEST.unlink()", "os.system(f'rm {BEST}')", "BEST.rename('other')"])
 def test_another_change_to_a_file_ends_the_test_and_init_says_so(init, owned, change):
     said = init(after_epoch=change, top=f"BEST = pathlib.Path({str(owned / 'best.pt')!r})")[1]
-    assert said.startswith(MATCHES.format(6, 1)) and "no further, because it raised a trial of" in said
+    assert (
+        said.startswith(MATCHES.format(6, 1))
+        and "no further, because line" in said
+        and "a trial of the loop may not" in said
+    )
 
 
 def has_landlock():

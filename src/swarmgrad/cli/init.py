@@ -135,7 +135,9 @@ def _charter(
 ) -> Charter:
     charter = RunFile(file).charter(home.shards, say, earlier, settings.network or "internet", taken)
     dataset = charter.task.dataset
-    epoch = f": an epoch is {dataset.batches:,} batches" if dataset else ""
+    epoch = (
+        f": an epoch is {dataset.batches:,} batches" if dataset and not charter.task.script_optimizer else ""
+    )
     say(f"Prepared {len(charter.task.shard_names):,} data shards{epoch}. Calibrating the task.")
     # Each founding gets its own id, also from the same key and file.
     return dataclasses.replace(charter, nonce=secrets.token_bytes(16))

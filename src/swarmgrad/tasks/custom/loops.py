@@ -6,6 +6,7 @@ import ast
 import inspect
 from collections.abc import Callable
 from pathlib import Path
+from types import FrameType
 from typing import Any
 
 
@@ -32,6 +33,18 @@ def with_loop(function: Callable[..., Any]) -> Callable[..., Any]:
     exec(compile(module, source, "exec", __future__.annotations.compiler_flag), plain.__globals__, names)
     copy: Callable[..., Any] = names[plain.__name__]
     return copy
+
+
+def end_of_loops(frame: FrameType) -> int | None:
+    """If this frame is within a loop, the last line of the last loop in its function."""
+    try:
+        tree = ast.parse(Path(frame.f_code.co_filename).read_bytes())
+    except OSError:  # Some code has no file.
+        return None
+    first, last = frame.f_code.co_firstlineno, max(line or 0 for *_, line in frame.f_code.co_lines())
+    loops = [x for x in ast.walk(tree) if isinstance(x, ast.For | ast.While) and first <= x.lineno <= last]
+    spans = [(loop.lineno, loop.end_lineno or loop.lineno) for loop in loops]
+    return max(end for _, end in spans) if any(a <= frame.f_lineno <= b for a, b in spans) else None
 
 
 def _definition(source: Path, function: str) -> ast.FunctionDef:

@@ -27,7 +27,7 @@ from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import Task, Unfaithful
 from swarmgrad.tasks.founding import loop_recorder
 from swarmgrad.tasks.founding.loop_recorder import Arrays, End, Step
-from swarmgrad.tasks.pytorch.accuracy import MOST_ERROR, USUAL_ERROR
+from swarmgrad.tasks.pytorch.accuracy import MOST_ERROR, NEGLIGIBLE, USUAL_ERROR
 from swarmgrad.tasks.pytorch.script import ScriptTask
 from swarmgrad.tasks.pytorch.script_optimizer import TOLERANCE
 from swarmgrad.tasks.rounds.rounds import Rounds
@@ -58,13 +58,13 @@ def compare_with_loop(task: Task, spec: TaskSpec, shards: Path) -> list[str]:
                 break
             comparison.add(message)
     if message.is_fault:
-        raise UserError(f"the loop differs from its task at step {comparison.steps + 1}: {message.reason}")
+        raise UserError(f"the loop differs from its task after step {comparison.steps}: {message.reason}")
     if not message.is_own_loop:
         return ["The script has no loop after a `yield`, so its task was tested only against a usual loop."]
     if not comparison.steps:
         raise UserError(
-            f"the script's loop took no step that could be compared with its task, since "
-            f"{message.reason or 'it never stepped its optimizer'}: mend the loop, or delete it"
+            "the script's loop took no step that could be compared with its task "
+            f"({message.reason or 'it never stepped its optimizer'}): mend the loop, or delete it"
         )
     reach = f"{count(comparison.steps, 'step')}, in {comparison.epochs:,} of {count(task.epochs, 'epoch')}"
     return [
@@ -130,7 +130,9 @@ class _Comparison:
     def _place_in_schedule(self, step: Step) -> int:
         by_epoch = self._task.schedule_by_epoch
         due = step.epoch if by_epoch else self.steps - 1
-        if self._task.has_scheduler and step.scheduler_steps not in (due, due + 1):
+        if not step.is_own_loop:
+            due = step.scheduler_steps
+        elif self._task.has_scheduler and step.scheduler_steps not in (due, due + 1):
             times = count(step.scheduler_steps, "time")
             raise self._difference(
                 step, f"the loop has stepped its scheduler {times}, not {due:,}",
@@ -157,7 +159,9 @@ class _Comparison:
         # The run's arithmetic goes first, since it must be the one that fills any cache.
         rounded = self._gradient(step, in_pytorch=False)
         ours = rounded if self._arithmetic == "plain" else self._gradient(step, in_pytorch=True)
-        if name := _worst(ours, theirs, GRADIENT_ERROR, SLIGHT * whole):
+        # A usual loop calls the task's own loss, so that the two hardly differ in their rounding.
+        least = (SLIGHT if step.is_own_loop else NEGLIGIBLE) * whole
+        if name := _worst(ours, theirs, GRADIENT_ERROR, least):
             raise self._difference(
                 step, f"they give {name!r} other gradients, {_gap(ours[name], theirs[name])}",
                 "move all that the loop does to a batch or its loss into `loss`, give ScriptTask the loop's "
@@ -193,15 +197,15 @@ class _Comparison:
         return {row.name: part.reshape(row.shape) for row, part in zip(rows, parts, strict=True)}
 
     def _difference(self, step: Step, finding: str, remedy: str, *, by_arithmetic: bool = False) -> UserError:
-        loop = "the script's loop" if self._task.has_loop else "a usual PyTorch loop"
-        place = f"step {self.steps}, in epoch {step.epoch + 1}"
+        loop = "the script's loop" if step.is_own_loop else "a usual PyTorch loop"
+        place = f"step {self.steps}" + f", in epoch {step.epoch + 1}" * step.is_own_loop
         fact = f"the task differs from {loop} at {place}, where {finding}"
         if by_arithmetic and self._arithmetic != "plain":
             return (Inexact if self._arithmetic == "exact" else Unfaithful)(fact)
-        if by_arithmetic and not self._task.has_loop:
+        if by_arithmetic and not step.is_own_loop:
             remedy = (
                 "give checkpoint() use_reentrant=False, let train() undo all that eval() sets, and let "
-                "no batch depend on a float64 buffer or on the gradients of what the optimizer lacks"
+                "no batch depend on a float64 buffer, the scheduler or gradients that the optimizer lacks"
             )
         return UserError(f"{fact}: {remedy}")
 

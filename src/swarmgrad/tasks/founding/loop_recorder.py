@@ -11,12 +11,13 @@ import pickle
 import sys
 import time
 import traceback
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, nullcontext, suppress
 from copy import copy
 from dataclasses import dataclass, field
 from itertools import islice
 from pathlib import Path
+from types import FrameType
 from typing import IO, Any, NoReturn
 
 import msgspec
@@ -31,7 +32,7 @@ from swarmgrad.errors import describe
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.custom.custom import script_has_loop
-from swarmgrad.tasks.custom.loops import with_loop
+from swarmgrad.tasks.custom.loops import end_of_loops, with_loop
 from swarmgrad.tasks.factory import TaskFactory
 from swarmgrad.tasks.founding.scratch import confine
 from swarmgrad.tasks.generators import seeded_generators
@@ -58,6 +59,8 @@ SECONDS = 120.0
 """A slow model takes fewer steps in each epoch so as to finish in this time. At twice this, the test ends."""
 OTHER_LOADERS_SECONDS = 10.0
 """Evaluations are cut short so that together they take about this long."""
+MOST_EXTRA_EPOCHS, EXTRA_SECONDS = 300, 20.0
+"""A loop that outlasts the task's epochs is followed this far, since it may count steps instead."""
 MOST_IDLE_BATCHES, MOST_ACCUMULATED = 8, 1024
 COMPARED_BATCHES = 16
 """So many batches show whether the loop has changed its sampler."""
@@ -77,6 +80,7 @@ class Step:
     scheduler_steps: int
     """How often the loop had stepped its scheduler by then."""
     momentum: float
+    is_own_loop: bool
     after: Arrays = field(default_factory=dict)
     changed: list[str] = field(default_factory=list)
     """The tensors that the run holds fixed, and that no longer have their first values."""
@@ -99,6 +103,7 @@ class Recorder:
         self._given, self._out = given, out
         self._loader, self._epochs = given["loader"], int(given["epochs"])
         self._steps_in_an_epoch = max(LEAST_STEPS_IN_AN_EPOCH, STEPS // self._epochs)
+        self._whole_steps = max(1, len(self._loader) // int(given["accumulate"]))
         self._is_own_loop, self._began = True, time.monotonic()
         # In these modes PyTorch computes as usual, but draws the random numbers that the run would draw.
         self._draws = {"exact": EXACT.plain, "float64": FLOAT64.plain}.get(spec.arithmetic or "", nullcontext)
@@ -109,7 +114,7 @@ class Recorder:
         self._fixed = {n: (x, x.fingerprint()) for n, x in fixed.items() if not is_fused_zero_point(n, x)}
         self._sample = self._sample_of_batches()
         self._epoch = self._steps = self._batches = self._scheduler_steps = 0
-        self._epoch_has_trained = False
+        self._epoch_has_trained, self._deadline = False, self._began + 2 * SECONDS
         self._within_batch = ExitStack()
         self._current: Part | None = None
         self._parts: list[Part] = []
@@ -117,6 +122,8 @@ class Recorder:
         self._step: Step | None = None
 
     def run(self, loop: Iterator[object], *, has_loop: bool) -> NoReturn:
+        if not has_loop:
+            _move_off_zero(self._trained.values())
         self._send(self._values())
         self._attach()
         try:
@@ -127,14 +134,49 @@ class Recorder:
         except (Exception, SystemExit) as error:
             frames = traceback.extract_tb(error.__traceback__)
             line = frames[min(1, len(frames) - 1)].lineno
-            self._end(f"it raised {describe(error)} at line {line}")
-        if self._steps == 1:  # Otherwise a last step is left out, since the code after the loop has run.
+            self._end(f"line {line} failed: {describe(error)}")
+        self._finish()
+
+    def _finish(self) -> NoReturn:
+        """The loop has come to its own end."""
+        if (
+            self._steps == 1
+        ):  # Otherwise a step before a `break` is left out, since a checkpoint may be loaded.
             self._leave_batch()
-        self._end("it ended")
+        epochs, each = self._epoch + self._epoch_has_trained, self._whole_steps
+        counts_steps = (self._epochs - 1) * each <= self._steps <= self._epochs * (each + 1)
+        if epochs > self._epochs and not counts_steps:
+            self._end(
+                f"it has {epochs:,} epochs, and the task {self._epochs:,}: give ScriptTask its `epochs`",
+                is_fault=True,
+            )
+        self._end("it ended" if epochs < self._epochs else "")
+
+    def _stop_after_loop(self) -> None:
+        """What follows the loop must not run, since it may upload the model, for example."""
+        frames = [frame for frame, _ in traceback.walk_stack(sys._getframe())]
+        within = frames[: [frame.f_code for frame in frames].index(Recorder.run.__code__)][::-1]
+        for frame in within:
+            if frame.f_globals is not globals() and (last := end_of_loops(frame)):
+                break
+        else:
+            return
+
+        def trace(_: FrameType, event: str, __: object) -> Any:
+            # A helper that holds the loop may be called again for further epochs.
+            is_done = frame is within[0] or self._epoch + self._epoch_has_trained >= self._epochs
+            if event == "line" and frame.f_lineno > last and is_done:
+                self._finish()
+            return trace
+
+        sys.settrace(lambda *_: None)
+        frame.f_trace = trace
 
     def _usual_loop(self) -> None:
         """The loop that the arguments of `ScriptTask` describe."""
-        self._is_own_loop, self._epochs, self._steps_in_an_epoch = False, 1, USUAL_LOOP_STEPS
+        last_place = self._epochs * (1 if self._given["schedule_by_epoch"] else self._whole_steps) - 1
+        self._is_own_loop, self._epochs = False, USUAL_LOOP_STEPS
+        self._steps_in_an_epoch = 1
         model, optimizer, scheduler = (self._given[name] for name in ("model", "optimizer", "scheduler"))
         stepped = [weight for group in optimizer.param_groups for weight in group["params"]]
         lacked = {weight for weight in model.parameters() if weight.requires_grad} - set(stepped)
@@ -146,7 +188,7 @@ class Recorder:
         model.train()
         keep_in_evaluation(model, resting, by_method=True)
         optimizer.zero_grad()
-        for batch in self._loader:
+        for batch in (batch for _ in range(self._epochs) for batch in self._loader):
             with suppress(Exception):  # A bad record is no reason to refuse the script.
                 (self._given["loss"](batch) / self._given["accumulate"]).backward()
             if len(self._parts) == min(self._given["accumulate"], len(self._loader)):
@@ -154,7 +196,11 @@ class Recorder:
                     nn.utils.clip_grad_norm_(stepped, limit)
                 optimizer.step()
                 optimizer.zero_grad()
-                if scheduler and not self._given["schedule_by_epoch"]:
+                # These few steps span the whole schedule, since a scheduler may set more than the rate.
+                while (
+                    scheduler
+                    and self._scheduler_steps < last_place * self._steps // (self._epochs - 1) <= last_place
+                ):
                     scheduler.step()
 
     def _attach(self) -> None:
@@ -164,7 +210,8 @@ class Recorder:
             if loader is self._loader:
                 return self._pass()
             (loader := copy(loader)).num_workers = 0
-            return _for_a_while(iterate(loader), OTHER_LOADERS_SECONDS / self._epochs)
+            seconds = OTHER_LOADERS_SECONDS / self._epochs if self._epoch < self._epochs else 0
+            return _for_a_while(iterate(loader), seconds)
 
         DataLoader.__iter__ = batches  # type: ignore[method-assign, assignment]
         self._given["optimizer"].register_step_pre_hook(self._note_step)
@@ -189,27 +236,26 @@ class Recorder:
         begin_any_epoch(self._loader)  # That sample has seeded the sampler's own generator.
         first_step, idle = self._steps, 0
         # Loops differ in what they do with an epoch's last, short group of batches, so they get none.
-        whole = len(self._loader) - len(self._loader) % int(self._given["accumulate"])
-        for rows in islice(self._loader.batch_sampler, whole or None):
+        for rows in islice(self._loader.batch_sampler, self._whole_steps * int(self._given["accumulate"])):
             yield self._enter_batch(list(rows))
             idle = 0 if self._current is None else idle + 1
             self._leave_batch()
             is_late = time.monotonic() > self._began + SECONDS * (self._epoch + 1) / self._epochs
+            is_late |= self._epoch >= self._epochs
             enough = self._steps - first_step >= (1 if is_late else self._steps_in_an_epoch)
             if enough or idle >= MOST_IDLE_BATCHES:
                 break
-        if self._steps and self._epoch_has_trained and self._epoch + 1 == self._epochs:
-            self._end()  # Whatever follows the loop, such as an upload of the model, never runs.
 
     def _leave_epoch(self) -> None:
         self._epoch += self._epoch_has_trained
         self._epoch_has_trained = False
-        if self._epoch == self._epochs:
-            self._end()
+        if self._epoch >= self._epochs:
+            self._deadline = min(self._deadline, time.monotonic() + EXTRA_SECONDS)
 
     def _enter_batch(self, rows: list[Any]) -> Any:
-        if self._steps and time.monotonic() > self._began + 2 * SECONDS:
-            self._end("the time for this test was up")
+        is_late = self._steps and time.monotonic() > self._deadline
+        if is_late or self._epoch > self._epochs + MOST_EXTRA_EPOCHS:
+            self._end("the time for this test was up" if self._epoch < self._epochs else "")
         if len(self._parts) >= MOST_ACCUMULATED:
             self._end(f"it went on for {MOST_ACCUMULATED:,} batches without a step")
         if not self._parts:
@@ -226,7 +272,8 @@ class Recorder:
         if step := self._step:
             self._step, step.after = None, self._values()
             step.changed = [name for name, (x, first) in self._fixed.items() if x.fingerprint() != first]
-            self._send(step)
+            if step.epoch < self._epochs:
+                self._send(step)
 
     def _note_training(self, *_: object) -> None:
         if self._current:
@@ -242,10 +289,14 @@ class Recorder:
                 "take each batch from that loader, just before you train on it",
                 is_fault=True,
             )
+        if not self._steps:
+            self._stop_after_loop()
         gradients = {name: _array(x.grad) for name, x in self._trained.items() if x.grad is not None}
         group = self._given["optimizer"].param_groups[0]
         kept = float(group["betas"][0] if "betas" in group else group["momentum"])
-        self._step = Step(self._epoch, self._parts, self._before, gradients, self._scheduler_steps, kept)
+        self._step = Step(
+            self._epoch, self._parts, self._before, gradients, self._scheduler_steps, kept, self._is_own_loop
+        )
         self._parts, self._steps = [], self._steps + 1
 
     def _sample_of_batches(self) -> str:
@@ -262,6 +313,13 @@ class Recorder:
         """No more of the script runs, not even a `finally` clause."""
         self._send(End(self._is_own_loop, reason, is_fault))
         os._exit(0)
+
+
+def _move_off_zero(weights: Iterable[Tensor]) -> None:
+    """A weight that starts at zero would hide the gradients of the layers before it for many steps."""
+    for weight in weights:
+        if not weight.any():
+            weight.data.copy_(torch.randn(weight.shape, generator=torch.Generator().manual_seed(0)) / 10)
 
 
 def _array(tensor: Tensor | None) -> NDArray[np.float32]:
