@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
 from swarmgrad.format7 import adapters
 from swarmgrad.format7.consensus.leaving import LEAVE_SECONDS
@@ -10,12 +11,14 @@ from swarmgrad.format7.consensus.stopwatch import Stopwatch
 from swarmgrad.format7.rules.clock import HEARD_TICKS, MIN_TICK_SECONDS
 from swarmgrad.format7.types.blocks import decode_block
 from swarmgrad.format7.types.entries import Announcement
+from swarmgrad.lab.ring.machine import FIRST_CHECKPOINT
 from swarmgrad.lab.ring.swarm import RingSwarm, peer_of
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.core_jobs import FindBase
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.types.amendments import Change, Motion
 from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.commits import Certified, Phase, decode_commit
 from swarmgrad.protocol.types.records import Signed, encode
 
 IDLE = {"min_peers": 100}
@@ -58,6 +61,7 @@ def test_every_message_survives_the_wire():
 
 def test_an_idle_ledger_makes_one_block_for_each_tick_and_keeps_time():
     swarm = RingSwarm(7, **IDLE)
+    swarm.hosts[6].profile.disk_seconds = 0.3  # Its votes come after each certificate has closed.
     swarm.wait(15)
     before, clock = swarm.view.last_height, swarm.view.state.clock
     swarm.wait(300)
@@ -144,6 +148,32 @@ def test_all_restart_at_once_and_lose_no_step(moment, unproven):
     assert min(fields["step"] for fields in swarm.noted("resumed")[4:]) >= step
 
 
+@pytest.mark.parametrize("fault", ["none", "restart", "reboot"])
+def test_a_block_that_only_its_dead_leader_saw_committed_is_committed_again(fault):
+    swarm, decided = RingSwarm(4), []
+    swarm.advance(2)
+
+    def cut_off(host, effect):
+        message = effect.message if isinstance(effect, fx.Send) else None
+        if not decided and isinstance(message, Certified) and message.phase is Phase.PRECOMMIT:
+            decided.append((host, message))
+            swarm.partition([host.number], set(range(4)) - {host.number})
+
+    swarm.observers.append(cut_off)
+    swarm.expect(lambda: decided)
+    swarm.wait(0.2)
+    ((leader, commit),) = decided
+    others = [host for host in swarm.hosts if host is not leader]
+    assert {peer_of(host).ctx.view.height for host in others} == {commit.height} == {swarm.view.last_height}
+    swarm.crash(leader)
+    if fault != "none":
+        swarm.restart(others, unproven=fault == "reboot")
+    swarm.advance(2, others)
+    assert {digest(decode_commit(h.store.records(commit.height, 1)[0]).block) for h in others} == {
+        commit.subject
+    }
+
+
 def test_a_lost_disk_votes_only_after_a_block_has_its_new_announcement():
     swarm = RingSwarm(4, checkpoint_steps=4)
     swarm.advance(9)
@@ -193,9 +223,14 @@ def test_a_lone_founder_is_joined_by_nine(dialable):
 
 
 def test_a_newcomer_asks_for_a_seat_only_once_it_has_the_model():
-    swarm = RingSwarm(4, checkpoint_steps=8)
-    swarm.advance(30)
+    swarm = RingSwarm(4, checkpoint_steps=1000)
+    swarm.advance(10)
+    for host in swarm.hosts:
+        host.store.delete_packs("checkpoint", 1)
     newcomer = swarm.join()
+    swarm.wait(40)
+    assert peer_of(newcomer).ctx.view.height >= swarm.view.height - 1 and not swarm.noted("joined")
+    swarm.hosts[1].store.write_pack("checkpoint", 0, [FIRST_CHECKPOINT])
     swarm.expect(lambda: swarm.noted("joined"))
     assert swarm.step_of(newcomer) >= swarm.view.step - 2
     swarm.expect(lambda: swarm.view.state.workers.credit.get(4))
@@ -254,6 +289,15 @@ def test_leavers_vote_until_their_seats_are_gone_so_the_rest_go_on(for_good):
     assert swarm.view.voters == swarm.view.state.last_voters == {0, 1}
     assert swarm.view.state.roll.former == (set(range(2, 6)) if for_good else set())
     swarm.advance(3, swarm.hosts[:2])
+
+
+def test_leavers_wait_for_the_ticks_of_an_idle_run():
+    swarm = RingSwarm(6, **IDLE)
+    swarm.wait(25)
+    for host in swarm.hosts[2:]:
+        swarm.feed(host, fx.Leave())
+    swarm.expect(lambda: all(host.stop for host in swarm.hosts[2:]), 4 * MIN_TICK_SECONDS)
+    assert swarm.view.voters == swarm.view.state.last_voters == {0, 1}
 
 
 def test_one_of_a_pair_leaves_at_once_and_the_run_pauses_until_it_returns():
