@@ -44,6 +44,12 @@ def test_a_calm_step_takes_two_blocks_and_no_second_round(peers):
     assert len(later) <= 2 * 6 + 1 + sum(block.seconds > 0 for block in later)
 
 
+def test_members_that_are_ready_together_enter_the_ledger_together():
+    swarm = RingSwarm(20)
+    swarm.expect(lambda: swarm.view.state.workers.ready)
+    assert len(swarm.view.state.workers.ready) == 20
+
+
 def test_every_message_survives_the_wire():
     swarm, kinds = RingSwarm(7, hidden=range(3, 7)), set()
 

@@ -53,8 +53,10 @@ class Leader:
         """Call this only while I lead the present round."""
         ctx, round, lock = self._ctx, self._agreement.round, self._agreement.lock
         if self._round < round:
-            # In a later round the members' entries and locks have yet to reach me.
-            self._round, self._ready_at = round, self._after_round_trip() if round else ctx.now
+            # In a later round the members' entries and locks have yet to reach me. While there is no crew,
+            # I wait for all who are ready, or the first few would be dealt a whole step.
+            waits = round > 0 or not self._view.crews
+            self._round, self._ready_at = round, self._after_round_trip() if waits else ctx.now
         if self._proposed == round or self._agreement.candidate:
             return
         self._ask_for_petitions()
