@@ -107,7 +107,7 @@ def calibrate_flawed(founder, install):
         ("random()", False, "gradient uses unseeded"),
         ("self.weights", False, "factory uses unseeded"),
         ("1 + len(os.environ['CALLS']) / 1000", False, "it keeps state"),
-        ("1 + 1e-6 * os.sys.argv[0].endswith('twin.py')", False, "second process rounds it differently"),
+        ("1 + 1e-6 * os.sys.argv[0].endswith('_process.py')", False, "second process rounds it differently"),
         ("1 + old * 1e-6", True, "do not declare"),
         ("1 / (1 - old)", True, "second process: ZeroDivisionError"),
     ],

@@ -3,10 +3,10 @@
 import os
 import subprocess
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -14,14 +14,11 @@ import numpy as np
 from swarmgrad.errors import UserError
 from swarmgrad.hash_seed import HASH_SEED
 from swarmgrad.protocol.types.run import TaskSpec
-from swarmgrad.tasks import small_batches
-from swarmgrad.tasks.base import Machine, Task, Vector
-from swarmgrad.tasks.custom.configuration import add_names, names_read
-from swarmgrad.tasks.custom.outside import displace, zone_with_another_date
-from swarmgrad.tasks.custom.traces import probe
-from swarmgrad.tasks.registry import founding_threads, load_task
-from swarmgrad.tasks.sketch import Sketch, Summary, summarize
-from swarmgrad.tasks.survey import Survey, survey
+from swarmgrad.tasks.base import Vector
+from swarmgrad.tasks.custom.configuration import add_names
+from swarmgrad.tasks.custom.outside import zone_with_another_date
+from swarmgrad.tasks.sketch import Sketch, Summary
+from swarmgrad.tasks.survey import Survey
 
 _SIMD = np.show_config("dicts")["SIMD Extensions"]
 OLD_PROCESSOR = {
@@ -50,7 +47,7 @@ class Twin:
         """A gradient and a survey. `abroad` is in another time zone, `old` on such a processor."""
         zone = {"TZ": zone_with_another_date()} if abroad and not self.spec.lenient else {}
         sketch, digest, (count, examples), names = self._ask(
-            _repeat, parameters, [batch, surveyed, self.spec.name], (OLD_PROCESSOR if old else {}) | zone
+            "repeat", parameters, [batch, surveyed, self.spec.name], (OLD_PROCESSOR if old else {}) | zone
         )
         add_names(self.spec.name, names)
         return Summary(np.frombuffer(sketch, np.float64), digest), (count, examples)
@@ -58,30 +55,30 @@ class Twin:
     def small_batches_elsewhere(self, parameters: Vector, batch: bytes, count: int) -> list[bytes]:
         """Their references on another date, host and account. A task that fails there shows nothing."""
         try:
-            return list(self._ask(small_batches.record, parameters, [batch, count], {}))
+            return list(self._ask("small batches", parameters, [batch, count], {}))
         except UserError:
             return []
 
     def probes(self, parameters: Vector, seeds: list[bytes]) -> list[Sketch | None]:
         """Of a task that has no past. There are none if it fails there."""
         try:
-            found = self._ask(_probes, parameters, [*seeds], {})
+            found = self._ask("probes", parameters, [*seeds], {})
         except (UserError, OSError):
             return []
         return [data and np.frombuffer(data, np.float64) for data in found]
 
     def _ask(
         self,
-        job: Callable[..., object],
+        job: Literal["repeat", "probes", "small batches"],
         parameters: Vector,
         arguments: list[object],
         variables: Mapping[str, str],
     ) -> Any:
         place = os.fsencode(self.shard_dir), self.threads, self.device
-        request = msgspec.msgpack.encode((self.spec, place, job.__name__, arguments))
+        request = msgspec.msgpack.encode((self.spec, place, job, arguments))
         done = subprocess.run(
             # Unbuffered, or what the task printed would follow its error and pass for the reason.
-            [sys.executable, "-P", "-u", "-m", __name__],
+            [sys.executable, "-P", "-u", "-m", "swarmgrad.tasks.twin_process"],
             input=b"".join([b"%d\n" % len(request), request, parameters.data]),
             capture_output=True,
             cwd=self.working_folder,
@@ -91,41 +88,3 @@ class Twin:
             reason = done.stderr.decode(errors="replace").strip().rpartition("\n")[2]
             raise UserError(f"the task fails in a second process: {reason or 'free some memory for it'}")
         return msgspec.msgpack.decode(done.stdout)
-
-
-def _repeat(task: Task, parameters: Vector, batch: bytes, surveyed: int, name: str) -> object:
-    summary = summarize(task, task.gradient(parameters, batch, 1.0))
-    return summary.sketch.tobytes(), summary.digest, survey(task, surveyed), names_read(name)
-
-
-def _probes(task: Task, parameters: Vector, *seeds: bytes) -> object:
-    found = (probe(task.gradient, parameters, seed) for seed in seeds)
-    return [None if each is None else each.tobytes() for each in found]
-
-
-_JOBS: dict[str, Callable[..., object]] = {
-    job.__name__: job for job in (_repeat, _probes, small_batches.record)
-}
-
-
-def _answer() -> None:
-    source = sys.stdin.buffer
-    request = source.read(int(source.readline()))
-    spec, (folder, threads, device), job, arguments = msgspec.msgpack.decode(
-        request, type=tuple[TaskSpec, tuple[bytes, int, str], str, list[Any]]
-    )
-    with open(os.dup(1), "wb") as reply:
-        os.dup2(2, 1)  # Whatever the task prints must stay out of the reply.
-        if _JOBS[job] is small_batches.record:
-            displace()
-        threads = threads or founding_threads(spec) + 1
-        task = load_task(
-            spec, Machine(lambda digest: Path(os.fsdecode(folder), digest.hex()), threads, device)
-        )
-        reply.write(
-            msgspec.msgpack.encode(_JOBS[job](task, np.frombuffer(source.read(), np.float32), *arguments))
-        )
-
-
-if __name__ == "__main__":
-    _answer()
