@@ -33,6 +33,8 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | **The shape of a step** | | |
 | [Crews on a ring](ring-rules.md) | What are the rules of format 7, and do they make steps under attack? | current |
 | [Offers](offers.md) | How do inputs and slices travel among crews, and what does a member state of its speed? | current |
+| [Ticking agreement](ticking-agreement.md) | How does a peer of format 7 agree on blocks, when no vote waits for a gradient? | current |
+| [Interfaces](interfaces.md) | How do two formats share the network, the loader and the sync code? | current |
 | [Topology](topology.md) | A grid, or a flat butterfly? | current |
 | [Grid and agreement](grid-and-agreement.md) | Can one certificate prove both agreement and audit? | changed in part |
 | [Narrow columns](pieces.md) | How few tiles can a committee do with, and who should send them? | changed in part |
