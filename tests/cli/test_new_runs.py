@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from swarmgrad.node.home import Home
 from swarmgrad.node.marks import Marks
+from swarmgrad.node.setup.invitations import read_invite
 from swarmgrad.signup import UserError, invitation
 
 
@@ -148,7 +149,7 @@ def test_a_watcher_stays_in_its_run_until_it_is_given_a_line_for_the_new_one(col
     organizer.leave()
     old = run_id(watcher.home)
     successor(collective, steps=30)
-    started(collective.join("organizer", "--stay"))
+    organizer = started(collective.join("organizer", "--stay"))
     for words in (), (first,):
         again = started(collective.start("watch", "w", *words))
         again.process.kill()
@@ -156,6 +157,11 @@ def test_a_watcher_stays_in_its_run_until_it_is_given_a_line_for_the_new_one(col
         assert run_id(watcher.home) == old
     assert collective.start("watch", "w", watchers_line()).wait() == 0
     assert run_id(watcher.home) == run_id(organizer.home)
+
+    organizer.leave()
+    for folder in organizer.home, watcher.home:
+        collective.succeed("switch", old, "--home", folder)
+    assert Home(watcher.home).settings().invitation == read_invite(first).entry_pass
 
 
 def test_invitations_lapse_and_one_who_came_too_late_joins_with_a_new_one(collective):

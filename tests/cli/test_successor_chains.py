@@ -479,3 +479,28 @@ def test_an_interruption_at_any_write_leaves_the_old_run_whole(reading, monkeypa
         if finished:
             break
     assert limit > 10
+
+
+def test_a_sibling_is_compared_with_the_present_run_too(pair):
+    pair.successor(pair.organizer, "--home", other := pair.folder / "other")
+    sibling, slower = Home(other).run_file.read_bytes(), "steps = 30\n[optimizer]\nlearning_rate = 0.0007"
+    present = decode_run(pair.successor(pair.organizer, text=slower))
+    newcomer = Domain(bytes(32)).apply(Identity(bytes(32)), "", None).member
+    present = replace(present, founders=(*present.founders, newcomer))
+    follow(pair.member, replace(present, origin=replace(present.origin, banned=(0,))).encode(), print)
+    with pytest.raises(UserError, match="lacks members or bans"):
+        follow(pair.member, sibling, print)
+    pair.go_back(pair.member)
+    follow(pair.member, present.encode(), print)
+    follow(pair.member, sibling, (told := []).extend)
+    assert "it lacks 1 members of this peer's present run" in told
+    assert any(line.startswith("optimizer.learning_rate: 0.0007 becomes") for line in told)
+
+
+def test_a_source_keeps_each_runs_data_with_that_run(reading):
+    home = reading.organizer
+    first, names = home.run_blob().digest.hex(), {name.hex() for name in home.run().task.shard_names}
+    reading.successor(home, text=f"steps = 30\n{with_data(reading.folder, 'new', 50)}")
+    shutil.rmtree(home.shards)  # As its peer may, once it is no source any more.
+    reading.cli("switch", first, "--home", home.path)
+    assert names <= set(os.listdir(home.shards))

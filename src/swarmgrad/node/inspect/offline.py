@@ -38,7 +38,7 @@ class Latest(NamedTuple):
 def refuse_unfinished_swap(home: Home) -> None:
     if Home(home.path / READY).run_file.exists():
         raise UserError(
-            f"{home.path} is between two runs: run the `init`, `join` or `migrate` that was interrupted again"
+            f"{home.path} is between two runs: repeat the interrupted `init`, `join`, `migrate` or `switch`"
         )
 
 

@@ -248,8 +248,11 @@ def changed_records(old: Run, new: Run, own: State) -> Iterator[str]:
 
 def changed_roll(new: Run, known: Roll) -> Iterator[str]:
     """How its members differ from those that the volunteer's own ledger has."""
-    if (more := len(new.founders) - len(known.members)) > 0:
+    theirs, ours = ({member.key for member in members} for members in (new.founders, known.members))
+    if more := len(new.founders) - len(ours & theirs):
         yield f"it has {more} members whom this peer has not seen join"
+    if lacking := len(ours - theirs):
+        yield f"it lacks {lacking} members of this peer's present run"
     if new.origin and (more := len(new.origin.banned) - len(known.banned)) > 0:
         yield f"it bans {more} members whom this peer has not seen banned"
     if new.admitted < known.admitted:

@@ -5,7 +5,7 @@ nobody else, and keeps the run that it leaves.
 """
 
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing
+from contextlib import closing, nullcontext
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
@@ -21,6 +21,7 @@ from swarmgrad.node.succession.source import Current, Opener
 from swarmgrad.node.succession.swap import swap
 from swarmgrad.protocol.types.run import Origin, Run, decode_run
 
+_FORGETFUL = "that run lacks members or bans that this peer knows: have a member who knows them found the run"
 Consent = Callable[[list[str]], None]
 """It is shown where a successor starts and what it changes, and raises to refuse."""
 
@@ -49,10 +50,10 @@ def follow(
     with closing(open_source(folder, home)) as source:
         model = source.first_checkpoint(run) if handed_on == run.start else ()
         _check(run, run.origin, source.roll, model)
-        changes, saved = [*source.changes(run), *changed_roll(run, source.roll)], source.saved
-    if folder != home:
-        with closing(open_source(home, home)) as present:
-            saved = present.saved
+        # The folder may be in another successor of that source, and the owner must see what it leaves.
+        with nullcontext(source) if folder == home else closing(open_source(home, home)) as present:
+            _check_bans(run, run.origin, present.roll)
+            changes, saved = [*present.changes(run), *changed_roll(run, present.roll)], present.saved
 
     standing = list(_standing(run.start, shared, saved, checked=bool(model)))
     options = [f"--at-step {shared}"] * (shared < saved and at_step != shared)
@@ -83,12 +84,16 @@ def _check(run: Run, origin: Origin, known: Roll, model: Sequence[Blob]) -> None
         raise UserError(f"that run has another model at step {run.start} than this peer: do not follow it")
     # Whoever chose a member's BLS key could cast its votes.
     keys = [(member.key, member.bls_key) for member in run.founders[: len(known.members)]]
-    if keys != [(each.key, each.bls_key) for each in known.members] or not {*known.banned} <= {
-        *origin.banned
-    }:
-        raise UserError(
-            "that run lacks members or bans that this peer knows: have a member who knows them found the run"
-        )
+    if keys != [(each.key, each.bls_key) for each in known.members]:
+        raise UserError(_FORGETFUL)
+    _check_bans(run, origin, known)
+
+
+def _check_bans(run: Run, origin: Origin, known: Roll) -> None:
+    """By key, since two successors of one run can give a later member different numbers."""
+    banned, its_bans = {known.members[peer].key for peer in known.banned}, set(origin.banned)
+    if any(member.key in banned and peer not in its_bans for peer, member in enumerate(run.founders)):
+        raise UserError(_FORGETFUL)
 
 
 def _standing(start: int, shared: int, saved: int, *, checked: bool) -> Iterator[str]:

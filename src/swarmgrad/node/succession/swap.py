@@ -13,6 +13,8 @@ from contextlib import closing, contextmanager, suppress
 from math import inf
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.events import EventLog
@@ -111,7 +113,7 @@ def install(home: Home, source: Home) -> None:
     if (place := earlier(home, home.run_blob().digest)).run_file.exists():
         # An older release could hold a run twice.
         place.path.rename(f"{place.path}.{secrets.token_hex(4)}")
-    _keep_data(home, place, source)
+    _keep_data(home, place)
     share_shards(source, home)
     if (database := home.path / DATABASE).exists():
         # Closing a database folds its log into it, which frees most of its room.
@@ -133,16 +135,16 @@ def _set_proof_aside(home: Home) -> None:
     marks.set_aside()
 
 
-def _keep_data(home: Home, place: Home, coming: Home) -> None:
+def _keep_data(home: Home, place: Home) -> None:
     """The run that is left keeps the files that its task is built from, since the next run may prune them.
 
-    It keeps its batches too if this peer was their source, and holds only a volunteer's share from now on.
+    It keeps its batches too if this peer is their source.
     """
     if is_current(home):
-        run, key = (view.run if (view := stored_view(home)) else home.run()), home.identity().key
-        keeps_all = run.is_source(key) and not (is_current(coming) and coming.run().is_source(key))
-        needed = [name for version in run.versions for name in version.task.shards]
-        share_shards(home, place, None if keeps_all else needed)
+        run = view.run if (view := stored_view(home)) else home.run()
+        is_source = run.is_source(home.identity().key)
+        for version in run.versions:
+            share_shards(home, place, version.task.shard_names if is_source else version.task.shards)
 
 
 def is_current(home: Home) -> bool:
@@ -171,8 +173,11 @@ def _settings_for(ready: Home, settings: Settings) -> Settings:
         # The disk was shared out for the other run's data. If it is too small, `join` will say so.
         with suppress(UserError):
             settings = with_disk_limit(settings, ready.run(), settings.disk_limit)
-    # They belong to the run that is left, and the peer would take the new one for its fork.
-    return settings.uninvited()
+    # An invitation belongs to one run, and the peer would take any other for its fork.
+    own = ready.settings() if ready.settings_file.exists() else settings.uninvited()
+    names = "invitation", "anchor", "trust", "invited_at"
+    contacts = own.contacts or settings.contacts
+    return replace(settings, contacts=contacts, **{name: getattr(own, name) for name in names})
 
 
 def _finish(home: Home) -> None:
@@ -181,6 +186,8 @@ def _finish(home: Home) -> None:
         if not (ready.path / CLEARED).exists():
             old = earlier(home, home.run_blob().digest)
             old.path.mkdir(parents=True, exist_ok=True)
+            if home.settings_file.exists():
+                old.save_settings(home.settings())
             _keep_run_file(home, old)
             sync_directory(home.path, [old.path.parent])
             _move_store(home, old)
