@@ -21,7 +21,7 @@ from swarmgrad.node.inspect.holdings import repair
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.setup.invitations import Invite
 from swarmgrad.node.storage.store import Store
-from swarmgrad.node.succession import swap
+from swarmgrad.node.succession import founding, swap
 from swarmgrad.node.succession.following import follow
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import roll
@@ -456,6 +456,14 @@ def test_an_interruption_at_any_write_leaves_the_old_run_whole(reading, monkeypa
     before = reading.cli("export", reading.organizer.path, model := reading.folder / "m.safetensors")
     if command == "switch":
         reading.successor(reading.organizer)
+    measured, found = [], founding.found
+
+    def found_once(*arguments):
+        """Measuring the task takes seconds, and changes nothing in the folder."""
+        measured.append(measured[0] if measured else found(*arguments))
+        return measured[0]
+
+    monkeypatch.setattr(founding, "found", found_once)
 
     def cutting(call, calls, limit):
         def maybe(*arguments, **options):
