@@ -447,6 +447,7 @@ class Cut(BaseException):
     pass
 
 
+@pytest.mark.timeout(900)
 @pytest.mark.parametrize("command", ["init", "switch"])
 def test_an_interruption_at_any_write_leaves_the_old_run_whole(reading, monkeypatch, command):
     old, home = reading.organizer.run_blob().digest.hex(), Home(reading.folder / "copy")
