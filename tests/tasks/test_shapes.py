@@ -152,6 +152,20 @@ def test_each_usual_shape_is_the_same_conversation_without_a_field(encode, recor
             None,
             "system:S<e>user:Q<e>assistant:«A<e>»",
         ),
+        (
+            {"prompt": "Q", "completion": '[{"from": "A", "value": 1}]'},
+            None,
+            '<s>Q«[{"from": "A", "value": 1}]<e>»',
+        ),
+        ({"prompt": "<s>Q", "completion": "A<e>\n"}, None, "<s>Q«A<e>»"),
+        ({"prompt": "<s>user:Q<e>bot:", "response": "A<e>"}, None, "<s>user:Q<e>bot:«A<e>»"),
+        ({"messages": [user()], "output": "A"}, "output", "user:Q<e>assistant:«A<e>»"),
+        ({"messages": [user()], "chosen": answer(), "rejected": "B"}, "chosen", "user:Q<e>assistant:«A<e>»"),
+        (
+            {"prompt": "Q", "chosen": [user("q"), answer("a"), user(), answer()]},
+            "chosen",
+            "user:q<e>assistant:a<e>user:Q<e>assistant:«A<e>»",
+        ),
         ({"question": "2+2", "answer": 4}, None, "user:2+2<e>assistant:«4<e>»"),
         ({"prompt": "Q", "chosen": "A", "rejected": "B"}, "chosen", "user:Q<e>assistant:«A<e>»"),
         ({"instruction": "Q", "context": "C", "response": "A"}, None, "user:Q\n\nC<e>assistant:«A<e>»"),
@@ -263,6 +277,9 @@ STRIPS_THOUGHTS = template("{{ m.content.split('</think>')[-1] }}")
         ({"prompt": "Q", "chosen": "A", "rejected": "B"}, PLAIN, "does not train on preferences"),
         ({"prompt": "Q", "completion": "A", "label": False}, PLAIN, "should not be learnt"),
         ({"prompt": repr([user()]), "completion": "A"}, PLAIN, "as Python prints them"),
+        ({"prompt": "Q", "completion": "A", "label": 0}, PLAIN, "should not be learnt"),
+        ({"messages": [user(), answer()], "label": False}, PLAIN, "should not be learnt"),
+        ({"messages": [user()], "output": "A"}, PLAIN, "to learn 'output' as its answer"),
         ({"problem": "Q", "solution": "S", "answer": "A"}, PLAIN, "by 'answer' or by 'solution'"),
         ({"instruction": "I", "question": "Q", "answer": "A"}, PLAIN, "in 'instruction' or in 'question'"),
         (
@@ -321,7 +338,7 @@ def test_rendered_text_gets_no_second_start_or_end_token(prepare, frame):
     bare, _ = prepare([{"text": f"Line {n}."} for n in range(200)], context=16)
     framed, said = prepare([{"text": frame.format(f"Line {n}.")} for n in range(200)], context=16)
     assert framed == bare
-    assert "of 200 documents" in said[1] and said[-1] == "  learnt: <s>Line 0.<e>"
+    assert "of 200 documents" in said[1] and said[-1].startswith("  learnt: <s>Line 0.<e><s>Line 1.<e>")
 
 
 def test_init_shows_the_first_example_without_its_control_characters(prepare):

@@ -29,6 +29,7 @@ class ChatEncoder:
         self._tokenizer, self._stops, self._vocabulary, self._window = tokenizer, stops, vocabulary, window
         self._template, self._frame = Template(tokenizer), Frame.of(tokenizer, stops, vocabulary)
         self._stop_texts = [text for stop in stops if stop < len(tokenizer) and (text := self._spelt(stop))]
+        self._specials = tuple(str(each) for each in tokenizer.added_tokens_decoder.values() if each.special)
 
     def tokenize(self, passages: Iterable[Passage], source: Source) -> Iterator[bytes]:
         """One window for each conversation. `source` gets an account of all that is left out."""
@@ -61,6 +62,10 @@ class ChatEncoder:
     def _encode(self, chat: object) -> _Encoded:
         if not isinstance(chat, Chat):
             raise UserError(MIXED)
+        if chat.kind == "instruction" and _text_of(chat.messages[-2]).lstrip().startswith(self._specials):
+            rendered = Note("Used no chat template for ", "prompt", " that a template has rendered already")
+            tokens, notes = self._without_template(chat._replace(kind="completion"))
+            return _Encoded(tokens, [*notes, rendered])
         if chat.kind == "completion" or (chat.kind == "instruction" and not self._tokenizer.chat_template):
             return self._without_template(chat)
         if not self._tokenizer.chat_template:
@@ -91,6 +96,8 @@ class ChatEncoder:
             if message["role"] == "assistant":
                 spans.append((len(text), len(text) + len(_text_of(message))))
             text += _text_of(message)
+        if text.rstrip().endswith(tuple(self._stop_texts)):  # A rendered turn has a line break after its end.
+            text = text.rstrip()
         tokens, ends = self._tokens_of(text)
         learnt = np.any([(start < ends) & (ends <= stop) for start, stop in spans], axis=0)
         before, after = self._frame.missing(tokens.tolist())

@@ -11,15 +11,19 @@ from swarmgrad.tasks.sources import Source
 MOST_CHARACTERS = 400
 """A longer stretch is shown by its beginning and its end."""
 MOST_STRETCHES = 8
+LEAST_TOKENS = 64
+"""Short documents and first lines are shown with the text that the model reads after them."""
 
 
 def with_example(
     passages: Iterable[bytes], token_type: TokenType, decode: Callable[[list[int]], str], source: Source
 ) -> Iterator[bytes]:
-    """The same encoded passages. `source` gets the first as its example, decoded from these very tokens."""
+    """The same encoded passages. `source` gets their start as its example, decoded from these very tokens."""
+    first, wanted = list[int](), 1 if token_type == CONVERSATIONS else LEAST_TOKENS
     for passage in passages:
-        if not source.example:
-            source.example = _lines(np.frombuffer(passage, token_type).tolist(), token_type, decode)
+        if len(first) < wanted:
+            first += np.frombuffer(passage, token_type).tolist()
+            source.example = _lines(first.copy(), token_type, decode)
         yield passage
 
 

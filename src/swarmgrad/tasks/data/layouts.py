@@ -77,7 +77,7 @@ def _usual_layout(names: Sequence[str], place: str) -> Layout:
 
 
 def _prompt_of(names: Sequence[str], place: str) -> tuple[str, ...]:
-    prompts = [name for name in PROMPTS if name in names]
+    prompts = [name for name in PROMPTS if name in names] or [name for name in CONVERSATIONS if name in names]
     if len(prompts) > 1:
         raise UserError(
             f"{place} could have its prompt in {' or in '.join(map(repr, prompts))}: set the task's `field` "

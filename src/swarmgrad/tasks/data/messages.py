@@ -49,6 +49,12 @@ def _is_message(value: object) -> bool:
     return not value.keys().isdisjoint((*_CONTENT_KEYS, "tool_calls", "function_call"))
 
 
+def has_usual_role(messages: list[Message]) -> bool:
+    """Other JSON may have the keys of a message by chance, such as a payment's `from` and `value`."""
+    roles = (str(message.get(key)).lower() for message in messages for key in _ROLE_KEYS)
+    return any(role in ROLES or role in _OTHER_NAMES for role in roles)
+
+
 def read_message(given: Message, place: str, source: Source) -> Message:
     """The message with a usual `role`, with text or text parts as its `content`, and with `tool_calls`."""
     message = {key: value for key, value in given.items() if value is not None}

@@ -4,13 +4,14 @@ import json
 import re
 from collections.abc import Iterable, Iterator
 from math import isnan
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.data.labels import BESIDE_TOKENS, LABELS, Labelled, Tokens, sequences
 from swarmgrad.tasks.data.layouts import (
+    ANSWERS,
     HISTORY,
     INPUTS,
     MEDIA,
@@ -24,7 +25,15 @@ from swarmgrad.tasks.data.layouts import (
     Layout,
     choose_layout,
 )
-from swarmgrad.tasks.data.messages import Chat, Message, decoded, is_conversation, listed, read_message
+from swarmgrad.tasks.data.messages import (
+    Chat,
+    Message,
+    decoded,
+    has_usual_role,
+    is_conversation,
+    listed,
+    read_message,
+)
 from swarmgrad.tasks.sources import UNREAD_FIELDS, Note, Source
 
 Content = str | Tokens | Labelled | Chat
@@ -83,16 +92,28 @@ class _Reader:
         if _is_tokens(value):
             self._unread = {key: item for key, item in self._unread.items() if key not in BESIDE_TOKENS}
             return list(sequences(np.array(value), record.fields, record.place))
-        return [self._chat(self._messages(value, name))]
+        self._refuse_bad_answer("false")
+        messages, beside = self._messages(value, name), [key for key in ANSWERS if key in self._unread]
+        if beside and all(message["role"] != "assistant" for message in messages):
+            raise UserError(
+                f"{name!r} in {self._place} has no answer: to learn {beside[0]!r} as its answer, "
+                "set the task's `field` to that"
+            )
+        return [self._chat(messages)]
+
+    def _refuse_bad_answer(self, *bad: str) -> None:
+        """Data for learning from feedback labels each answer as good or bad."""
+        if (verdict := str(self._unread.get(VERDICT)).lower()) in bad:
+            raise UserError(
+                f"{self._place} has the {VERDICT!r} {verdict}, which marks an answer that should not be "
+                "learnt: leave such records out, or rename that field if it means something else"
+            )
 
     def _pair(self) -> list[Content]:
         """Only the answer is learnt, also where the prompt is a conversation with earlier answers."""
         layout, answer = self._layout, self._take_part(self._layout.main)
-        if layout.main == "completion" and str(self._unread.get(VERDICT)).lower() == "false":
-            raise UserError(
-                f"{self._place} has the {VERDICT!r} false, which marks an answer that should not be learnt: "
-                "leave such records out"
-            )
+        if layout.main == "completion":
+            self._refuse_bad_answer("false", "0")
         parts = {name: self._take_part(name) for name in layout.prompt}
         if answer is None:
             return []
@@ -172,12 +193,14 @@ class _Reader:
         """The same for a prompt or an answer, which may also be a number, or JSON that is no conversation."""
         value = self._take(name)
         if isinstance(value, str) and _MESSAGES.match(value):
-            if is_conversation(messages := decoded(value)):
+            if is_conversation(messages := decoded(value)) and has_usual_role(cast(list[Message], messages)):
                 return messages
             if value.lstrip().startswith(("[{'role'", "[{'content'")):
                 raise UserError(
                     f"{name!r} in {self._place} has messages as Python prints them: write them as JSON"
                 )
+        if is_conversation([value]):
+            return [value]
         return str(value) if type(value) in (int, float) else _unless_empty(value)
 
     def _take(self, name: str) -> object:
@@ -199,11 +222,11 @@ def _unless_empty(value: object) -> object:
 
 
 def _continued(prompt: list[Message], answers: list[Message]) -> list[Message]:
-    """Some data sets repeat the prompt at the start of the answer's messages, or after a system message."""
+    """Some data sets repeat the prompt among the answer's messages. Then only what follows it is learnt."""
     asked, turns = ([(each["role"], each.get("content")) for each in side] for side in (prompt, answers))
-    for start in range(2 if answers[0]["role"] == "system" else 1):
-        if turns[start : start + len(prompt)] == asked:
-            return answers[:start] + prompt + answers[start + len(prompt) :]
+    for end in range(len(prompt), len(answers) + 1):
+        if turns[end - len(prompt) : end] == asked:
+            return [message | {"weight": 0} for message in answers[:end]] + answers[end:]
     return prompt + answers
 
 
