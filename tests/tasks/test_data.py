@@ -548,5 +548,8 @@ def test_a_released_run_keeps_its_data_until_its_organizer_asks_for_the_new_read
     assert (kept.shards, kept.dataset.root.hex()) == (RELEASED_SHARDS, RELEASED_ROOT)
     with pytest.raises(UserError, match=r"Read 1 CSV file .* read_anew = true"):
         again(table, kept)
+    (pairs := tmp_path / "b.jsonl").write_text('{"prompt": "Q", "completion": "A"}')
+    with pytest.raises(UserError, match=r"use the hf task\. To keep the run's data, leave \[task\] out"):
+        again(pairs, kept, field="completion")
     renewed = again(table, kept, read_anew=True)
     assert renewed == founder.prepare("text", table) == again(table, renewed)

@@ -138,7 +138,7 @@ class Source:
         if self.unmeasured_tokens:
             yield (
                 f"Another {count(self.unmeasured_tokens, 'token')} are neither trained on nor measured. "
-                "More `validation_batches` would measure more of them."
+                "A run that is founded with more `validation_batches` measures more of them."
             )
         yield from self.example
 
