@@ -50,7 +50,7 @@ These are simulated seconds for a step, over 20 steps and one seed. Two of 14 me
 | They send garbled copies of all messages | 2.7 | 3.4 |
 
 Seeded schedules of crashes, pauses, partitions, leaves, joins and lost or old disks found no second block, no second
-vote and no swarm that failed to heal, in 100 runs without attackers and 40 with them. The largest swarm that was run
+vote and no swarm that failed to heal, in 140 runs without attackers and 60 with them. The largest swarm that was run
 had 150 members.
 
 ## Not built

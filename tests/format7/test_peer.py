@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import digest
+from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.format7 import adapters
 from swarmgrad.format7.consensus.leaving import LEAVE_SECONDS
@@ -48,6 +49,16 @@ def test_members_that_are_ready_together_enter_the_ledger_together():
     swarm = RingSwarm(20)
     swarm.expect(lambda: swarm.view.state.workers.ready)
     assert len(swarm.view.state.workers.ready) == 20
+
+
+def test_it_all_works_with_real_signatures(monkeypatch):
+    monkeypatch.setattr("swarmgrad.lab.simulator.world.FakeIdentity", Identity)
+    monkeypatch.setattr("swarmgrad.lab.ring.swarm.FakeIdentity", Identity)
+    monkeypatch.setattr("swarmgrad.lab.ring.swarm.FakeVerifier", Verifier)
+    swarm = RingSwarm(4, hidden=[3])
+    swarm.join()
+    swarm.expect(lambda: len(swarm.view.voters) == 5)
+    swarm.advance(2, swarm.hosts)
 
 
 def test_every_message_survives_the_wire():
@@ -213,6 +224,16 @@ def test_a_lost_disk_that_every_block_needs_waits_for_its_owner():
     assert swarm.view.height == height
     assert "--moved" in swarm.noted("paused", swarm.hosts[2])[-1]["reason"]
     swarm.restart(swarm.hosts[2:], moved=True)
+    swarm.advance(2, swarm.hosts)
+
+
+def test_the_others_vouch_for_a_lost_disk_whose_line_names_their_last_block():
+    swarm = RingSwarm(3)
+    swarm.advance(3)
+    swarm.crash(loser := swarm.hosts[2])
+    swarm.wait(5)
+    loser.anchor = swarm.view.last_height, swarm.view.tip
+    swarm.restart([loser], wipe=True)
     swarm.advance(2, swarm.hosts)
 
 
