@@ -12,7 +12,6 @@ A limit has an argument that no fix is possible.
 - [With spare invitations, an upgrade seats members who have gone](upgrade-seats-the-departed.md)
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
 - [At revision 1, an amendment from a pause can pause the run again](amendment-outlasts-a-lifted-pause.md)
-- [A widened batch may compare data in the wrong type after a cast by `dtype`](single-times-lose-their-digits.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
 - [Training resumes slowly after faults](slow-resumption.md)
@@ -39,20 +38,12 @@ A limit has an argument that no fix is possible.
 - [BLS signing is not strictly constant in time](signing-time-varies.md)
 - [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
-- [A batch could read or write its script's optimizer unseen](batch-uses-the-optimizer.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [A lone relay whose disk was full stopped peers that cannot punch (Z27)](full-relay-stops-the-swarm.md)
 - [A script's helper module kept a damaged file, and its honest peer was banned](helper-keeps-damaged-file.md)
 - [A volunteer with another version of a script's helper was admitted and then banned](helper-not-in-digest.md)
-- [A very long sampler still filled the memory](long-sampler.md)
-- [A script's batches could depend on what only its loop provides](loss-follows-the-loop.md)
 - [Rare hidden state in a task escapes founding](rare-hidden-state.md)
-- [A view of a weight kept its first values](stale-view-of-a-weight.md)
 - [A member on 0.3.0 is not told to upgrade for a new successor](old-member-gets-no-advice.md)
-- [`clip_norm` leaves out the gradients of what the optimizer lacks](norm-omits-lacked-weights.md)
-- [A part in evaluation mode was trained in training mode (M9)](frozen-backbone-unfrozen.md)
-- [A frozen encoder in evaluation mode could not train exactly, and its padded positions still differ](frozen-encoder-not-exact.md)
-- [Models with a `train()` of their own trained otherwise, were refused, or could not be exported](own-train-methods.md)
 
 ## Limits of the design
 

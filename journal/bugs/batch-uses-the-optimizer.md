@@ -20,7 +20,6 @@ An independent test of the fix stepped a second optimizer in the loss, for a par
 
 **Limits of the fix.** Runs that were founded before revision 2 go on as they began.
 
-**Open.** A rate that is taken from `group.values()` by its position is not noticed. Founding refuses such a script only if its trial batches do so. If only later ones do, they train on with a rate that no scheduler moves. A subclass of `float` that notices its use was tried on its own. `math.sqrt` and `torch.tensor` read it unseen, and YAML and msgspec refused it, which would break scripts that only log their settings.
-`test_a_later_batch_that_takes_the_rate_by_its_position_gives_no_gradient` in `tests/tasks/test_script_side_effects.py` is a strict expected failure.
+**The last fix.** A rate that a late batch took from `group.values()` by its position was still not noticed. A subclass of `float` that notices its use failed, since `math.sqrt` and `torch.tensor` read it unseen. So a new run [empties the optimizer and the scheduler](../loop-test.md) instead, in `tasks/pytorch/emptied.py`, and any use of them raises. That replaces the watches above, in stored runs too, and a script can no longer log its rate in the loss.
 
 **Tests.** The first four in `tests/tasks/test_script_side_effects.py`.

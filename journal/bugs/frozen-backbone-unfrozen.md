@@ -11,4 +11,4 @@ The first version stopped there, and failed the parity test of stages taken out 
 
 **Test.** `test_a_part_that_the_script_put_in_evaluation_mode_keeps_its_statistics` in `tests/tasks/test_script_like_pytorch.py`.
 
-**Open.** An independent test of scripts found a backbone that is not frozen, but is in `eval()` and is called under `no_grad`. It is taken for freshly loaded, so its running statistics move, and the loss was 0.384 for PyTorch's 0.414. An attempt counted matrices that get no gradient as frozen. That mended this script, and broke in the same way one whose loop begins with `model.train()`. Both hand over the same objects, and a swarm never sees the loop. Freezing the part, or calling its `eval()` in the loss, avoids it. `test_a_resting_part_that_is_not_frozen_stays_in_evaluation_mode` in `tests/tasks/test_script_side_effects.py` is a strict expected failure.
+**A resting backbone that is not frozen.** An independent test of scripts found one that is in `eval()` and is called under `no_grad`. It was taken for freshly loaded, so its running statistics moved, and the loss was 0.384 for PyTorch's 0.414. An attempt counted matrices that get no gradient as frozen. That mended this script, and broke one whose loop begins with `model.train()`, since both hand over the same objects. Now [the test against the script's loop](../loop-test.md) refuses the first and founds the second. See `test_a_resting_part_that_a_swarm_would_wake_is_refused`, and the sound case `woken_backbone`, in `tests/tasks/test_script_loop.py`.

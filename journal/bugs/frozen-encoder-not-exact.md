@@ -16,4 +16,4 @@ The same test of the fixes found that a cached output of such a layer got honest
 
 An independent test of that fix found it too wide. PyTorch decides by the first layer alone, so a frozen encoder whose last norm was lacked trained another model than in 0.3.0. Only the first layer counts now (`test_only_an_encoders_first_layer_decides_that`).
 
-**Open.** Where the script itself takes the fast path, with a frozen encoder or without autograd, an exact run does not. A model that reads the padded positions then trains on other values: its loss was 0.793 for 0.799. To zero them in exact runs would mean copying PyTorch's dozen conditions for that path, and was not tried. By reading, a plain run still differs if the encoder is frozen and only the layers before it are left out of the optimizer. Masking those positions avoids all this. The case `frozen-exact` of that test is a strict expected failure.
+**Padded positions in an exact run.** Where the script itself takes the fast path, an exact run does not. A model that read the padded positions then trained on other values, for a loss of 0.793 instead of 0.799. Now [the test against the script's loop](../loop-test.md) sees that, also for a script without a loop, and founding goes on to an arithmetic that agrees. See `test_a_frozen_encoder_whose_padding_is_read_gets_an_arithmetic_that_keeps_it` in `tests/tasks/test_script_loop.py`.

@@ -14,7 +14,6 @@ It then counts the script's other epochs for three seconds, and refuses one that
 
 **What lost.** With one limit for all epochs, simulated sound samplers with few draws were refused up to 73 times in 200 at 500 epochs. With four times the limit, one in 6,000 was. To give the sampler only the script's own epochs was not built: a run that is longer than its script would never see the rows of further epochs.
 
-**Open.** A slight shift, or one in an epoch that there was no time for, can pass, and the run then weighs rows otherwise than the script. The first twelve epochs also refuse some sound samplers that make a few dozen draws or fewer in an epoch: up to 17 of 200 simulated ones. An independent test of scripts met that with 32 draws by very skewed weights, which 0.3.0 accepted.
-`test_so_is_one_that_draws_with_replacement` and one case of `test_no_epoch_of_many_stands_out_by_chance` in `tests/tasks/test_script_over_time.py` are strict expected failures.
+**The last fix.** A slight shift, or one in an epoch that there was no time for, still passed. The counts also refused up to 17 of 200 sound samplers that make few draws. No sample of epochs can settle this, so [a new run accepts only PyTorch's own samplers and fixed lists](../loop-test.md), and the counting is deleted. A stored run lists its sampler as before.
 
-**Tests.** Those of samplers in `tests/tasks/test_script_over_time.py`, `test_a_huge_random_sampler_is_refused_only_with_a_scheduler` and the three named `test_a_long_sampler_*` in `tests/tasks/test_script_like_pytorch.py`.
+**Tests.** `test_a_sampler_of_the_scripts_own_is_refused` in `tests/tasks/test_script_over_time.py`, and those that use the fixture `stored` in `tests/tasks/test_script_like_pytorch.py`.

@@ -10,7 +10,6 @@ An independent test of the clients suspected these, and tests confirmed that `in
 
 In a run founded at revision 2 the scheduler now counts like a clock. Any batch that reads its step or rate is repeated with other readings, at founding and in the run. If the gradient differs, the peer signs nothing and says why. So a script that logs its rate in the loss computes each gradient twice. `init` also finds `set_epoch` in any attribute, and compares up to 512 batches of examples over all epochs. For three more seconds it then makes each batch of a pass in every epoch, which covers a small data set.
 
-**Open.** A larger data set whose `set_epoch` changes none of those batches passes, and the run then trains on other examples than the script would. Buffers are tried only in scripts. To repeat the comparison on each batch of the run was not tried.
-One case of `test_an_example_that_changes_in_one_epoch_only_is_refused` in `tests/tasks/test_script_over_time.py` is a strict expected failure.
+**The last fix.** A larger data set whose `set_epoch` changed none of those batches still passed. A new run now refuses any data set with that method, and any use of the scheduler. Buffers in float64 are left to [the test against the script's loop](../loop-test.md). The probes above are deleted.
 
-**Tests.** `tests/tasks/test_script_over_time.py`, `tests/tasks/test_generated_scripts.py`, and `test_a_batch_that_depends_on_what_a_swarm_lacks_is_refused` and `test_the_same_things_are_accepted_where_they_make_no_difference` in `tests/tasks/test_script_like_pytorch.py`.
+**Tests.** `test_a_data_set_that_is_told_the_epoch_is_refused_within_any_wrapper` in `tests/tasks/test_script_over_time.py`, and `test_a_script_without_a_loop_is_held_against_a_usual_one` in `tests/tasks/test_script_loop.py`.

@@ -6,4 +6,6 @@
 
 **Cause.** A swarm freezes those weights. In the script their gradients count towards the norm, and even pile up, since `optimizer.zero_grad()` does not clear them.
 
-**Open.** An attempt refused `clip_norm` beside such weights. It also refused a script that clips only its optimizer's parameters, which trains as in PyTorch: both hand over the same objects, and a swarm never sees the loop. To count those gradients, peers would have to compute, send and check them. Freezing the stem in the script makes both agree. `test_a_norm_that_may_cover_what_the_optimizer_lacks_is_refused` in `tests/tasks/test_script_side_effects.py` is a strict expected failure.
+**Fix.** A first attempt refused `clip_norm` beside such weights. It also refused a script that clips only its optimizer's parameters, since both hand over the same objects. Now [the test against the script's loop](../loop-test.md) tells them apart, and refuses only the first. For a script without a loop, `clip_norm` means what the manual says.
+
+**Test.** `test_a_norm_that_covers_what_the_optimizer_lacks_is_refused`, and the sound case `clipped_head`, in `tests/tasks/test_script_loop.py`.

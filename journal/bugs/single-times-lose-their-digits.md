@@ -10,9 +10,11 @@
 
 **A batch's own float64.** Values that a batch made with `.double()` or a `dtype` were compared in float32 too, since `x.dtype` also gives float64 in a widened script. `tasks/pytorch/casts.py` now follows `.double()` and `type_as`, whose meaning is certain. Data enters with its float32 value.
 
-**Open.** A `dtype` of float64 changes nothing. So `y.to(torch.float64)` is compared in float32, and `y.double().to(y.dtype)` in float64. `init` makes such a run plain, unless only rare or late batches differ. Two attempts failed:
+**A cast by `dtype`.** A `dtype` of float64 changes nothing. So `y.to(torch.float64)` is compared in float32, and `y.double().to(y.dtype)` in float64. `init` made such a run plain, unless only rare or late batches differed. Two attempts failed:
 
 - Reading the names in the caller's bytecode [differed between versions of Python](gradient-depends-on-bytecode.md).
 - Letting a widened tensor's `dtype` give float32 mended both casts, but lost the mask in `y.to(out.detach().dtype) == 0.7`. Nothing marks a tensor that a weight has entered and that needs no gradient. Marking all of those has not been tried.
 
-**Test.** `test_masks_and_labels_are_those_of_pytorch`, and `tests/tasks/test_generated_scripts.py`.
+No test can clear a late batch, so founding now reads the script's source. It does not widen one that names `torch.float64` or `torch.double`, or uses both `.double()` and `.dtype`. Only the founder reads it, so versions of Python cannot disagree. That also makes some sound scripts plain. It does not read libraries, or a custom task that is no script, and an owner may still ask for float64. The two strict expected failures in `tests/tasks/test_float64_like_pytorch.py` ask for it, and so they stay.
+
+**Tests.** `test_a_script_whose_late_batches_may_cast_by_dtype_is_not_widened`, `test_masks_and_labels_are_those_of_pytorch`, and `tests/tasks/test_generated_scripts.py`.

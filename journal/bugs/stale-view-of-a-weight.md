@@ -22,7 +22,6 @@ The second (44d9136) watched the tensors that went into PyTorch's functions duri
 
 **A file's shared or read-only mapping** is never written, so a view of a weight in one was neither refused nor updated. Founding now refuses any such memory that is still held, even if nothing reads it. safetensors, `from_pretrained` and `torch.load(mmap=True)` map privately, and a script may keep what they gave it.
 
-**Open.** A script that makes a weight of a NumPy array with `torch.from_numpy`, and later reads the array itself, reads the first values without a word. Torch has let go of that memory, and cannot tell who else holds it. To keep it alive and write to it in each call was not built: every model from safetensors would pay for that.
-`test_the_array_that_a_weight_was_made_from_may_not_be_read` in `tests/tasks/test_script_over_time.py` is a strict expected failure.
+**A NumPy array that a weight was made from** kept the first values, since torch had let go of that memory and could not tell who else held it. A new run now keeps any memory that torch has only borrowed, and writes the weights there in each call. A batch also writes its buffers in their first memory. Every view then follows, so the search with NaN and its refusal are deleted. Only a weight in a shared or read-only mapping is still refused. A model that is mapped from a checkpoint pays with up to two more copies of its trained weights.
 
-**Tests.** `test_a_view_that_only_a_rare_batch_reads_follows_training`, `test_a_view_of_a_weight_that_cannot_be_written_privately_is_refused` and the next two, `tests/tasks/test_generated_scripts.py`, `tests/tasks/test_script_surroundings.py` and `tests/tasks/test_stale_views.py`.
+**Tests.** `test_the_array_that_a_weight_was_made_from_follows_training` and `test_a_view_that_only_a_rare_batch_reads_follows_training` in `tests/tasks/test_script_over_time.py`, and `test_a_kept_view_gives_what_a_fresh_one_would` in `tests/tasks/test_script_surroundings.py`.
