@@ -118,3 +118,10 @@ We also let the model choose the batch of single steps. With 16 to 1,800 members
 
 The first race ran on a processor where PyTorch's bfloat16 was some fifty times slower, and gave no figure. PyTorch's Muon always iterates in bfloat16. The rival now tests for that, and has a Muon in float32.
 The second race had time only for the two runs of `text`.
+
+## `join` no longer states the time of a gradient
+
+`join` told a volunteer how long a gradient would take by the formula that `init` had already given up. On pretrained models the formula was far too hopeful. On one busy machine it gave 0.24 s for an adapter on Pythia-14M where `init` timed 0.76 s, and 0.11 s for all of that model where `init` timed 0.49 s. Another trial gave 1.2 s against 12.7 s.
+
+The run file could carry the founder's timing, but release 0.4.0 refuses a run file with an unknown field, so its peers could join no new run. Another factor for fine products would not fit errors of three to ten times.
+So `join` shows only the run's duration, which rests on the founder's timing. It still uses the formula to warn a volunteer whose device is too slow for the planned steps. A later run format should record the timing.

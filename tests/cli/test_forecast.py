@@ -182,9 +182,9 @@ def test_both_commands_foretell_the_device_that_will_compute(cli, tmp_path):
         runs.append(Home(tmp_path / name).run())
     default, hopeful = runs
     assert default.step_seconds > 10 * hopeful.step_seconds
-    assert "organizer" not in dict(costs(default, Settings()))["Speed"]
+    assert "Speed" not in dict(costs(default, Settings()))  # Its "Duration" rests on the founder's timing.
     assert "--device cuda" in dict(costs(hopeful, Settings()))["Speed"]
-    assert "organizer" not in dict(costs(hopeful, Settings(device="cuda")))["Speed"]
+    assert "Speed" not in dict(costs(hopeful, Settings(device="cuda")))
 
 
 def test_init_says_what_it_chose_and_what_that_will_take(cli, tmp_path):

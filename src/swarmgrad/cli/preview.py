@@ -68,7 +68,7 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
             "Duration",
             f"about {duration(steps * run.step_seconds)} for {steps:,} steps, if the organizer is right",
         )
-        yield from () if settings.watching else _speed(run, settings)
+        yield from () if settings.watching else _too_slow(run, settings)
 
 
 def _writes(run: Run, settings: Settings, seconds: float, period: str) -> str:
@@ -83,12 +83,14 @@ def _writes(run: Run, settings: Settings, seconds: float, period: str) -> str:
     return f"about {amount(written)} to the disk in a day{first}"
 
 
-def _speed(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
-    """On this volunteer's device, which may not be what the organizer has planned for."""
+def _too_slow(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
+    """A warning for a volunteer whose device is slower than the organizer has planned for.
+
+    The formula has been up to ten times too hopeful, so it can show only that a device is too slow.
+    """
     on_cpu, task = settings.device == "cpu", run.task
     own = Forecast(Expectation(device="cpu" if on_cpu else "gpu"), "internet", run.rules, task, task.tensors)
-    if seconds := own.computing_seconds(task.local_steps) / (settings.threads if on_cpu else 1):
-        work = f"about {duration(seconds)} for a {'round' if task.has_rounds else 'gradient'} here"
-        late = f", and the organizer expects steps of {duration(run.step_seconds)}"
+    if own.computing_seconds(task.local_steps) / (settings.threads if on_cpu else 1) > run.step_seconds:
+        work = f"a {'round' if task.has_rounds else 'gradient'} will probably take longer here"
         advice = ": use --device cuda or more --threads" * on_cpu
-        yield "Speed", work + (late + advice) * (seconds > run.step_seconds)
+        yield "Speed", f"{work} than the {duration(run.step_seconds)} planned for a step{advice}"
