@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 torch = pytest.importorskip("torch")
 transformers = pytest.importorskip("transformers")
@@ -16,6 +17,7 @@ from transformers import AutoModelForCausalLM  # noqa: E402
 
 from swarmgrad.errors import UserError  # noqa: E402
 from swarmgrad.node.storage.drafts import atomically  # noqa: E402
+from swarmgrad.tasks.registry import prepare_task  # noqa: E402
 
 LETTERS = sorted(pre_tokenizers.ByteLevel.alphabet())
 END, TURN = 256, 257
@@ -142,6 +144,23 @@ def test_an_export_stops_at_the_end_of_a_turn(founder, chats, train, tmp_path, p
     prompt = reader("u042<turn> a", return_tensors="pt").input_ids
     written = AutoModelForCausalLM.from_pretrained(out).generate(prompt, max_new_tokens=20)
     assert reader.decode(written[0, prompt.shape[1] :]) == "Yes.<turn>"
+
+
+def as_released(spec):
+    """Release 0.4.0 wrote another index, which is the last plain shard."""
+    return replace(spec, shards=(*spec.shards[:-1], bytes(32)))
+
+
+def test_a_released_run_gets_a_new_stop_token_only_if_its_organizer_asks(founder, chats, tmp_path):
+    options = {"model": saved(llama(), tmp_path / "base"), "context": 16}
+    new = founder.prepare("hf", chats, **options)
+
+    def again(**more):
+        return prepare_task("hf", options | more, [chats], founder.folder, 1, earlier=as_released(new))
+
+    with pytest.raises(UserError, match=r"stop at 1 more token, '<turn>'.* read_anew = true"):
+        again()
+    assert again(read_anew=True) == new
 
 
 @pytest.mark.parametrize("row", ["resized", "like another", "spare"])

@@ -106,6 +106,7 @@ def _prepare(given: dict[str, Any], data: Source, seed: int) -> tuple[Struct, It
     from swarmgrad.tasks.builtin.hf_source import Pretrained
 
     source = Pretrained(options, seed, read_passages(Source(data.files, data.named), field))
+    data.notes.update(source.notes)
 
     def tokens(files: Source) -> Iterable[bytes]:
         passages = read_passages(files, field)

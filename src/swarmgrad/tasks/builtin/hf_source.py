@@ -45,7 +45,7 @@ from swarmgrad.tasks.data.documents import Passage
 from swarmgrad.tasks.data.tokenizing import Encoder, Frame, labelled_windows
 from swarmgrad.tasks.generators import seeded_generators
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, even_pieces
-from swarmgrad.tasks.sources import Source
+from swarmgrad.tasks.sources import Note, Source
 
 USUAL_WEIGHT = 0.025
 """The root mean square of a matrix, in a transformer whose training has kept its weights small."""
@@ -97,6 +97,8 @@ class Pretrained:
         if encoder is None or len(self._tokenizer) <= len(self._tokenizer.all_special_tokens):
             raise UserError(f"{label!r} has no tokenizer.json: save its tokenizer beside it")
         self._check_tokenizer(lora=bool(options.lora))
+        self.notes: list[Note] = []
+        """What the founder should hear about changes to the model."""
         self._turn = end_of_turn(self._tokenizer, sample)
         if self._turn is not None and self._turn not in self._stops:
             self._stop_at(self._turn)
@@ -154,6 +156,8 @@ class Pretrained:
         self._model.generation_config.eos_token_id = [*self._stops, turn]
         settings = json.loads(self._files[GENERATION]) | {"eos_token_id": stops}
         self._files[GENERATION] = json.dumps(settings, indent=2).encode()
+        which = f", {self.decode([turn])!r}, with which the chat template ends a turn"
+        self.notes.append(Note("Made the model stop at ", "more token", which, is_new=True))
 
     def learnable(self, passages: Iterable[bytes], token_type: TokenType) -> Iterable[bytes]:
         """Pass on the encoded passages, unless they teach a token that a frozen head cannot write."""
