@@ -477,15 +477,16 @@ def test_an_interruption_at_any_write_leaves_the_old_run_whole(reading, monkeypa
     for limit in itertools.count():
         shutil.rmtree(home.path, ignore_errors=True)
         shutil.copytree(reading.organizer.path, home.path)
-        calls, finished = itertools.count(), False
+        calls = itertools.count()
         with monkeypatch.context() as patch, suppress(Cut):
             for name in "fsync", "rename", "replace", "link", "rmdir":
                 patch.setattr(os, name, cutting(getattr(os, name), calls, limit))
-            finished = bool(reading.cli(*words))
+            reading.cli(*words)
         reading.cli(*back)
         assert reading.cli("export", home.path, model) == before
         assert "No fault found" in reading.cli("verify", home.path)
-        if finished:
+        # A finalizer or another thread can swallow a cut, so only a try that met none is the last.
+        if next(calls) <= limit:
             break
     assert limit > 10
 
