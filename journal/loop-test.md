@@ -56,6 +56,23 @@ We did not time the test by itself.
 - A run that continues another keeps that run's fixed buffers, so its task rightly differed from a fresh loop. The loop now
   gets those buffers too.
 
+## Scripts that were written to break it
+
+A second model then wrote 16 sound scripts and 18 whose loop does more, or does it in an odd way. Nine of the 18 were
+founded although they would have trained otherwise. One more, which keeps a moving average beside its model, was founded
+and trains the same model. A sound script was refused because TensorBoard names its file in bytes, and an odd one
+because it gives its optimizer a closure. Both are now founded. A loop over `itertools.cycle(loader)` stays refused, since it
+repeats its first epoch's batches.
+
+| The loop | Why the comparison missed it | What we did |
+|---|---|---|
+| steps a `ReduceLROnPlateau` or a `StepLR` that the task lacks, or clips at a length that the task lacks | None of them had an effect within 60 steps | The calls themselves are refused, in `loop_calls.py` |
+| changes to a new optimizer in a later epoch, in two scripts | Only the first optimizer's steps were reported, so the test just covered fewer epochs | A step of any other optimizer on the model is refused |
+| skips some batches | Only the batches that it trained on were compared | Training after a skipped batch of the same pass is refused |
+| has `range(3)` where the task has ten epochs | That looked like early stopping | The trace function notes whether the loop ran out of its `range` or left it |
+| replaces its checkpoint with `os.replace`, and cuts the rate in epoch 3 | The refused write ended the test in epoch 1 | Copying, renaming and removing now do nothing outside the scratch folder, as saving already did |
+| leaves each epoch after 30 batches | The test gives it fewer than that | Nothing. It would have to run a whole epoch |
+
 ## Dealing the rows
 
 A script's batches were drawn with replacement. The ledger deals only a dataset's batches, and a gradient's seed names

@@ -6,6 +6,7 @@ A limit has an argument that no fix is possible.
 
 ## Open
 
+- [What only a script's loop did was dropped without a word](only-the-loop-does-it.md)
 - [Under faults, batches count in part or at another weight](batches-count-unevenly.md)
 - [A run is not held to the epochs of an amendment](amended-epochs-unchecked.md)
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)

@@ -113,6 +113,11 @@ IN_FOURS = {"backward": "(loss(batch) / 4).backward()", "before_step": "if numbe
         clipped_head=HEAD | {"before_step": CLIP.format("model[2]"), "extras": "clip_norm=0.1"},
         woken_backbone=RESTING | {"epoch": "model.train()"},
         after_a_return={"word": "return"},
+        logged_norm={"before_step": "nn.utils.clip_grad_norm_(model.parameters(), float('inf'))"},
+        schedulers_within_one={
+            "build": "scheduler = ChainedScheduler([StepLR(optimizer, 30), ExponentialLR(optimizer, 0.99)])",
+            "after_step": "scheduler.step()",
+        },
     ),
 )
 def test_a_sound_script_is_founded_and_init_says_how_far_it_looked(init, parts):
@@ -147,7 +152,22 @@ RATE = "optimizer.param_groups[0]['lr']"
         ({"epoch": f"if epoch == 7: {RATE} /= 2"}, r"step 43, in epoch 8, .* moves '0\.weight'"),
         ({"epoch": f"if epoch == 7: {RATE} /= 2", "word": "return"}, "step 43"),
         ({"epoch": "model[0].requires_grad_(epoch < 5)"}, r"step 31, .* '0\.\w+' other gradients"),
-        ({"before_step": CLIP.format("model")}, "step 1, .* other gradients.*clip_norm"),
+        ({"before_step": CLIP.format("model")}, "step 0: it clips .* to a length of 0.1: .*clip_norm=0.1"),
+        ({"before_step": "nn.utils.clip_grad_norm_(model.parameters(), 50)"}, "clip_norm=50"),
+        ({"before_step": "nn.utils.clip_grad_value_(model.parameters(), 50)"}, "clips each value"),
+        (
+            {"build": "other = StepLR(optimizer, 80)", "after_step": "other.step()"},
+            "steps a StepLR that the task lacks",
+        ),
+        (
+            {"build": "other = ReduceLROnPlateau(optimizer)", "after_epoch": "other.step(1.0)"},
+            "step 6: it steps a ReduceLROnPlateau that the task lacks",
+        ),
+        (
+            {"epoch": "if epoch == 9: optimizer = SGD(model.parameters(), 0.5)"},
+            "step 54: .* another optimizer",
+        ),
+        ({"backward": "if number == 2: continue\n            loss(batch).backward()"}, "step 2: it skips"),
         ({"after_step": "model[2].weight.data.clamp_(-0.3, 0.3)"}, r"step 1, .* moves '2\.weight'"),
         ({"start": "nn.init.zeros_(model[2].bias)"}, r"step 1, .* moves '2\.bias'"),
         (
@@ -178,6 +198,25 @@ def test_what_only_the_loop_does_is_refused(init, parts, message):
 def test_a_loop_with_more_epochs_than_its_task_is_refused(init):
     with pytest.raises(UserError, match="it has 14 epochs, and the task 10"):
         init(loop=LOOP.replace("range(10)", "range(14)"))
+
+
+@pytest.mark.parametrize(
+    "end", ["pass", "[loss(batch) for batch in validation]\n    for _ in range(2): pass"]
+)
+def test_a_loop_that_is_written_for_fewer_epochs_than_its_task_is_refused(init, end):
+    with pytest.raises(UserError, match="it has 3 epochs, and the task 10"):
+        init(loop=LOOP.replace("range(10)", "range(3)"), end=end)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/only-the-loop-does-it.md")
+def test_a_loop_that_cuts_its_epochs_short_is_refused(init):
+    with pytest.raises(UserError):
+        init(after_step="if number == 7: break")
+
+
+def test_a_loop_may_give_its_optimizer_a_closure(init):
+    loop = LOOP.replace("optimizer.step()", "optimizer.step(lambda: loss(batch).backward())")
+    assert init(loop=loop, backward="pass")[1].startswith(MATCHES.format(60, 10))
 
 
 def test_a_loop_may_count_steps_and_not_epochs(init):
@@ -312,6 +351,14 @@ def owned(tmp_path, monkeypatch):
             "build": "import safetensors.torch",
             "after_epoch": "save_file(model.state_dict(), BEST)",
         },
+        replaced={"after_epoch": "torch.save(model, f'{BEST}.tmp'); os.replace(f'{BEST}.tmp', BEST)"},
+        copied={"start": "import shutil", "after_epoch": "shutil.copy(f'{BEST}.last', BEST)"},
+        removed={
+            "start": "import shutil",
+            "after_epoch": "BEST.unlink(); BEST.rename('other'); shutil.rmtree(BEST.parent)",
+        },
+        named_in_bytes={"after_epoch": "open(bytes(BEST), 'wb').close()"},
+        listed={"after_epoch": "os.mkdir(f'{BEST}s'); os.listdir(f'{BEST}s')"},
         opened_before={"build": "log = BEST.open('ab', 0)", "after_epoch": "log.write(b'epoch')"},
     ),
 )
@@ -321,7 +368,7 @@ def test_a_loop_that_saves_goes_on_and_leaves_its_owners_files_alone(init, owned
     )
 
 
-@pytest.mark.parametrize("change", ["BEST.unlink()", "os.system(f'rm {BEST}')", "BEST.rename('other')"])
+@pytest.mark.parametrize("change", ["os.truncate(BEST, 0)", "os.system(f'rm {BEST}')"])
 def test_another_change_to_a_file_ends_the_test_and_init_says_so(init, owned, change):
     said = init(after_epoch=change, top=f"BEST = pathlib.Path({str(owned / 'best.pt')!r})")[1]
     assert (

@@ -7,7 +7,7 @@ import inspect
 from collections.abc import Callable
 from pathlib import Path
 from types import FrameType
-from typing import Any
+from typing import Any, NamedTuple
 
 
 def has_loop(source: Path, function: str) -> bool:
@@ -35,16 +35,35 @@ def with_loop(function: Callable[..., Any]) -> Callable[..., Any]:
     return copy
 
 
-def end_of_loops(frame: FrameType) -> int | None:
-    """If this frame is within a loop, the last line of the last loop in its function."""
+class Loops(NamedTuple):
+    """Line numbers in a function that is running a loop."""
+
+    outermost: range
+    counter: range
+    """The head of that loop if it counts through a `range`. Otherwise this is empty."""
+    last: int
+    """The last line of the function's last loop."""
+
+
+def loops_of(frame: FrameType) -> Loops | None:
+    """None unless this frame is within a loop."""
     try:
         tree = ast.parse(Path(frame.f_code.co_filename).read_bytes())
     except OSError:  # Some code has no file.
         return None
     first, last = frame.f_code.co_firstlineno, max(line or 0 for *_, line in frame.f_code.co_lines())
     loops = [x for x in ast.walk(tree) if isinstance(x, ast.For | ast.While) and first <= x.lineno <= last]
-    spans = [(loop.lineno, loop.end_lineno or loop.lineno) for loop in loops]
-    return max(end for _, end in spans) if any(a <= frame.f_lineno <= b for a, b in spans) else None
+    # The walk comes to a loop before those within it.
+    if not (outermost := next((loop for loop in loops if frame.f_lineno in _lines(loop)), None)):
+        return None
+    counter = range(0)
+    if isinstance(outermost, ast.For) and "range(" in ast.unparse(outermost.iter):
+        counter = range(outermost.lineno, _lines(outermost.iter).stop)
+    return Loops(_lines(outermost), counter, max(_lines(loop)[-1] for loop in loops))
+
+
+def _lines(node: ast.stmt | ast.expr) -> range:
+    return range(node.lineno, (node.end_lineno or node.lineno) + 1)
 
 
 def _definition(source: Path, function: str) -> ast.FunctionDef:

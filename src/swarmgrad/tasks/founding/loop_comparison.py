@@ -123,7 +123,7 @@ class _Comparison:
         if step.changed:
             raise self._difference(
                 step, f"the loop has changed {step.changed[0]!r}, which a swarm would hold fixed",
-                "give it to the optimizer from the start, or make it a buffer that `loss` updates",
+                "let the optimizer train it from the start, or make it a buffer that `loss` updates",
             )  # fmt: skip
         self._left = step.after
 

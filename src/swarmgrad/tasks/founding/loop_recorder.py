@@ -32,8 +32,9 @@ from swarmgrad.errors import describe
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.custom.custom import script_has_loop
-from swarmgrad.tasks.custom.loops import end_of_loops, with_loop
+from swarmgrad.tasks.custom.loops import loops_of, with_loop
 from swarmgrad.tasks.factory import TaskFactory
+from swarmgrad.tasks.founding.loop_calls import Calls
 from swarmgrad.tasks.founding.scratch import confine
 from swarmgrad.tasks.generators import seeded_generators
 from swarmgrad.tasks.pytorch.accuracy import EXACT, FLOAT64
@@ -50,6 +51,7 @@ from swarmgrad.tasks.pytorch.torch_state import (
     tensor_digest,
 )
 from swarmgrad.tasks.registry import run_own_code
+from swarmgrad.tasks.sources import count
 from swarmgrad.tasks.table import shipped_reader
 
 STEPS, LEAST_STEPS_IN_AN_EPOCH = 60, 2
@@ -113,7 +115,12 @@ class Recorder:
         fixed = {name: slots[name] for name, role in roles.items() if role == "fixed"}
         self._fixed = {n: (x, x.fingerprint()) for n, x in fixed.items() if not is_fused_zero_point(n, x)}
         self._sample = self._sample_of_batches()
-        self._epoch = self._steps = self._batches = self._scheduler_steps = 0
+        self._epoch = self._steps = self._batches = 0
+        self._calls = Calls(given, self._refuse)
+        self._has_skipped = False
+        """Whether the loop has taken a batch of this pass without training on it."""
+        self._has_run_out = False
+        """Whether the loop came to the end of its `range`, and so did not stop early."""
         self._epoch_has_trained, self._deadline = False, self._began + 2 * SECONDS
         self._within_batch = ExitStack()
         self._current: Part | None = None
@@ -139,17 +146,14 @@ class Recorder:
 
     def _finish(self) -> NoReturn:
         """The loop has come to its own end."""
-        if (
-            self._steps == 1
-        ):  # Otherwise a step before a `break` is left out, since a checkpoint may be loaded.
+        # Unless it is the only one, a step before a `break` is left out, since a checkpoint may be loaded.
+        if self._steps == 1:
             self._leave_batch()
         epochs, each = self._epoch + self._epoch_has_trained, self._whole_steps
         counts_steps = (self._epochs - 1) * each <= self._steps <= self._epochs * (each + 1)
-        if epochs > self._epochs and not counts_steps:
-            self._end(
-                f"it has {epochs:,} epochs, and the task {self._epochs:,}: give ScriptTask its `epochs`",
-                is_fault=True,
-            )
+        if (epochs > self._epochs and not counts_steps) or (epochs < self._epochs and self._has_run_out):
+            own = count(epochs, "epoch")
+            self._refuse(f"it has {own}, and the task {self._epochs:,}: give ScriptTask its `epochs`")
         self._end("it ended" if epochs < self._epochs else "")
 
     def _stop_after_loop(self) -> None:
@@ -157,7 +161,7 @@ class Recorder:
         frames = [frame for frame, _ in traceback.walk_stack(sys._getframe())]
         within = frames[: [frame.f_code for frame in frames].index(Recorder.run.__code__)][::-1]
         for frame in within:
-            if frame.f_globals is not globals() and (last := end_of_loops(frame)):
+            if frame.f_globals is not globals() and (loops := loops_of(frame)):
                 break
         else:
             return
@@ -165,7 +169,9 @@ class Recorder:
         def trace(_: FrameType, event: str, __: object) -> Any:
             # A helper that holds the loop may be called again for further epochs.
             is_done = frame is within[0] or self._epoch + self._epoch_has_trained >= self._epochs
-            if event == "line" and frame.f_lineno > last and is_done:
+            if event == "line" and frame.f_lineno in loops.outermost:
+                self._has_run_out = frame.f_lineno in loops.counter
+            if event == "line" and frame.f_lineno > loops.last and is_done:
                 self._finish()
             return trace
 
@@ -197,10 +203,8 @@ class Recorder:
                 optimizer.step()
                 optimizer.zero_grad()
                 # These few steps span the whole schedule, since a scheduler may set more than the rate.
-                while (
-                    scheduler
-                    and self._scheduler_steps < last_place * self._steps // (self._epochs - 1) <= last_place
-                ):
+                due = last_place * self._steps // (self._epochs - 1)
+                while scheduler and self._calls.scheduler_steps < due <= last_place:
                     scheduler.step()
 
     def _attach(self) -> None:
@@ -214,31 +218,25 @@ class Recorder:
             return _for_a_while(iterate(loader), seconds)
 
         DataLoader.__iter__ = batches  # type: ignore[method-assign, assignment]
+        self._given["optimizer"].register_step_pre_hook(_call_closure)
         self._given["optimizer"].register_step_pre_hook(self._note_step)
         for weight in self._trained.values():
             if weight.requires_grad:
                 weight.register_post_accumulate_grad_hook(self._note_training)  # type: ignore[no-untyped-call]
-        if scheduler := self._given["scheduler"]:
-            step = scheduler.step
-
-            def counting(*arguments: Any, **named: Any) -> None:
-                self._scheduler_steps += 1
-                step(*arguments, **named)
-
-            scheduler.step = counting
 
     def _pass(self) -> Iterator[Any]:
         """It counts as an epoch if the loop trains on it, and not if it only takes a look or evaluates."""
         self._leave_batch()
         self._leave_epoch()
         if self._sample_of_batches() != self._sample:
-            self._end("it changes which rows its loader draws, which a swarm cannot follow", is_fault=True)
+            self._refuse("it changes which rows its loader draws, which a swarm cannot follow")
         begin_any_epoch(self._loader)  # That sample has seeded the sampler's own generator.
-        first_step, idle = self._steps, 0
+        first_step, idle, self._has_skipped = self._steps, 0, False
         # Loops differ in what they do with an epoch's last, short group of batches, so they get none.
         for rows in islice(self._loader.batch_sampler, self._whole_steps * int(self._given["accumulate"])):
             yield self._enter_batch(list(rows))
             idle = 0 if self._current is None else idle + 1
+            self._has_skipped |= bool(idle)
             self._leave_batch()
             is_late = time.monotonic() > self._began + SECONDS * (self._epoch + 1) / self._epochs
             is_late |= self._epoch >= self._epochs
@@ -277,6 +275,11 @@ class Recorder:
 
     def _note_training(self, *_: object) -> None:
         if self._current:
+            if self._has_skipped and self._is_own_loop:
+                self._refuse(
+                    "it skips a batch or fetches one ahead: train on each batch just after you take it, "
+                    "and leave unwanted rows out of the data set"
+                )
             self._parts.append(self._current)
             self._current, self._epoch_has_trained = None, True
 
@@ -284,20 +287,18 @@ class Recorder:
         self._note_training()
         if not self._parts:
             self._step = None
-            self._end(
+            self._refuse(
                 "it steps its optimizer without a new batch from the loader that ScriptTask was given: "
-                "take each batch from that loader, just before you train on it",
-                is_fault=True,
+                "take each batch from that loader, just before you train on it"
             )
         if not self._steps:
             self._stop_after_loop()
         gradients = {name: _array(x.grad) for name, x in self._trained.items() if x.grad is not None}
         group = self._given["optimizer"].param_groups[0]
         kept = float(group["betas"][0] if "betas" in group else group["momentum"])
-        self._step = Step(
-            self._epoch, self._parts, self._before, gradients, self._scheduler_steps, kept, self._is_own_loop
-        )
-        self._parts, self._steps = [], self._steps + 1
+        place = self._calls.scheduler_steps
+        self._step = Step(self._epoch, self._parts, self._before, gradients, place, kept, self._is_own_loop)
+        self._parts, self._steps, self._has_run_out = [], self._steps + 1, False
 
     def _sample_of_batches(self) -> str:
         return repr((len(self._loader), batches_of(self._loader, b"sample", 0, COMPARED_BATCHES)))
@@ -309,10 +310,23 @@ class Recorder:
         pickle.dump(message, self._out, pickle.HIGHEST_PROTOCOL)
         self._out.flush()
 
+    def _refuse(self, reason: str) -> NoReturn:
+        self._end(reason, is_fault=True)
+
     def _end(self, reason: str = "", *, is_fault: bool = False) -> NoReturn:
         """No more of the script runs, not even a `finally` clause."""
         self._send(End(self._is_own_loop, reason, is_fault))
         os._exit(0)
+
+
+def _call_closure(_: object, arguments: tuple[Any, ...], named: dict[str, Any]) -> tuple[Any, Any]:
+    """With `optimizer.step(closure)`, the gradients would not exist yet when the step is noted."""
+    closure = arguments[1] if arguments[1:] else named.get("closure")
+    if closure is None:
+        return arguments, named
+    with torch.enable_grad():
+        loss = closure()
+    return (arguments[0], lambda: loss), {}
 
 
 def _move_off_zero(weights: Iterable[Tensor]) -> None:

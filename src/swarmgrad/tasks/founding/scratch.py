@@ -1,8 +1,9 @@
 """Keeps a process from changing any file outside one folder.
 
 A training loop saves checkpoints and logs, and a short trial of it must not replace its owner's real ones.
-The usual ways to save are made to do nothing outside the folder, so that the loop can go on. Any other
-write is refused: by Python everywhere, and on Linux also by the kernel, which covers native libraries.
+The usual ways to save, copy, rename and remove are made to do nothing outside the folder, so that the loop
+can go on. Any other write is refused: by Python everywhere, and on Linux also by the kernel, which covers
+native libraries.
 """
 
 import builtins
@@ -10,6 +11,7 @@ import ctypes
 import fcntl
 import io
 import os
+import shutil
 import struct
 import sys
 from collections.abc import Callable
@@ -49,7 +51,8 @@ def confine(folder: Path) -> None:
             raise PermissionError(f"a trial of the loop may not change {os.fsdecode(name)!r}")
 
     def opening(file: Any, mode: str = "r", *more: Any, **named: Any) -> Any:
-        if isinstance(file, str | os.PathLike):
+        if isinstance(file, str | bytes | os.PathLike):
+            file = os.fsdecode(file)
             if not set(mode) & set("wax+"):
                 file = file if os.path.exists(file) else home / file
             elif is_outside(file):
@@ -58,27 +61,38 @@ def confine(folder: Path) -> None:
                 os.makedirs(Path(file).parent, exist_ok=True)  # The script made it in the old place.
         return real_open(file, mode, *more, **named)
 
-    def only_inside(save: Callable[..., Any], place: int, key: str) -> Callable[..., Any]:
-        def call(*arguments: Any, **named: Any) -> Any:
-            if is_outside(name := arguments[place] if arguments[place:] else named[key]):
-                return None
-            if place and isinstance(name, str | os.PathLike):
-                os.makedirs(Path(name).parent, exist_ok=True)
-            return save(*arguments, **named)
+    def listing(path: Any = ".") -> Any:
+        """The loop may look into a folder that it believes it has made."""
+        return [] if is_outside(path) and not os.path.exists(path) else real_listdir(path)
 
-        return call
+    def only_inside(change: Callable[..., Any], **places: int) -> None:
+        """`places` has the name and the position of each argument that names a file which would change."""
+
+        def call(*arguments: Any, **named: Any) -> Any:
+            names = {at: arguments[at] if arguments[at:] else named[key] for key, at in places.items()}
+            if any(map(is_outside, names.values())):
+                return None
+            if isinstance(target := names.get(1), str | os.PathLike):
+                os.makedirs(Path(target).parent, exist_ok=True)
+            return change(*arguments, **named)
+
+        replace_everywhere(change, call)
 
     os.chdir(folder)
     for file in psutil.Process().open_files():
         if is_outside(file.path):
             _stop_writing(file.path, file.fd)
-    real_open, os.mkdir = io.open, only_inside(os.mkdir, 0, "path")
+    real_open, real_listdir, os.listdir = io.open, os.listdir, listing
     builtins.open = io.open = opening
-    savers = [(torch.save, "f")]
+    only_inside(torch.save, f=1)
     if library := sys.modules.get("safetensors.torch"):
-        savers.append((library.save_file, "filename"))
-    for save, key in savers:
-        _replace_everywhere(save, only_inside(save, 1, key))
+        only_inside(library.save_file, filename=1)
+    for change in os.mkdir, os.rmdir, os.remove, os.unlink, shutil.rmtree:
+        only_inside(change, path=0)
+    for move in os.rename, os.replace, shutil.move:
+        only_inside(move, src=0, dst=1)
+    for copy in shutil.copy, shutil.copy2, shutil.copyfile, shutil.copytree:
+        only_inside(copy, dst=1)
     sys.addaudithook(audit)
     if sys.platform == "linux":
         _ask_the_kernel(folder)
@@ -93,7 +107,7 @@ def _stop_writing(path: str, descriptor: int) -> None:
             os.dup2(harmless, descriptor)
 
 
-def _replace_everywhere(old: object, new: object) -> None:
+def replace_everywhere(old: object, new: object) -> None:
     """Modules may have imported the function under any name."""
     for module in list(sys.modules.values()):
         names = vars(module) if isinstance(module, ModuleType) else {}

@@ -1,0 +1,88 @@
+"""Notices calls in a script's loop that its task lacks, even while they have no effect yet.
+
+A scheduler may first cut the rate after thousands of steps, and a limit may clip only a rare gradient.
+Comparing a few steps would miss both.
+"""
+
+import math
+from collections.abc import Callable, Iterator
+from typing import Any, NoReturn
+
+from torch import nn
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+from torch.optim.optimizer import register_optimizer_step_pre_hook
+
+from swarmgrad.tasks.founding.scratch import replace_everywhere
+
+
+class Calls:
+    """From now on, `refuse` gets the reason as soon as the loop makes such a call."""
+
+    def __init__(self, given: dict[str, Any], refuse: Callable[[str], NoReturn]) -> None:
+        """`given` holds the arguments that the script gave to `ScriptTask`."""
+        self._given, self._refuse = given, refuse
+        self._weights = set(given["model"].parameters())
+        self.scheduler_steps = 0
+        """How often the loop has stepped the task's scheduler."""
+        self._within_scheduler = False
+        if scheduler := given["scheduler"]:
+            scheduler.step = self._counted(scheduler.step)
+        for kind in set(_with_subclasses(LRScheduler)):
+            if "step" in vars(kind):
+                kind.step = self._checked(kind.step)
+        register_optimizer_step_pre_hook(self._check_optimizer)
+        replace_everywhere(nn.utils.clip_grad_norm_, self._by_norm(nn.utils.clip_grad_norm_))
+        replace_everywhere(nn.utils.clip_grad_value_, self._by_value)
+
+    def _counted(self, step: Callable[..., None]) -> Callable[..., None]:
+        def call(*arguments: Any, **named: Any) -> None:
+            self.scheduler_steps += 1
+            self._within_scheduler = True  # It may step schedulers that it is made of.
+            step(*arguments, **named)
+            self._within_scheduler = False
+
+        return call
+
+    def _checked(self, step: Callable[..., None]) -> Callable[..., None]:
+        def call(scheduler: Any, *arguments: Any, **named: Any) -> None:
+            is_other = scheduler is not self._given["scheduler"] and not self._within_scheduler
+            if is_other and getattr(scheduler, "optimizer", None) is self._given["optimizer"]:
+                self._refuse(
+                    f"it steps a {type(scheduler).__name__} that the task lacks: "
+                    "give ScriptTask the loop's one scheduler, which may depend only on the step"
+                )
+            step(scheduler, *arguments, **named)
+
+        return call
+
+    def _check_optimizer(self, optimizer: Optimizer, *_: object) -> None:
+        stepped = (weight for group in optimizer.param_groups for weight in group["params"])
+        if optimizer is not self._given["optimizer"] and not self._weights.isdisjoint(stepped):
+            self._refuse(
+                "it trains the model with another optimizer than the one that ScriptTask was given: "
+                "use one optimizer with a group for each part, or found a run for each stage"
+            )
+
+    def _by_norm(self, clip: Callable[..., Any]) -> Callable[..., Any]:
+        def call(parameters: Any, max_norm: float, *arguments: Any, **named: Any) -> Any:
+            limit = float(max_norm)
+            if limit < math.inf and not math.isclose(limit, self._given["clip_norm"] or 0, rel_tol=1e-6):
+                self._refuse(
+                    f"it clips its gradient to a length of {limit:g}: give ScriptTask clip_norm={limit:g}"
+                )
+            return clip(parameters, max_norm, *arguments, **named)
+
+        return call
+
+    def _by_value(self, *_: Any, **__: Any) -> NoReturn:
+        self._refuse(
+            "it clips each value of its gradient, which a swarm cannot do: "
+            "use clip_grad_norm_, and give ScriptTask that limit as clip_norm"
+        )
+
+
+def _with_subclasses(kind: Any) -> Iterator[Any]:
+    yield kind
+    for subclass in kind.__subclasses__():
+        yield from _with_subclasses(subclass)
