@@ -27,4 +27,4 @@ For a while founding trained such a task both ways, and refused a loss that was 
 
 **The last fix.** Rounds that an organizer asked for still learnt a long tail of classes more slowly than PyTorch, since a round cannot know how rare a row is. `init` and `local` now [refuse rounds](../rounds-where-measured.md) for scripts and custom tasks. A stored run goes on as it began, because its gradients must keep their bytes.
 
-**Tests.** `test_init_chooses_no_rounds_for_a_task_that_may_have_a_long_tail`, `tests/tasks/test_moments_in_rounds.py`, and `test_a_round_of_adam_goes_about_as_far_as_pytorchs` and `test_muons_other_tensors_soon_forget_their_start_whatever_beta2` in `tests/tasks/test_rounds.py`.
+**Tests.** `test_init_refuses_rounds_for_a_custom_task_or_a_script`, `test_init_chooses_no_rounds_for_a_task_that_may_have_a_long_tail`, `tests/tasks/test_moments_in_rounds.py`, and `test_a_round_of_adam_goes_about_as_far_as_pytorchs` and `test_muons_other_tensors_soon_forget_their_start_whatever_beta2` in `tests/tasks/test_rounds.py`.

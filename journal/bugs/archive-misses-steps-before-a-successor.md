@@ -15,7 +15,7 @@ Now it stores what has come and asks again after a minute, for as long as that b
 
 **What remained.** It does not ask again after the swap, so steps that no member in reach sends during `join` stay missing. It names those.
 An archive that has missed a whole successor with steps gets neither that run's nor the last of its own, since a peer serves only those of the run just before. It names only the latter.
-Both need a running peer to fetch and serve the ledgers of earlier runs, which has not been tried. `test_so_does_one_that_has_missed_a_whole_successor` in `tests/cli/test_following_from_behind.py` is expected to fail.
+Both need a running peer to fetch and serve the ledgers of earlier runs, which has not been tried. `test_so_does_one_that_has_missed_a_whole_successor` in `tests/cli/test_following_from_behind.py` was expected to fail, until the root fix deleted it.
 
 **Root fix.** [A successor now claims nothing](../successors-claim-nothing.md), and the fetching is deleted. An archive that is behind is told so and stays in its run, unless its owner adds `--trust-founder`. It can go back to the old run at any time, and catch up from any member that does so too. It promises no steps of a run that it was never in.
 

@@ -14,7 +14,7 @@
 `test_a_voter_that_died_in_its_vote_takes_one_members_certified_step` shows it for formats 3 to 5, with false blocks and slices. The first version failed on real peers: after a crash, the open reader made SQLite's log read-only.
 
 **What remained.** `migrate --follow`, and `join` with a migration's line, fetch no old blocks. They say that they cannot check the model, and ask. So does a folder that has already founded an earlier successor. The reader of format 3 checks only the quorum of an audit certificate.
-Fetching the old blocks there too was not tried. `test_a_follower_that_is_behind_takes_no_false_model` in `tests/migration/test_migrate.py` is a strict expected failure.
+Fetching the old blocks there too was not tried. `test_a_follower_that_is_behind_takes_no_false_model` in `tests/migration/test_migrate.py` was a strict expected failure.
 
 **Root fix.** [A successor now claims nothing](../successors-claim-nothing.md), and the automatic migration is deleted. A follower that cannot check the model is refused, with its own step and the new run's, unless its owner adds `--trust-founder`.
 

@@ -15,7 +15,7 @@ So an `init --from` that is killed at the moment at which it commits can need `-
 
 **What remained.** A copy is not asked if the machine has no outer mark for it and no `join` has found it old: after a reboot, or on another machine. Nor is a copy in another place that is behind by no vote.
 Such a folder looks like one that was never restored. Asking every founder that is unproven would close this, as `--moved` does for `join`, but would change every `init --from` after a reboot or a move. That has not been tried.
-`test_so_does_one_that_is_restored_at_a_reboot` in `tests/cli/test_restores.py` is expected to fail.
+`test_so_does_one_that_is_restored_at_a_reboot` in `tests/cli/test_restores.py` was expected to fail, until the root fix replaced it.
 
 **Root fix.** [A successor now claims nothing](../successors-claim-nothing.md), so an old copy may found one. It is another run, and replaces no step. A member that is ahead is told so, and keeps its last step even if it follows with a full disk.
 

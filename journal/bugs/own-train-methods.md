@@ -12,6 +12,6 @@
 
 **Cost.** None. The first, third and fourth apply only to runs founded at revision 2, so a stored run keeps its gradients.
 
-**Tests.** In `tests/tasks/test_script_side_effects.py`: `test_a_part_that_is_kept_in_evaluation_mode_is_told_so`, `test_in_a_stored_run_only_its_flag_is_set`, `test_a_train_method_need_not_return_the_model`, `test_train_may_thaw_what_eval_froze`, `test_a_train_method_may_be_set_on_the_model_itself` and `test_what_train_thaws_is_not_taken_for_a_reading_of_the_scheduler`.
+**Tests.** In `tests/tasks/test_script_side_effects.py`: `test_a_part_that_is_kept_in_evaluation_mode_is_told_so`, `test_in_a_stored_run_only_its_flag_is_set`, `test_a_train_method_need_not_return_the_model`, `test_train_may_thaw_what_eval_froze` and `test_a_train_method_may_be_set_on_the_model_itself`. The last row's test was deleted with the watch on the scheduler.
 
 **A refusal that stays.** `init` refuses a weight which is built frozen, is in the optimizer, and is thawed by `train()`. Release 0.3.0 silently left it untrained. An attempt let `train()` thaw it. That trained the script as PyTorch does, but a weight with a group of its own silently got another group's rate, and moved eight times too far. The refusal names the edit, which takes one line, so we keep it. See `test_train_may_not_thaw_a_weight_that_was_built_frozen`.

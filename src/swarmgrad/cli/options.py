@@ -34,7 +34,7 @@ class _IfGiven(Action):
 
 
 def add_folder(parser: ArgumentParser) -> None:
-    """For the commands that only read, which take the folder with or without `--home`."""
+    """For the commands that take the folder with or without `--home`."""
     parser.add_argument("--home", type=lambda name: home_at(name).path, default=DEFAULT_HOME, help=SUPPRESS)
     parser.add_argument(
         "home",
@@ -42,7 +42,7 @@ def add_folder(parser: ArgumentParser) -> None:
         type=Path,
         nargs="?",
         metavar="HOME",
-        help="a peer's folder, also as --home HOME; the peer may be running (default: ~/.swarmgrad)",
+        help="a peer's folder, also as --home HOME (default: ~/.swarmgrad)",
     )
 
 
