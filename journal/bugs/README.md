@@ -1,11 +1,14 @@
 # Bugs
 
 Each bug has a file here. Those that are not listed below are fixed. A title may also cover a part that is fixed:
-the paragraph that begins with **Open.** or **Limit.** says what remains. An open bug names a strict expected failure that shows it.
+the paragraph that begins with **Open.** or **Limit.** says what remains. An open bug names a strict expected failure that shows it, or says that it has none.
 A limit has an argument that no fix is possible.
 
 ## Open
 
+- [A run can shrink to one voter, which can vouch for an old disk of its own and train a second ledger](folder-vouches-for-itself.md)
+- [In a run by steps, only the peer that drew a failed batch reports it](data-left-out-in-silence.md)
+- [A widened task compares in float32 after a library's cast by `dtype`](single-times-lose-their-digits.md)
 - [What only a script's loop did was dropped without a word](only-the-loop-does-it.md)
 - [Under faults, batches count in part or at another weight](batches-count-unevenly.md)
 - [A run is not held to the epochs of an amendment](amended-epochs-unchecked.md)

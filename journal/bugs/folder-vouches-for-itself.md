@@ -35,7 +35,7 @@ It is not automatic. Retiring at each clean stop would need `--moved` after each
 The first machine has the same disk, memory and clock in both histories, and no peer answers it. So any rule does the same in both, and is wrong in one.
 A rule that always waits for the owner would end resuming after a crash. Owners would then put `--moved` into every script, where it guards nothing. A rule that refuses every copy of a folder that was not retired would prevent B, but also every recovery from a dead machine's backup.
 
-This argument holds only for a single voter. With two, the copy needs the other voter's signature, and that voter then refuses a second ledger. Format 6 lets a run shrink to one voter when the others take a break, which is a choice of its seat rule and not a necessity. A ledger that kept two seats would leave this limit only to a run with one member, and to copies from that time. Once two such ledgers meet, [the fork is reported](rival-ledger-unnoticed.md).
+**Open.** This argument holds only for a single voter. With two, the copy needs the other voter's signature, and that voter then refuses a second ledger. Format 6 lets a run shrink to one voter when the others take a break, which is a choice of its seat rule and not a necessity. A ledger that kept two seats would leave this limit only to a run with one member, and to copies from that time. The rules of format 7 keep two seats (`test_a_run_of_several_never_has_one_voter`), but no command starts that format yet. Once two such ledgers meet, [the fork is reported](rival-ledger-unnoticed.md).
 
 An unproven disk still counts as a witness for others ([the rest of K2](old-disks-as-witnesses.md)), since a swarm in which all have rebooted looks the same as one in which all disks went back.
 

@@ -15,6 +15,8 @@
 - Reading the names in the caller's bytecode [differed between versions of Python](gradient-depends-on-bytecode.md).
 - Letting a widened tensor's `dtype` give float32 mended both casts, but lost the mask in `y.to(out.detach().dtype) == 0.7`. Nothing marks a tensor that a weight has entered and that needs no gradient. Marking all of those has not been tried.
 
-No test can clear a late batch, so founding now reads the script's source. It does not widen one that names `torch.float64` or `torch.double`, or uses both `.double()` and `.dtype`. Only the founder reads it, so versions of Python cannot disagree. That also makes some sound scripts plain. It does not read libraries, or a custom task that is no script, and an owner may still ask for float64. The two strict expected failures in `tests/tasks/test_float64_like_pytorch.py` ask for it, and so they stay.
+No test can clear a late batch, so founding now reads the script's source. It does not widen one that names `torch.float64` or `torch.double`, or uses both `.double()` and `.dtype`. Only the founder reads it, so versions of Python cannot disagree. That also makes some sound scripts plain.
+
+**Open.** Founding does not read libraries, or a custom task that is no script, so a cast there that only late batches reach still gives the wrong type. An owner may still ask for float64. The two strict expected failures in `tests/tasks/test_float64_like_pytorch.py` ask for it, and show the wrong comparison.
 
 **Tests.** `test_a_script_whose_late_batches_may_cast_by_dtype_is_not_widened`, `test_masks_and_labels_are_those_of_pytorch`, and `tests/tasks/test_generated_scripts.py`.
