@@ -81,6 +81,7 @@ def test_a_successor_with_another_model_or_an_earlier_step_is_refused(finished):
     before = home.run_blob()
     for false, complaint in (
         (replace(run, checkpoint=bytes(32)), "another model"),
+        (replace(run, calibration=replace(run.calibration, initial_digest=bytes(32))), "another model"),
         (replace(run, origin=replace(run.origin, step=11)), "another model at step 11"),
         (replace(run, founders=run.founders[:2]), "lacks members"),
         (replace(run, origin=None), "another run"),

@@ -159,6 +159,7 @@ def test_a_successor_that_contradicts_the_old_ledger_is_refused(released):
     before = contents(home.path)
     for false in (
         replace(run, checkpoint=bytes(32)),
+        replace(run, calibration=replace(run.calibration, initial_digest=bytes(32))),
         replace(run, founders=run.founders[::-1]),
         replace(run, founders=(replace(run.founders[0], bls_key=run.founders[1].bls_key), *run.founders[1:])),
         replace(run, origin=replace(run.origin, banned=())),
@@ -195,6 +196,7 @@ def test_a_follower_is_shown_what_a_migration_should_not_have_changed(released):
         "task.noise": {"task": replace(run.task, options=run.task.options | {"noise": 9.0})},
     }.items():
         assert shown in told(replace(run, **change))
+    assert "it bans peer 2, whom" in told(replace(run, origin=replace(run.origin, banned=(2, 6))))
     assert "1 members whom" in told(replace(run, founders=(*run.founders, run.founders[0])))
     assert "does not wait for peer 2" in told(
         replace(run, origin=replace(run.origin, state={"probation": {2: 3}}))

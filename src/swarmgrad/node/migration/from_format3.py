@@ -87,11 +87,11 @@ class Format3(OldRun):
         calibration = replace(run.calibration, initial_loss=first_loss)
         return replace(run, calibration=calibration, revision=REVISION), _first_checkpoint(state)
 
-    def first_checkpoint(self, successor: Run) -> Sequence[Blob]:
+    def first_arrays(self, successor: Run) -> Sequence[Vector]:
         state = self.state_at(successor.start, successor.calibration.floats)
         if state and self.has_rounds and not successor.task.has_rounds:
             state = _without_moments(state)
-        return _first_checkpoint(state) if state and state.step == successor.start else ()
+        return [state.parameters, state.moments] if state and state.step == successor.start else ()
 
     def prune(self, successor: Run) -> None:
         first_loss = successor.calibration.initial_loss

@@ -40,7 +40,7 @@ from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.types.run import FORMAT, Calibration, Origin, Rules, Run
-from swarmgrad.tasks.base import Task
+from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.founding.calibrate import calibrate, references
 from swarmgrad.tasks.rounds.rounds import default_outer
 from swarmgrad.tasks.survey import survey
@@ -92,7 +92,8 @@ class Format4(OldRun):
             old.run = replace(old.run, calibration=replace(old.run.calibration, initial_loss=loss))
         # The choice does not go by the peer's log, which differs between members.
         model = self._course(old.run.calibration.initial_loss).to_found_on(latest, at_step)
-        run, blobs = self._settings(model.step), self._checkpoint(model)
+        parameters, *moments = self._arrays(model)
+        run, blobs = self._settings(model.step), checkpoints.initial(parameters, model.step, moments)
         try:
             calibration = self._measured(run, model) if self._ends_rounds else self._calibration(model)
         except UserError as error:
@@ -111,9 +112,9 @@ class Format4(OldRun):
         )
         return run, [] if run.task.portable_initial and not run.start else blobs
 
-    def first_checkpoint(self, successor: Run) -> Sequence[Blob]:
+    def first_arrays(self, successor: Run) -> Sequence[Vector]:
         model = self._old.models.latest(successor.start) if successor.start <= self.steps else None
-        return self._checkpoint(model) if model and model.step == successor.start else ()
+        return self._arrays(model) if model and model.step == successor.start else ()
 
     def prune(self, successor: Run) -> None:
         old = self._old
@@ -143,11 +144,11 @@ class Format4(OldRun):
             )
         return replace(run, optimizer=_steadied(run))
 
-    def _checkpoint(self, model: Model) -> list[Blob]:
+    def _arrays(self, model: Model) -> list[Vector]:
         parameters, moments, *average = model.arrays
         if self._ends_rounds:
             moments = Model(self._settings(model.step).optimizer, model.trainable, parameters).arrays[1]
-        return checkpoints.initial(parameters, model.step, [moments, *average])
+        return [parameters, moments, *average]
 
     def _calibration(self, model: Model) -> Calibration:
         old, first = self._old, self._old.run.calibration

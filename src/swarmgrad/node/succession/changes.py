@@ -253,8 +253,9 @@ def changed_roll(new: Run, known: Roll) -> Iterator[str]:
         yield f"it has {more} members whom this peer has not seen join"
     if lacking := len(ours - theirs):
         yield f"it lacks {lacking} members of this peer's present run"
-    if new.origin and (more := len(new.origin.banned) - len(known.banned)) > 0:
-        yield f"it bans {more} members whom this peer has not seen banned"
+    seen, bans = {known.members[peer].key for peer in known.banned}, new.origin.banned if new.origin else ()
+    if unseen := {*bans} - {peer for peer, member in enumerate(new.founders) if member.key in seen}:
+        yield f"it bans {name_peers(unseen)}, whom this peer has not seen banned"
     if new.admitted < known.admitted:
         yield f"it counts {new.admitted} used invitations, and this peer's ledger {known.admitted}"
     first = _first_state(new).membership

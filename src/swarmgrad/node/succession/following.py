@@ -9,6 +9,7 @@ from contextlib import closing, nullcontext
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
+from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.formats.hand_on import Roll
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
@@ -20,6 +21,8 @@ from swarmgrad.node.succession.room import make_room
 from swarmgrad.node.succession.source import Current, Opener
 from swarmgrad.node.succession.swap import swap
 from swarmgrad.protocol.types.run import Origin, Run, decode_run
+from swarmgrad.tasks.base import Vector
+from swarmgrad.tasks.sketch import vector_digest
 
 _FORGETFUL = "that run lacks members or bans that this peer knows: have a member who knows them found the run"
 Consent = Callable[[list[str]], None]
@@ -48,8 +51,8 @@ def follow(
     for each in {home, folder}:
         rescue_if_damaged(each.path / DATABASE)
     with closing(open_source(folder, home)) as source:
-        model = source.first_checkpoint(run) if handed_on == run.start else ()
-        _check(run, run.origin, source.roll, model)
+        _check(run, run.origin, source.roll)
+        model = _checked_model(run, source.first_arrays(run) if handed_on == run.start else ())
         # The folder may be in another successor of that source, and the owner must see what it leaves.
         with nullcontext(source) if folder == home else closing(open_source(home, home)) as present:
             _check_bans(run, run.origin, present.roll)
@@ -75,18 +78,26 @@ def _nearest_source(home: Home, origin: Origin) -> tuple[Home, int | None]:
     return next(((held[name], step) for name, step in origin.lineage.items() if name in held), (home, None))
 
 
-def _check(run: Run, origin: Origin, known: Roll, model: Sequence[Blob]) -> None:
+def _check(run: Run, origin: Origin, known: Roll) -> None:
     """Refuse a run that contradicts the member's own ledger. No option overrides this."""
     steps = list(origin.lineage.values())
     if len(steps) != 1 + len(origin.ancestors) or steps != sorted(steps, reverse=True):
         raise UserError("that run cannot descend from the runs and steps that it names: do not follow it")
-    if model and model[0].digest != run.checkpoint:
-        raise UserError(f"that run has another model at step {run.start} than this peer: do not follow it")
     # Whoever chose a member's BLS key could cast its votes.
     keys = [(member.key, member.bls_key) for member in run.founders[: len(known.members)]]
     if keys != [(each.key, each.bls_key) for each in known.members]:
         raise UserError(_FORGETFUL)
     _check_bans(run, origin, known)
+
+
+def _checked_model(run: Run, arrays: Sequence[Vector]) -> Sequence[Blob]:
+    """The run's first checkpoint, made from the member's own arrays. Without any it is empty."""
+    if not arrays:
+        return ()
+    blobs = checkpoints.initial(arrays[0], run.start, arrays[1:])
+    if (blobs[0].digest, vector_digest(arrays[0])) != (run.checkpoint, run.calibration.initial_digest):
+        raise UserError(f"that run has another model at step {run.start} than this peer: do not follow it")
+    return blobs
 
 
 def _check_bans(run: Run, origin: Origin, known: Roll) -> None:

@@ -7,9 +7,8 @@ from itertools import islice
 
 from msgspec.structs import astuple
 
-from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.node.compute import bases, checkpoints
+from swarmgrad.node.compute import bases
 from swarmgrad.node.compute.history import commits
 from swarmgrad.node.compute.lowest import read_lowest
 from swarmgrad.node.compute.upkeep import first_needed
@@ -29,6 +28,7 @@ from swarmgrad.protocol.rules.membership.inheritance import bequest
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.run import PeerId, Run, TaskSpec
+from swarmgrad.tasks.base import Vector
 
 
 class Source(ABC):
@@ -39,8 +39,8 @@ class Source(ABC):
     roll: Roll
 
     @abstractmethod
-    def first_checkpoint(self, successor: Run) -> Sequence[Blob]:
-        """This run's own model at the successor's first step, or nothing if the folder cannot compute it."""
+    def first_arrays(self, successor: Run) -> Sequence[Vector]:
+        """The model and the optimizer's state at the successor's first step, if the folder has them."""
 
     @abstractmethod
     def changes(self, successor: Run) -> Iterable[str]:
@@ -72,11 +72,11 @@ class Current(Source):
     def close(self) -> None:
         self._reader.close()
 
-    def first_checkpoint(self, successor: Run) -> Sequence[Blob]:
+    def first_arrays(self, successor: Run) -> Sequence[Vector]:
         with suppress(Invalid):
             reached = successor.start <= self._view.state.training.step
             if reached and (model := self._reader.history.model_at(successor.start)):
-                return checkpoints.initial(model.parameters, model.step, model.arrays[1:])
+                return model.arrays
         return ()
 
     def changes(self, successor: Run) -> Iterable[str]:
