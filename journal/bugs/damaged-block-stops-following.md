@@ -13,3 +13,5 @@
 **Cost.** A follower that needs a damaged block is told that it cannot check the model.
 
 **Tests.** `test_a_member_with_a_damaged_ledger_follows_only_a_successor_that_keeps_its_steps` and `test_a_successor_that_has_trained_is_not_undone_although_its_ledger_is_gone` in tests/cli/test_successor_chains.py.
+
+**Later.** [A successor now claims nothing](../successors-claim-nothing.md), and `switch` has replaced `init --undo`. The test of undoing was deleted with it.

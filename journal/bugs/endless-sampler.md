@@ -13,3 +13,5 @@ Found by an independent test of the fixes to the connectors. With a sampler that
 **Test.** `test_a_sampler_that_never_ends_trains_and_validates` and `test_a_sampler_that_claims_a_huge_length_is_refused_unread` in `tests/tasks/test_script_like_pytorch.py`.
 
 **A regression,** found by an independent test: the search for a sampler's end read eight passes, and filled the memory with 10^8 rows. It now stops at about four million rows, so a longer sampler that understates its length is taken for endless. `test_founding_reads_a_bounded_part_of_an_endless_sampler_over_a_huge_data_set` shows it.
+
+**Later.** [A new run accepts only PyTorch's own samplers](long-sampler.md), so the two tests of founding with such a sampler were deleted. The others now cover stored runs.

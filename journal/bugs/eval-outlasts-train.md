@@ -13,3 +13,5 @@
 **Limits of the fix.** It covers scripts, and only an effect that those batches show.
 
 **Tests.** `test_an_eval_that_train_does_not_undo_is_refused` and `test_an_eval_that_leaves_training_alone_is_accepted` in `tests/tasks/test_script_side_effects.py`.
+
+**Later.** [The test against the script's loop](../loop-test.md) has replaced that trial. `test_a_script_without_a_loop_is_held_against_a_usual_one` in `tests/tasks/test_script_loop.py` has the case `eval_outlasts_train`.

@@ -9,3 +9,5 @@
 **Fix.** So is a successor that the folder has given up. Its exports stay up to the last step that the two runs share.
 
 **Test.** `test_exports_go_on_after_a_successor_that_was_undone` in `tests/cli/test_export_every.py`.
+
+**Later.** [A successor now claims nothing](../successors-claim-nothing.md), and `switch` has replaced `init --undo`. The nearest test is now `test_exports_go_on_after_a_successor_that_was_left`.

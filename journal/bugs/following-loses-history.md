@@ -13,3 +13,5 @@
 **Cost.** Members whose machines judge another step the last good one refuse each other's successor, and must follow the one with the latest. `init --from` reads all the data once more.
 
 **Tests.** In tests/cli/test_successor_chains.py, the five from `test_a_diverged_run_gives_up_only_the_steps_after_its_last_good_one` on.
+
+**Later.** [A successor now claims nothing](../successors-claim-nothing.md), and `switch` has replaced `init --undo`. The nearest test is now `test_a_member_that_stopped_as_the_loss_rose_follows_a_diverged_run_on_its_owners_word`.

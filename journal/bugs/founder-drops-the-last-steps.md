@@ -13,3 +13,5 @@ A review of that fix found that a follower who downloads a later checkpoint kept
 **Cost.** None seen.
 
 **Tests.** `test_a_full_founder_prunes_only_what_the_successor_needs_of_the_room` and the next, in tests/cli/test_successor_chains.py, and `test_an_earlier_runs_history_gives_way_to_a_download`.
+
+**Later.** [A successor now claims nothing](../successors-claim-nothing.md), and `switch` has replaced `init --undo`. The nearest test is now `test_a_full_folder_prunes_its_old_runs_down_to_their_last_steps_and_no_further`.

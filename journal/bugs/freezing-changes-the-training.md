@@ -13,3 +13,5 @@ An independent test of the fixes found that a head which starts at zero, with a 
 **Cost.** For such a script, `init` takes four more batches, and memory for a copy of the model and all its gradients. A stored run that has this fault goes on as it began, but needs the edit before it reads its script again for an amendment or a successor. A dependence that neither trial batch shows is not seen.
 
 **Tests.** `test_a_script_that_needs_what_its_optimizer_lacks_unfrozen_is_refused` and `test_one_that_does_not_is_accepted` in `tests/tasks/test_script_side_effects.py`.
+
+**Later.** [The test against the script's loop](../loop-test.md) has replaced that trial. `test_a_script_without_a_loop_is_held_against_a_usual_one` in `tests/tasks/test_script_loop.py` has the case `reentrant_checkpoint`.

@@ -11,3 +11,5 @@
 **Cost.** To go on in the old folder takes other voters or `--moved`, even if the founding was interrupted.
 
 **Tests.** `test_a_successor_that_was_undone_is_retired_with_its_folder` and the next test in `tests/cli/test_restores.py`.
+
+**Later.** [A successor now claims nothing](../successors-claim-nothing.md), and `switch` has replaced `init --undo`. The nearest test is now `test_a_successor_that_was_left_is_retired_with_its_folder`.

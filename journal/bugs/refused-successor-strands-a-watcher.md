@@ -11,3 +11,5 @@
 **Cost.** If nobody serves that run any more, the watcher keeps trying instead of exiting.
 
 **Test.** `test_a_watcher_goes_on_with_its_run_if_it_cannot_follow_the_organizers_successor` in `tests/cli/test_successor_claims.py`.
+
+**Later.** [A successor now claims nothing](../successors-claim-nothing.md), and `switch` has replaced `init --undo`. The nearest test is now `test_a_watcher_stays_in_its_run_until_it_is_given_a_line_for_the_new_one`.

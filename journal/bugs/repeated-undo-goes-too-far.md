@@ -9,3 +9,5 @@
 **Cost.** None. An undo that is killed once all is done, just before it prints, looks like one that ended. A repeat then goes back further, but only from a run that has no step, and which is kept.
 
 **Test.** The three after `test_an_undo_that_met_a_full_disk_goes_back_one_run_when_it_is_repeated` in tests/cli/test_successor_starts.py.
+
+**Later.** [A successor now claims nothing](../successors-claim-nothing.md), and `switch` has replaced `init --undo`. The nearest test is now `test_a_switch_that_met_a_full_disk_is_finished_when_it_is_repeated`.

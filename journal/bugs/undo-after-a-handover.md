@@ -11,3 +11,5 @@
 **Cost.** An owner may be asked about steps that nobody took.
 
 **Test.** `test_a_founder_whose_successor_could_train_without_it_is_asked_before_an_undo`.
+
+**Later.** [A successor now claims nothing](../successors-claim-nothing.md), and `switch` has replaced `init --undo`. It keeps both runs, so this question and its test were deleted.

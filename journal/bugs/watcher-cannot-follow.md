@@ -11,3 +11,5 @@
 **Cost.** That question delays a watcher's start by up to 10 s if the organizer's machine does not answer.
 
 **Test.** `test_a_watcher_follows_with_any_line_of_the_same_organizer` in tests/cli/test_successor_claims.py.
+
+**Later.** [A successor now claims nothing](../successors-claim-nothing.md), and `switch` has replaced `init --undo`. The nearest test is now `test_a_watcher_stays_in_its_run_until_it_is_given_a_line_for_the_new_one`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_watcher_can_follow_a_successor_that_gives_up_steps` in tests/cli/test_successor_claims.py.
+
+**Later.** [A successor now claims nothing](../successors-claim-nothing.md), and `switch` has replaced `init --undo`. The nearest test is now `test_a_watcher_can_follow_a_successor_that_lacks_its_steps`.

@@ -32,7 +32,7 @@ class Answers(Struct, frozen=True):
     rates_after: int | None = None
     """The same for the rates. It is later in a folder from a release that agreed to any rate."""
     others: tuple["Answers", ...] = ()
-    """For the folder's other runs, to which an undo can lead."""
+    """For the folder's other runs, to which `switch` can lead."""
 
 
 def _stored(home: Home) -> list[Answers]:
