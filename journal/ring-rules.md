@@ -66,6 +66,39 @@ No lie counted, no honest member was convicted, and no try failed twice in a row
 
 Applying a block among 1,800 members took 10 ms for a tick, 29 ms for the tallies and 33 ms for the step, without the signatures and on a busy machine.
 
+## A review by an adversary
+
+A second reader went through every rule as the adversary would. Its tests are in `test_adversary.py` and `test_entries.py`, and [old-attacks.md](old-attacks.md) lists the scenarios. It found no way to make a lie count, to choose a seed, to ban honest code, to fork, or to lose a batch. Four rules changed.
+
+| What failed | The rule now |
+|---|---|
+| Allies who were most of a crew said that its data was missing. That can convict nobody, and only their honest mates got the miss. So they vetoed every try for nothing, and the honest filled the bench | While a mate has a root, nobody is excused for having none |
+| A swarm of up to about 38 never draws a seed, so the organizer can pick a run's id that lets its allies lead in a row. Once in each turn of the order they closed a try alone, and gave all the honest a miss | The leaders' order also changes every 256 blocks |
+| An application counted as a sign of life when it entered a block. A leader could hold back five for 50 s, and then give five seats of twelve to volunteers who had given up | It counts from the block that it names, like an announcement |
+| A trial's crew earned credit if another crew of that try had the same job | Trials earn none |
+
+These runs have 390 steps and one seed. The allies come first in the leaders' order and in the plain ring. Rates are batches a second over the last 130 steps.
+
+| Attack | Members | Calm rate | Before: rate, honest benched, worst honest score | After |
+|---|--:|--:|---|---|
+| Veto where they are most of a crew | 20 | 3.33 | 1.15, 3 of 3, 95 | 2.84, 1 of 3, 2 |
+| The same | 34 | 3.78 | 1.47, 5 of 5, 62 | 3.08, 1 of 5, 2 |
+| Close a try alone | 34 | 3.78 | 2.55, 5 of 5, 16 | 3.08, 0 of 5, 1 |
+
+The first change has a price. If a batch really fails and one attacker signs a made-up root for it, the whole crew now gets a miss, where only the attacker did. Excusing all who have a root was rejected, since that attacker would then pay nothing.
+
+Two other cures for the leaders' order were considered and not built. Closing by f + 1 leaders until there is a seed would take 151 blocks for each refused first call among 1,000. Hashing the seed itself anew would also change every member's neighbours.
+
+**Steering.** Each batch pulls the model by a normal amount, and the attackers veto every job that pulls the wrong way. The figures are totals over the run, in deviations of one batch's gradient, from one seed.
+
+| Members | Steps | Batches delayed | Their pull, had they been dropped | Largest shift at any time |
+|---|--:|--:|--:|--:|
+| 20 | 3,000 | 108 | 1.9 | 0.21 |
+| 20, with every miss forgiven at once | 3,000 | 6,270 | 96.5 | 0.39 |
+| 100 | 2,000 | 1,528 | 4.1 | 0.23 |
+
+**What held.** A drawer's real signature has no second form: the library refuses a point of small order added to it, the prime added to its coordinate, and changed flags. No changed field of any entry was accepted without its signers, raised another error than `Invalid`, or changed the draft before its refusal. In 200 random mixes of attacks and sleep among 3 to 60 members, steps always resumed once the honest woke. Sixteen such mixes are tests.
+
 ## Wrong guesses
 
 - We expected a few gaps to make a new ring worthwhile. With 12 gaps among 300 members, the old ring had 33 crews and a new one would have had 32, because each call has smaller odds to spend.
@@ -75,4 +108,9 @@ Applying a block among 1,800 members took 10 ms for a tick, 29 ms for the tallie
 
 - The first state of a successor, with its bans, credit and place in the data.
 - Deadlines, and when a leader hurries, are the peer's policy. The test swarm has its own version of both.
-- In a swarm that never draws a seed, the leaders' order follows from the run's id. An organizer could put its allies in a row there. That can delay members and give them misses, but cannot make a lie count.
+- An organizer that tries very many run ids can still put its allies in a row in the first few orders of leaders. That gives the honest some misses, but cannot make a lie count.
+- **Few trainers of unlike speeds make no step.** With at most 2f members free, the limit on the pace can leave no crew, and without a try no setback raises it. Two trainers of 1 s and 3 s among seven members made no step in 5,000 s. The same can happen with more if `least_signers` is over f + 1. Raising the limit with the idle time would let attackers double every outage. It seems better to admit the slow and limit only the deadline.
+- A job's name does not include the number of columns, and a trial may have another number than its first try. So an update's root must not depend on it, or honest members would be convicted.
+- Convictions never lapse. A task that is flaky on every machine puts more and more honest members on notice for good.
+- A sign-up key's unused day stops counting when it ends. Attackers who came first are then all the newcomers if nobody else came. They could as well have used the whole day, so such a key is only as safe as its daily limit is small beside the roll.
+- Once the backlog is full of batches that nobody can get, no other batch is dealt until the data is back or an amendment replaces it.

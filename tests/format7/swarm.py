@@ -8,7 +8,7 @@ import random
 from collections import Counter
 
 from swarmgrad.errors import Invalid
-from swarmgrad.format7.rules import clock, ledger, tallies, workers
+from swarmgrad.format7.rules import clock, ledger, odds, tallies, workers
 from swarmgrad.format7.rules.events import Conviction, LeftOut
 from swarmgrad.format7.types.entries import Announcement, Draw, Step, Tally, TimeUp
 
@@ -61,6 +61,8 @@ class Swarm(Bench):
         self.speeds = dict.fromkeys(range(members), 1000)
         self.asleep, self.faulty = set(), {}
         """`faulty` has, for some honest members, a function that gives the result which their chip gets."""
+        self.allowances = {}
+        """The odds that each call has taken, by its height."""
         self.now = self.ticked_at = self.phase_began = self.call_began = 0
         self.round, self.counted, self.step_times, self.failed_in_a_row, self.most_failed = (
             0,
@@ -210,6 +212,7 @@ class Swarm(Bench):
             self.failed_in_a_row += 1
             self.most_failed = max(self.most_failed, self.failed_in_a_row)
         self._check_members()
+        self._check_rings()
         self._check_batches()
 
     def _check_step(self):
@@ -226,6 +229,16 @@ class Swarm(Bench):
         assert 3 * len(self.hostile & self.view.voters) < len(self.view.voters), (
             "a hostile third of the seats"
         )
+
+    def _check_rings(self):
+        rings = self.state.rings
+        if call := rings.call:
+            self.allowances[call.height] = call.ring.allowance
+            assert not self.hostile.issuperset(call.drawers), "the hostile can choose a seed"
+        assert sum(self.allowances.values()) + rings.odds_left == odds.RUN_ODDS, "odds that nobody has paid"
+        if attempt := self.current:
+            assert not attempt.ring.allowance or attempt.ring.allowance in self.allowances.values()
+            assert not attempt.ring.is_enough(self.hostile, attempt.least), "the hostile alone are enough"
 
     def _check_batches(self):
         """Each batch that has been dealt is in exactly one place."""

@@ -70,7 +70,9 @@ def admit(draft: Draft, application: Application) -> None:
         state.admission.unused = max(0, state.admission.unused - 1)
     state.admission.used.add(invitation.key)
     state.admission.admitted_at = state.clock
-    draft.events.append(Change("joined", roll.add(state, application.member)))
+    # A leader may have held the application back, so it only shows that its author was there when it signed.
+    member = roll.add(state, application.member, heard=clock.time_of(state, application.height))
+    draft.events.append(Change("joined", member))
 
 
 def _sign_up(draft: Draft, delegation: Delegation) -> None:

@@ -86,7 +86,7 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
         ),
     )
     for founder in run.founders:
-        roll.add(state, founder)
+        roll.add(state, founder, heard=0)
     return View(run, run.rules, Domain(run_id), verifier, state, run_id)
 
 
@@ -206,7 +206,7 @@ def _finish(view: View, draft: Draft) -> Seal:
     seats.advance(draft)
     if state.seats.voters != state.last_voters:
         state.seated_at = state.height
-    state.turn = leaders.rank(state.rings.seed, draft.maker)
+    state.turn = leaders.turn_of(state, draft.maker)
     return seal_of(state)
 
 

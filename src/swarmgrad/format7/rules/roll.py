@@ -24,13 +24,13 @@ def chain_of(members: Iterable[Member], chain: bytes = bytes(32)) -> bytes:
     return chain
 
 
-def add(state: State, member: Member) -> PeerId:
+def add(state: State, member: Member, heard: int) -> PeerId:
     roll = state.roll
     roll.members.append(member)
     roll.keys = chain_of([member], roll.keys)
     roll.profiles.append(Profile(address=member.address))
     roll.announced.append(0)
-    roll.heard.append(state.clock)
+    roll.heard.append(heard)
     roll.voted.append(0)
     return PeerId(len(roll.members) - 1)
 

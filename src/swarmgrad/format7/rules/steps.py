@@ -38,7 +38,9 @@ def enter(draft: Draft, step: Step) -> None:
     queue.count(training, plan.batches)
     credit, counted = draft.state.workers.credit, {update.job for update in plan.updates}
     for work in attempt.works:
-        for signer in tallies.signers_of(work, work.certified) if work.job in counted else ():
+        for signer in (
+            tallies.signers_of(work, work.certified) if work.job in counted and not work.is_trial else ()
+        ):
             credit[signer] = credit.get(signer, 0) + len(work.job.batches)
 
 

@@ -54,17 +54,23 @@ def conclude(draft: Draft) -> bool:
 def _give_misses(state: State, attempt: Try) -> None:
     for at, work in enumerate(attempt.works):
         if work.certified is None:
-            missed = frozenset(work.crew) - _largest_party(work)
+            missed = frozenset(work.crew) - _excused(work)
             workers.add_to_scores(state, missed, 1)
             workers.stand_down(state, missed - tallies.has_signed(work))
             attempt.works[at] = replace(work, missed=missed)
 
 
-def _largest_party(work: Work) -> frozenset[PeerId]:
-    """The signers of the crew's most signed result. In a tie there is none."""
-    parties = sorted((claim.signers for claim in work.claims), key=len, reverse=True)
-    is_clear = len(parties) == 1 or (len(parties) > 1 and len(parties[0]) > len(parties[1]))
-    return parties[0] if is_clear else frozenset()
+def _excused(work: Work) -> frozenset[PeerId]:
+    """The signers of the crew's most signed result. In a tie there is none.
+
+    Nobody is excused for having no root while a mate has one. That word can never convict its signers, so
+    attackers who are most of a crew could otherwise veto its job for nothing.
+    """
+    most = max((len(claim.signers) for claim in work.claims), default=0)
+    largest = [claim for claim in work.claims if len(claim.signers) == most]
+    has_root = any(claim.result.kind == "root" for claim in work.claims)
+    is_clear = len(largest) == 1 and (largest[0].result.kind == "root" or not has_root)
+    return largest[0].signers if is_clear else frozenset()
 
 
 def _return_batches(draft: Draft, attempt: Try) -> None:
