@@ -129,3 +129,20 @@ rounds of the two commits first, and recording no other precommits, looked like 
 The models are written from the rules, not generated from the code. They check safety only, not progress.
 They take signatures as unforgeable, an answer to a returning peer as fresh (it needs a nonce), and the
 hostile share of every layout as under a third. Evicting honest members raises that share.
+
+## The seats and stored steps of format 7
+
+`seats.pml` has four members, or five of whom one is hostile. `stored.pml` has five, one of them hostile, with two tries and three lists of voters. The mutants are explained in the models.
+
+| Model | Switches | Result | States |
+|---|---|---|---|
+| seats | | safe | 30,849 |
+| seats | `DEAD=1` | safe | 27 |
+| seats | `HOSTILE=1` | safe | 33,318 |
+| seats | `HOSTILE=1`, with `OWN_VOTERS` or `NO_FLOOR` | fork | 13 and 1,125 |
+| seats | `ONE_SEAT` | one voter of two members | 102 |
+| seats | `DEAD=1 ANY_HEARD`, and `GO_EARLY` | stranded | 4 and 177 |
+| stored | | safe | 318,817 |
+| stored | each of six mutants | most honest voters lack the step | 681 to 6,455 |
+
+The seats' model has no newcomers, and its hostile member always votes. Its leavers wait as long as they have a seat, while a real one stops at once if the run cannot spare it. A run that had shrunk to one member keeps one voter until a second is there. The other model does not show that later voters get the step, which is the leavers' duty.

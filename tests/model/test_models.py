@@ -44,6 +44,10 @@ def search(model, switches, folder, optimization):
         ("roll", "PLANNED=7"),
         ("lifecycle", "HEIGHTS=3 LOSSES=0"),
         ("lifecycle", "HEIGHTS=2 LOSSES=2"),
+        ("seats", ""),
+        ("seats", "DEAD=1"),
+        ("seats", "HOSTILE=1"),
+        ("stored", ""),
     ],
 )
 def test_the_rules_are_safe(model, switches, tmp_path):
@@ -73,6 +77,17 @@ def test_the_rules_are_safe(model, switches, tmp_path):
         ("lifecycle", "LOSSES=0 GO_AT_DEAL", STRANDED),
         ("lifecycle", "LOSSES=0 GO_UNNOTICED", STRANDED),
         ("lifecycle", "LOSSES=0 ANY_LAYOUT", STRANDED),
+        ("seats", "HOSTILE=1 OWN_VOTERS", "forked"),
+        ("seats", "HOSTILE=1 NO_FLOOR", "forked"),
+        ("seats", "ONE_SEAT", "lone_voter"),
+        ("seats", "DEAD=1 ANY_HEARD", "stranded"),
+        ("seats", "GO_EARLY", "stranded"),
+        ("stored", "SIGN_BEFORE_SYNC", "unsaved"),
+        ("stored", "ANY_SIGNERS", "unsaved"),
+        ("stored", "FIRST_VOTERS", "unsaved"),
+        ("stored", "MAJORITY", "unsaved"),
+        ("stored", "NO_TRY", "unsaved"),
+        ("stored", "OWN_DEADLINE", "unsaved"),
     ],
 )
 def test_each_mutant_is_caught(model, switches, broken, tmp_path):
@@ -91,6 +106,8 @@ def test_asking_once_after_a_lost_disk_can_fork_when_hostile_voters_are_at_their
         ("eviction", "WITNESS", "leaving==0"),
         ("roll", "WITNESS", "asleep>0"),
         ("lifecycle", "LOSSES=1 WITNESS", "once_lost"),
+        ("seats", "WITNESS", "stopped"),
+        ("stored", "WITNESS", "attempt"),
     ],
 )
 def test_the_models_are_not_safe_merely_by_standing_still(model, switches, reached, tmp_path):
