@@ -71,7 +71,12 @@ repeats its first epoch's batches.
 | skips some batches | Only the batches that it trained on were compared | Training after a skipped batch of the same pass is refused |
 | has `range(3)` where the task has ten epochs | That looked like early stopping | The trace function notes whether the loop ran out of its `range` or left it |
 | replaces its checkpoint with `os.replace`, and cuts the rate in epoch 3 | The refused write ended the test in epoch 1 | Copying, renaming and removing now do nothing outside the scratch folder, as saving already did |
+| moves its weights by hand from epoch 3 on, which we tried afterwards | Only the optimizer's steps were reported | A loop that goes on with more batches than one step takes is refused |
 | leaves each epoch after 30 batches | The test gives it fewer than that | Nothing. It would have to run a whole epoch |
+
+A lone peer then trained 15 of the sound scripts. For 14, its held-out loss was at most 0.02 above that of the script run
+alone, and at most 0.07 below. The other one stops early and loads its best checkpoint, for a loss of 0.43. The swarm went
+through all 12 epochs and ended at 0.55, so the manual now says that it does not stop early.
 
 ## Dealing the rows
 

@@ -214,6 +214,17 @@ def test_a_loop_that_cuts_its_epochs_short_is_refused(init):
         init(after_step="if number == 7: break")
 
 
+def test_a_loop_that_goes_on_without_its_optimizer_is_refused(init):
+    by_hand = "if epoch > 6: model[2].bias.data -= model[2].bias.grad; model.zero_grad(); continue"
+    with pytest.raises(UserError, match="step 42: it goes on training without stepping its optimizer"):
+        init(before_step=by_hand)
+
+
+def test_a_script_that_trains_before_it_yields_is_told_so(init):
+    with pytest.raises(UserError, match=r"only in a loop that comes after `yield ScriptTask"):
+        init(word="task =", end="yield task")
+
+
 def test_a_loop_may_give_its_optimizer_a_closure(init):
     loop = LOOP.replace("optimizer.step()", "optimizer.step(lambda: loss(batch).backward())")
     assert init(loop=loop, backward="pass")[1].startswith(MATCHES.format(60, 10))

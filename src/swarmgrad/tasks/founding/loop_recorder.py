@@ -149,12 +149,18 @@ class Recorder:
         # Unless it is the only one, a step before a `break` is left out, since a checkpoint may be loaded.
         if self._steps == 1:
             self._leave_batch()
+        self._require_steps()
         epochs, each = self._epoch + self._epoch_has_trained, self._whole_steps
         counts_steps = (self._epochs - 1) * each <= self._steps <= self._epochs * (each + 1)
         if (epochs > self._epochs and not counts_steps) or (epochs < self._epochs and self._has_run_out):
             own = count(epochs, "epoch")
             self._refuse(f"it has {own}, and the task {self._epochs:,}: give ScriptTask its `epochs`")
         self._end("it ended" if epochs < self._epochs else "")
+
+    def _require_steps(self) -> None:
+        """Only the optimizer's steps are compared, so training without them would go unseen."""
+        if self._is_own_loop and self._steps and len(self._parts) > self._given["accumulate"]:
+            self._refuse("it goes on training without stepping its optimizer, which a swarm cannot follow")
 
     def _stop_after_loop(self) -> None:
         """What follows the loop must not run, since it may upload the model, for example."""
@@ -255,6 +261,7 @@ class Recorder:
         if is_late or self._epoch > self._epochs + MOST_EXTRA_EPOCHS:
             self._end("the time for this test was up" if self._epoch < self._epochs else "")
         if len(self._parts) >= MOST_ACCUMULATED:
+            self._require_steps()
             self._end(f"it went on for {MOST_ACCUMULATED:,} batches without a step")
         if not self._parts:
             self._before = self._values()

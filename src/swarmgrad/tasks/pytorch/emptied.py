@@ -86,8 +86,9 @@ class Emptied:
 
 def _refusal(use: str) -> HiddenState:
     return HiddenState(
-        f"the script's loss, data or metrics use its {use}, which no peer keeps up to date: "
-        "use the optimizer and the scheduler only in the loop, and count steps in a float32 buffer"
+        f"the script's setup, loss, data or metrics use its {use}, which no peer keeps up to date: "
+        "use the optimizer and the scheduler only in a loop that comes after `yield ScriptTask(...)`, "
+        "and count steps in a float32 buffer"
     )
 
 
