@@ -43,6 +43,18 @@ Sixteen are exact, and the other four are not for reasons that have nothing to d
 loop stopped early by itself, in epoch 68 of 200. A whole `init` took 25 to 120 s on a machine with more work than cores.
 We did not time the test by itself.
 
+## The prototype's scripts
+
+The design came from a prototype with 47 scripts, so these are no independent test. We ran each through `init` with the
+first version of the test.
+
+| Scripts | Result |
+|---|---|
+| 21 sound ones | 20 were founded, one of them with `accumulate`. The one with its own sampler was refused |
+| 9 for the open bugs | 4 were refused. 1 follows its view, 1 went to float64 and 2 to plain arithmetic. The one that reads its rate late was founded, and such a batch raises when it comes |
+| 7 that the detectors refused | 6 were refused, and the one with a view was founded |
+| 10 whose loop does more | 9 were refused. The rate that is cut at step 300 was missed |
+
 ## Wrong guesses
 
 - We gave the loop an epoch's last, short group of batches. A loop that drops that group then seemed to accumulate six
