@@ -35,6 +35,7 @@ Crews that last were rejected on counting models. A leader that deals them can t
 | Seven kinds of entry by which a member speaks of itself | One profile | A peer only has to compare its wish with the ledger's record. One rule against replays covers everything |
 | A tally's signers are a bitmap of all members | They are a list | Among 1,800, the two blocks of a step fell from 68 and 59 kB to 33 and 24 kB |
 | Voting twice gets a member banned | It does not | Agreement is safe without that evidence |
+| A member that states far more time than the others is never in the ring | It is admitted if there is no crew without it, and only the deadline is limited | Two trainers of 1 s and 3 s among seven members made no step in 5,000 s. Raising the limit with the idle time would have let attackers double every outage |
 
 The first seed, while 15% refuse every call in turn, with three seeds. Without the plain ring, no batch would have counted in this time.
 
@@ -109,7 +110,7 @@ Two other cures for the leaders' order were considered and not built. Closing by
 - The first state of a successor, with its bans, credit and place in the data.
 - Deadlines, and when a leader hurries, are the peer's policy. The test swarm has its own version of both.
 - An organizer that tries very many run ids can still put its allies in a row in the first few orders of leaders. That gives the honest some misses, but cannot make a lie count.
-- **Few trainers of unlike speeds make no step.** With at most 2f members free, the limit on the pace can leave no crew, and without a try no setback raises it. Two trainers of 1 s and 3 s among seven members made no step in 5,000 s. The same can happen with more if `least_signers` is over f + 1. Raising the limit with the idle time would let attackers double every outage. It seems better to admit the slow and limit only the deadline.
+- If `least_signers` is over f + 1, the limit on the pace can still leave too few members for a crew, and without a try no setback raises it.
 - A job's name does not include the number of columns, and a trial may have another number than its first try. So an update's root must not depend on it, or honest members would be convicted.
 - Convictions never lapse. A task that is flaky on every machine puts more and more honest members on notice for good.
 - A sign-up key's unused day stops counting when it ends. Attackers who came first are then all the newcomers if nobody else came. They could as well have used the whole day, so such a key is only as safe as its daily limit is small beside the roll.

@@ -96,3 +96,21 @@ def test_setbacks_bring_larger_crews_and_a_new_ring():
     )
     bench.calm_step()
     assert len(bench.view.crews) == 14
+
+
+def two_trainers_among_seven(slower_ms):
+    bench = Bench(7)
+    bench.commit(bench.announcement(0, batch_ms=1000), bench.announcement(1, batch_ms=slower_ms))
+    return bench
+
+
+def test_a_slow_member_trains_if_there_is_no_crew_without_it():
+    bench = two_trainers_among_seven(3000)
+    assert list(map(sorted, bench.view.crews)) == [[0, 1]]
+    bench.close()
+    bench.commit(bench.announcement(0, batch_ms=1000), bench.announcement(1, batch_ms=3000))
+    assert bench.current.pace_ms == 3000
+
+
+def test_such_a_member_cannot_set_a_deadline_of_years():
+    assert two_trainers_among_seven(1 << 32).current.pace_ms == 2000

@@ -11,7 +11,7 @@ from swarmgrad.format7.rules.ring import Ring
 
 
 def ring_of(size, hostile, allowance):
-    return Ring(tuple(range(size)), hostile, allowance, pace_ms=1, step=0, clock=0)
+    return Ring(tuple(range(size)), hostile, allowance, pace_ms=1, longest_ms=2, step=0, clock=0)
 
 
 def allowance_of_call(number):

@@ -77,7 +77,13 @@ def _best_ring(draft: Draft, free: dict[PeerId, int], least: int, hostile: int) 
     rate = rate_of(len(pool), pace_ms)
     shuffle_pays = rate and odds.need_of(len(pool), hostile, allowance)(0) <= hostile
     ring = Ring(
-        tuple(pool), hostile, allowance if shuffle_pays else 0, pace_ms, state.training.step, state.clock
+        members=tuple(pool),
+        hostile=hostile,
+        allowance=allowance if shuffle_pays else 0,
+        pace_ms=pace_ms,
+        longest_ms=pace.longest(free.values(), hostile, state.training.setbacks),
+        step=state.training.step,
+        clock=state.clock,
     )
     return ring, rate
 

@@ -26,7 +26,7 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
         number=training.tries + 1,
         ring=ring,
         least=least,
-        pace_ms=max(working.values()),
+        pace_ms=min(max(working.values()), ring.longest_ms),
         crews=tuple(crews),
         columns=min(len(crews), Shape.of(draft.run.calibration.floats, 1).pieces),
         works=works + trials,

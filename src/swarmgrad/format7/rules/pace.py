@@ -10,6 +10,14 @@ def rate(crews: int, step_batches: int, pace_ms: int) -> Fraction:
     return Fraction(min(crews, step_batches), pace_ms)
 
 
+def longest(times_ms: Collection[int], hostile: int, setbacks: int) -> int:
+    """The most that a deadline allows for a batch, so that attackers cannot set a deadline of years.
+
+    It is a multiple of a time that is no longer than some honest member's.
+    """
+    return (setbacks + 2) * sorted(times_ms)[-1 - hostile]
+
+
 def choose(
     times_ms: Collection[int], hostile: int, setbacks: int, rate_of: Callable[[int, int], Fraction]
 ) -> int:
@@ -18,9 +26,8 @@ def choose(
     `rate_of` gives the rate of a ring with so many members at some pace.
     """
     times = sorted(times_ms)
-    # An honest member has stated this time or a longer one. So attackers cannot set a deadline of years.
-    longest = (setbacks + 2) * times[-1 - hostile]
-    allowed = times[: bisect_right(times, longest)]
-    # Nor can they become most of the ring by claiming the quickest machines.
+    # A member that would miss the deadline is admitted only if there is no crew without it.
+    allowed = times[: max(hostile + 1, bisect_right(times, longest(times, hostile, setbacks)))]
+    # Attackers cannot become most of the ring by claiming the quickest machines.
     candidates = set(allowed[min(2 * hostile, len(allowed) - 1) :])
     return max(candidates, key=lambda pace: (rate_of(bisect_right(times, pace), pace), pace))

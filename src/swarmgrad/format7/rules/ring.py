@@ -26,6 +26,8 @@ class Ring(Struct, frozen=True, dict=True):
     """The odds that it has spent. A ring without any needs no shuffle, and over `hostile` signers."""
     pace_ms: int
     """Members that need longer for a batch are left out of its crews."""
+    longest_ms: int
+    """The most that its deadlines allow for a batch, whatever its members have stated."""
     step: int
     clock: int
     """The step and the ledger's time at which it was called for."""

@@ -170,7 +170,7 @@ class Try(Part, kw_only=True):
     least: int
     """The fewest signers of a certificate in this try."""
     pace_ms: int
-    """The longest time for a batch that a member of its crews has stated."""
+    """The time for a batch that its deadline allows. Usually its slowest member has stated it."""
     crews: tuple[Crew, ...]
     columns: int
     """The vector is cut into so many, and each of the first crews adds up one."""
