@@ -7,10 +7,10 @@ import pytest
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.schedules import Schedule
 from swarmgrad.lab.volunteers import BeatsSchedule, VolunteersSchedule
+from swarmgrad.protocol import certificates
 from swarmgrad.protocol.consensus import agreement
 from swarmgrad.protocol.height import Height
 from swarmgrad.protocol.lifecycle import Lifecycle, Standing
-from swarmgrad.protocol.rules.parts import certificates
 from swarmgrad.protocol.rules.parts.certificates import Certificates
 from swarmgrad.protocol.rules.parts.grid import majority, quorum
 from swarmgrad.protocol.rules.state import view
