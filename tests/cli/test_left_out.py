@@ -6,6 +6,7 @@ import re
 
 import pytest
 
+from tests.cli.test_stragglers import setting_up
 from tests.counting.count import FOLDER, OPTIMIZER, Count
 
 
@@ -88,6 +89,24 @@ def test_a_failed_batch_is_remembered_across_a_restart(collective, write_run):
     assert (usage["failed"], count.never) == (1, {5})
     for text in first[1], *said:
         assert "failed on 1 batch, including number 5" in text and "KeyError: 'a rare class'" in text
+
+
+UNRECORDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger has no failed batches")
+
+
+@pytest.mark.parametrize("length", ["epochs = 1", pytest.param("steps = 40", marks=UNRECORDED)])
+def test_a_peer_that_did_not_draw_the_failed_batch_fails_too(collective, write_run, length):
+    """The second peer comes after the last step, so it is certain which of the two drew the batch."""
+    with setting_up():
+        found(collective, write_run(length, 40, 1, [5]))
+        code, last = train(collective)
+        assert code == 2 and "failed on 1 batch, including number 5" in last
+        (line,) = collective.invite()
+        organizer = collective.join("organizer", "--stay")
+        organizer.until(lambda: organizer.events("started"))
+        code = (other := collective.join("a", line)).wait()
+        assert "The run has used" in other.output, other.output
+    assert code == 2
 
 
 def test_every_peer_accounts_for_the_batches_of_one_that_was_killed(collective, write_run):

@@ -23,6 +23,7 @@ from swarmgrad.node.setup.invitations import Invite
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession import founding, swap
 from swarmgrad.node.succession.following import follow
+from swarmgrad.node.succession.lineage import earlier
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.types.run import decode_run
@@ -241,6 +242,34 @@ def test_a_member_two_successors_on_follows_no_sibling_that_loses_its_steps(pair
     with pytest.raises(UserError, match="lacks 18 of this peer"):
         follow(pair.member, Home(sibling).run_file.read_bytes(), print)
     assert state_of(pair.member).training.step == 30
+
+
+@pytest.mark.parametrize("source", ["deleted", "garbled", "cut short"])
+def test_a_sibling_whose_source_is_out_of_sight_is_followed_only_on_the_owners_word(pair, source):
+    present = pair.successor(pair.organizer)
+    pair.go_back(pair.organizer)
+    sibling = pair.successor(pair.organizer, text="steps = 40")
+    follow(pair.member, present, print)
+    kept = earlier(pair.member, pair.member.run().origin.run_id)
+    if source == "deleted":
+        shutil.rmtree(kept.path)
+    elif source == "garbled":
+        (kept.path / "ledger.sqlite").write_bytes(b"junk" * 4096)
+    else:
+        spoil_ledger(kept, "UPDATE ledger SET value = x'00' WHERE height = 6")
+    with pytest.raises(UserError, match=r"cannot check.* with --trust-founder"):
+        follow(pair.member, sibling, print)
+    assert pair.member.run_file.read_bytes() == present
+    follow(pair.member, sibling, print, trusted=True)
+    assert pair.member.run_file.read_bytes() == sibling
+
+
+def test_a_member_follows_a_successor_that_was_founded_in_another_folder(pair):
+    elsewhere = Home(pair.folder / "elsewhere")
+    pair.successor(pair.organizer, "--home", elsewhere.path)
+    follow(pair.member, elsewhere.run_file.read_bytes(), print)
+    pair.train(elsewhere, pair.member)
+    assert state_of(elsewhere).training.step == state_of(pair.member).training.step == 30
 
 
 def test_a_member_follows_across_a_successor_that_it_never_saw(pair):

@@ -69,7 +69,7 @@ class Society:
         self.leaving, self.down_at = set(), {}
         self.tickets, self.dead, self.heard, self.recalled = [], [], {}, []
         self.time = self.serial = 0
-        self.faults, self.lost_count = set(), None
+        self.faults, self.lost_count, self.size_of_source = set(), None, 0
         self._found(simulation.run, simulation.run_id)
 
     def _found(self, run, run_id):
@@ -233,7 +233,8 @@ class Society:
 
     def _judge(self, before, seconds):
         state, known, rules = self.state, self.state.membership, self.view.run.rules
-        if 100 * (len(self.hostile & self.belong) + sum(t.hostile for t in self.invited)) > 15 * self.size:
+        hostile = len(self.hostile & self.belong) + sum(t.hostile for t in self.invited)
+        if 100 * hostile > 15 * max(self.size, self.size_of_source):
             raise Impossible
         if roll.planned_size(state) < self.size:
             self.faults.add(UNCOUNTED)
@@ -357,15 +358,14 @@ class Society:
         self._check_tickets()
 
     def found_anew(self, without=()):
-        """As this release does. The invitations lapse, and with them this model's own count."""
-        run = replace(self.view.run, revision=2)
+        """As this release does. The invitations lapse, but the hostile may still be 15% of the source."""
+        run, self.size_of_source = replace(self.view.run, revision=2), max(self.size, self.size_of_source)
         self.belong.difference_update(without)
         self.hostile.difference_update(without)
-        self.tickets = []
+        self._end(self.tickets)
         self._found(
             founded_from(self.view.run, self.view.domain.run_id, self.state, 0, run, without), self.state.tip
         )
-        self._judge = lambda *_: None
 
     def recover(self):
         """The hostile fall silent, and all honest members wake."""

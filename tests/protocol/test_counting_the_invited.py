@@ -25,6 +25,7 @@ def test_it_allows_for_as_many_hostile_as_its_source_and_begins_at_once(revision
         assert not list(changed_roll(people.view.run, roll_of(old)))
     people.wait(8)
     assert people.view.hostile == 2
+    assert not people.faults
 
 
 def test_the_old_invitations_admit_nobody_and_new_ones_take_their_places():
@@ -39,6 +40,7 @@ def test_the_old_invitations_admit_nobody_and_new_ones_take_their_places():
         people.join(ticket)
     people.wait(8)
     assert len(people.voters) == roll.planned_size(people.state) == 19
+    assert not people.faults
 
 
 def test_spare_invitations_that_the_source_trained_without_do_not_hold_it_up():
@@ -55,6 +57,7 @@ def test_a_liar_that_was_waiting_gains_no_vote_by_following_first():
     people.come_back([1])
     people.wait(8)
     assert people.voters == {0} and roll.planned_size(people.state) == 7
+    assert not people.faults
 
 
 def test_it_seats_nobody_whom_it_leaves_out_although_invitations_are_spare():
@@ -69,3 +72,4 @@ def test_it_seats_nobody_whom_it_leaves_out_although_invitations_are_spare():
     people.crash([4])
     people.block()
     assert has_enough_voters(people)
+    assert not people.faults
