@@ -26,6 +26,9 @@ class World(ABC):
         self._wires = Wires(self._clock, self.random, self.feed, founders, scale, headers=headers)
         self.hosts = self._wires.hosts
         self.notes: list[tuple[float, int, fx.Note]] = []
+        self._by_event: dict[str, list[tuple[int, fx.Note]]] = {}
+        self._indexed: tuple[int, object] = 0, None
+        """How many notes `_by_event` holds, and the last of them."""
         self.observers: list[Callable[[Host, fx.Effect], None]] = []
         self.cut = self._wires.cut
         """Pairs (a, b) for which what a sends to b is lost."""
@@ -55,7 +58,14 @@ class World(ABC):
         self.run_until(lambda: False, seconds)
 
     def noted(self, event: str, host: Host | None = None) -> list[dict[str, Any]]:
-        return [n.fields for _, who, n in self.notes if n.event == event and (not host or who == host.number)]
+        """`run_until` may ask this after every note, so only the notes since the last call are read."""
+        count, last = self._indexed
+        if count and (count > len(self.notes) or self.notes[count - 1] is not last):
+            count, self._by_event = 0, {}  # The notes have been cleared.
+        for _, who, note in self.notes[count:]:
+            self._by_event.setdefault(note.event, []).append((who, note))
+        self._indexed = len(self.notes), self.notes[-1] if self.notes else None
+        return [note.fields for who, note in self._by_event.get(event, ()) if not host or who == host.number]
 
     def feed(self, host: Host, event: fx.Event) -> None:
         if host.peer:
