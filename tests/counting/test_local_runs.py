@@ -22,8 +22,8 @@ def swarmgrad(*words):
 def one_epoch(tmp_path):
     """Trains for as many steps as calm peers need. Returns the command's result, its usage and the count."""
 
-    def train(peers, steps, scenario="", attacks=()):
-        (tmp_path / "data").write_text(str(peers * steps))
+    def train(peers, steps, scenario="", attacks=(), spare_steps=0):
+        (tmp_path / "data").write_text(str(peers * (steps - spare_steps)))
         optimizer = "".join(f"{key} = {json.dumps(value)}\n" for key, value in OPTIMIZER.items())
         (tmp_path / "scenario.toml").write_text(f"[optimizer]\n{optimizer}{scenario}")
         result = swarmgrad(
@@ -63,7 +63,8 @@ def test_the_figures_are_true_under_kills_pauses_and_attackers(one_epoch, few_tr
 @pytest.mark.parametrize(("allowed", "code"), [(0, 2), (1, 2), (2, 0)])
 def test_batches_that_raise_are_named_and_fail_the_run_unless_it_allows_so_many(one_epoch, allowed, code):
     rules = f"[rules]\nmax_left_out = {allowed}\n" if allowed else ""
-    result, usage, count = one_epoch(2, 20, f"[task]\nfailing = [5, 30]\n{rules}")
+    # Each attempt at a failing batch costs its peer a step. Only with spare steps is every batch drawn.
+    result, usage, count = one_epoch(2, 30, f"[task]\nfailing = [5, 30]\n{rules}", spare_steps=10)
     assert result.returncode == code
     assert (usage["failed_numbers"], count.false_figures(usage)) == ([5, 30], [])
     said = result.stderr if code else result.stdout
