@@ -24,7 +24,8 @@ from swarmgrad.node.compute.history import commits
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Verdict, decode_block, encode
+from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Verdict, decode_block
+from swarmgrad.protocol.types.records import encode
 
 VERIFY_REAL = launching.command("verify")
 VERIFY_SIMULATED = [sys.executable, __file__]

@@ -31,14 +31,14 @@ from unittest.mock import patch
 
 import attack_checks as checks
 from launching import events_of, home_of, local, report_of, synthetic, table
+from swarmgrad.protocol.disputes.exhibits import Exhibits
 
 from swarmgrad.errors import UserError
 from swarmgrad.lab.attacks import BUILT_IN, check_attack
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.records import open_records, simulated_records
-from swarmgrad.protocol.disputes.exhibits import Exhibits
-from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.quorums import most_hostile
 
 CALM = "calm"
 COLUMNS = [("real", 8), ("real", 20), ("real", 100), ("simulated", 1000)]

@@ -32,7 +32,7 @@ from swarmgrad.lab.planting.trigger import HARMLESS, Trigger
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.numeric.specs import Precision
-from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.tasks import Vector
 from swarmgrad.tasks.builtin.text_options import TextOptions
 

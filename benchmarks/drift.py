@@ -25,7 +25,7 @@ from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.node.compute.history import commits
 from swarmgrad.node.shell import Parts
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.tasks.base import Vector

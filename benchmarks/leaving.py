@@ -11,7 +11,7 @@ from functools import partial
 
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.rules.parts.grid import fewest_voters, most_hostile, quorum
+from swarmgrad.protocol.quorums import fewest_voters, most_hostile, quorum
 
 PROMPT_SECONDS = 10
 

@@ -14,13 +14,13 @@ import lie_weights
 import numpy as np
 import torch
 from lie_weights import UNCLIPPED, Swarm
+from swarmgrad.protocol.rules.trials.claims import ACCUSER_MARGIN
 from sweeping import sweep
 
 from swarmgrad.lab.planting.aim import SQUARE_SHIFT, Limits, moments_of, slope_of
 from swarmgrad.lab.planting.plot import Training
 from swarmgrad.numeric.model import MEAN_BITS
-from swarmgrad.protocol.rules.parts.grid import most_hostile
-from swarmgrad.protocol.rules.trials.claims import ACCUSER_MARGIN
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.tasks import Vector
 from swarmgrad.tasks.founding.calibrate import TOLERANCE
 

@@ -25,7 +25,7 @@ from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.records import Records, open_records, simulated_records
 from swarmgrad.lab.shift import Shift, shifts
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.quorums import most_hostile
 
 FLOATS = 20_000
 PLAIN = "sign-flip label-flip stale little-is-enough inner-product mimic backdoor not-finite garbage bad-tile"

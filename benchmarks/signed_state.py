@@ -18,23 +18,25 @@ from unittest.mock import patch
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from swarmgrad.protocol.rules.parts import radius, speeds
+from swarmgrad.protocol.rules.state.seals import seal_of
+from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES
 
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.setup.ledger_size import most_bytes, state_bytes, step_bytes
+from swarmgrad.protocol.quorums import fewest_voters, most_hostile, quorum, tolerated
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.parts import radius, speeds
-from swarmgrad.protocol.rules.parts.grid import fewest_voters, most_hostile, quorum, tolerated
-from swarmgrad.protocol.rules.state.seals import seal_of
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Certificate, Outcome, Roots, SliceResult, Work, encode
+from swarmgrad.protocol.types.blocks import Block, Outcome, Roots, SliceResult, Work
 from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.commits import Certificate
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.run import Dataset
 from swarmgrad.protocol.types.signing import member_of
-from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES
 
 STEPS, STEP_SECONDS, DAY = 100_000, 10, 86_400
 

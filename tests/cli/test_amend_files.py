@@ -16,7 +16,7 @@ from swarmgrad.node.succession.changes import settings_of
 from swarmgrad.node.succession.swap import share_shards
 from swarmgrad.protocol.rules import revisions
 from swarmgrad.protocol.types.amendments import Edition, with_edition
-from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.run import Origin
 from tests.cli.test_amend import SCRIPT
 

@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 from safetensors import safe_open
 from safetensors.numpy import save_file
+from swarmgrad.protocol.rules.state.state import State
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
@@ -21,8 +22,9 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.retrial import Ban, retry
 from swarmgrad.node.inspect.verification import verify
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.types.blocks import Finding, decode_block, decode_commit, encode
+from swarmgrad.protocol.types.blocks import Finding, decode_block
+from swarmgrad.protocol.types.commits import decode_commit
+from swarmgrad.protocol.types.records import encode
 
 STEPS = 70
 

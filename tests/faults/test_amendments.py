@@ -6,6 +6,11 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
+from swarmgrad.protocol.disputes.stance import DESERTED_SECONDS
+from swarmgrad.protocol.rules.membership.membership import deal_odds
+from swarmgrad.protocol.rules.parts.lines import RUN_ODDS
+from swarmgrad.protocol.rules.training import confirmations, gradients
+from swarmgrad.protocol.types.statements import Amendment, Consent, Release, Resumption
 
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.amendments import AmendingSchedule
@@ -19,16 +24,11 @@ from swarmgrad.node.compute import horizon, upkeep
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol import jobs
-from swarmgrad.protocol.disputes.stance import DESERTED_SECONDS
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.rules import ledger, revisions
-from swarmgrad.protocol.rules.membership.membership import deal_odds
-from swarmgrad.protocol.rules.parts.lines import RUN_ODDS
 from swarmgrad.protocol.rules.state import trust
-from swarmgrad.protocol.rules.training import confirmations, gradients
 from swarmgrad.protocol.types.amendments import Change, Data, Motion, Rates
-from swarmgrad.protocol.types.blocks import encode, require
-from swarmgrad.protocol.types.statements import Amendment, Consent, Release, Resumption
+from swarmgrad.protocol.types.records import encode, require
 from swarmgrad.tasks.registry import prepare_task
 
 

@@ -13,8 +13,8 @@ from swarmgrad.node.compute.history import commits
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.sync import backfill
 from swarmgrad.protocol.types.amendments import Change, Data, Motion
-from swarmgrad.protocol.types.blocks import encode
-from swarmgrad.protocol.types.messages import Want
+from swarmgrad.protocol.types.net_messages import Want
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.tasks.registry import prepare_task
 
 

@@ -5,17 +5,18 @@ from itertools import islice
 
 import pytest
 from msgspec.structs import replace
+from swarmgrad.protocol.leader import Leader
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.step.planner import Planner
+from swarmgrad.protocol.types.statements import Call, Plan
 
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Application, Signed
-from swarmgrad.protocol.types.statements import Call, Plan
+from swarmgrad.protocol.types.joining import Application
+from swarmgrad.protocol.types.records import Signed
 
 
 @pytest.fixture(autouse=True)

@@ -7,11 +7,12 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.simulator.fakes import FakeIdentity
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import bases, horizon
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES
 from swarmgrad.protocol.effects import Disconnect, LinkUp, Received
-from swarmgrad.protocol.jobs import CHUNK_BYTES
 from swarmgrad.protocol.net.routing import RELAY_QUOTA
 from swarmgrad.protocol.peer import HEARTBEAT_SECONDS
-from swarmgrad.protocol.types.messages import Apply, Give, Poll, Routed, StatusReply, Want
+from swarmgrad.protocol.types.net_messages import Apply, Give, Routed, Want
+from swarmgrad.protocol.types.sync_messages import Poll, StatusReply
 
 
 def at_most(limit, found):

@@ -9,9 +9,10 @@ from swarmgrad.lab.schedules import RoundsSchedule, Schedule
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.jobs import Tidy
+from swarmgrad.protocol.core_jobs import Tidy
 from swarmgrad.protocol.sync.download import Download
-from swarmgrad.protocol.types.messages import MAX_COMMITS, Commits, Give, Want
+from swarmgrad.protocol.types.net_messages import Give, Want
+from swarmgrad.protocol.types.sync_messages import MAX_COMMITS, Commits
 
 
 @pytest.fixture

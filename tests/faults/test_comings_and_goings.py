@@ -4,18 +4,18 @@ import random
 
 import pytest
 from msgspec.structs import replace
+from swarmgrad.protocol.disputes.mempool import Mempool
+from swarmgrad.protocol.rules.membership import admission
+from swarmgrad.protocol.rules.trials import fitness
 
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.disputes.mempool import Mempool
-from swarmgrad.protocol.jobs import Queue
+from swarmgrad.protocol.core_jobs import Queue
 from swarmgrad.protocol.lifecycle import Course
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.membership import admission
 from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.rules.trials import fitness
-from swarmgrad.protocol.types.statements import Invitations
+from swarmgrad.protocol.types.joining import Invitations
 
 
 def training(peers, **options):

@@ -4,7 +4,7 @@ import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.types.messages import Give
+from swarmgrad.protocol.types.net_messages import Give
 
 
 def lose_answers(swarm, victim, digests, count=1):

@@ -5,6 +5,12 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from swarmgrad.protocol.rules.parts.lines import SPARE_MISSES
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training import confirmations, gradients
+from swarmgrad.protocol.step.contributor import Contributor
+from swarmgrad.protocol.step.planner import Planner
+from swarmgrad.protocol.types.statements import Input
 
 from swarmgrad.lab.attacks import BUILT_IN, colluders
 from swarmgrad.lab.attacks.choosy import choosing
@@ -12,15 +18,9 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.schedules import FewSchedule
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.jobs import Queue
-from swarmgrad.protocol.rules.parts.lines import SPARE_MISSES
+from swarmgrad.protocol.core_jobs import Queue
 from swarmgrad.protocol.rules.state import leaders
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import confirmations, gradients
-from swarmgrad.protocol.step.contributor import Contributor
-from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types.run import Rules
-from swarmgrad.protocol.types.statements import Input
 from swarmgrad.tasks.builtin import synthetic
 
 ATTACKS = [*sorted(BUILT_IN), *(f"{colluders.__name__}:{kind.__name__}" for kind in colluders.ALL)]

@@ -1,20 +1,20 @@
 """Restarts at the block that hands the swarm to other voters."""
 
 import pytest
+from swarmgrad.protocol.disputes.mempool import Mempool
+from swarmgrad.protocol.grid_routes import routes_of
+from swarmgrad.protocol.leader import Leader
+from swarmgrad.protocol.rules.membership import membership
 
 from swarmgrad.lab.simulator import Host, Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.agreement import Agreement
-from swarmgrad.protocol.disputes.mempool import Mempool
-from swarmgrad.protocol.grid_routes import routes_of
-from swarmgrad.protocol.jobs import SaveCommits
-from swarmgrad.protocol.leader import Leader
+from swarmgrad.protocol.core_jobs import SaveCommits
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.membership import membership
-from swarmgrad.protocol.types.blocks import Application, Certificate, Phase
-from swarmgrad.protocol.types.messages import Status
-from swarmgrad.protocol.types.statements import Certified, Presence
+from swarmgrad.protocol.types.commits import Certificate, Certified, Phase
+from swarmgrad.protocol.types.joining import Application, Presence
+from swarmgrad.protocol.types.sync_messages import Status
 
 
 def arrive(swarm: WatchedSwarm, count: int, *, dialable: bool = True) -> list[Application]:

@@ -3,13 +3,14 @@
 from math import inf
 
 import pytest
+from swarmgrad.protocol.consensus.beats import Beats
+from swarmgrad.protocol.jobs import ClipSlice
+from swarmgrad.protocol.step.slices import Slices
 
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.consensus.beats import Beats
-from swarmgrad.protocol.jobs import ClipSlice, Queue
-from swarmgrad.protocol.step.slices import Slices
+from swarmgrad.protocol.core_jobs import Queue
 
 SLOW = 1200
 ROUNDS = {"floats": 64, "local_steps": 2}

@@ -1,18 +1,19 @@
 """A liar tries to undo a leave, and to make a leaver trust an old ledger."""
 
 import pytest
+from swarmgrad.protocol.attendance.resignation import DOWNLOAD_SECONDS, LAST_BLOCKS_SECONDS, PAUSE_SECONDS
 
 from swarmgrad.cli.endings import explain
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.events import last_request
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.attendance.resignation import DOWNLOAD_SECONDS, LAST_BLOCKS_SECONDS, PAUSE_SECONDS
 from swarmgrad.protocol.lifecycle import Wait
 from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Status, Submit
-from swarmgrad.protocol.types.statements import Presence
+from swarmgrad.protocol.types.joining import Presence
+from swarmgrad.protocol.types.messages import Submit
+from swarmgrad.protocol.types.records import Signed
+from swarmgrad.protocol.types.sync_messages import Status
 
 LIAR, HONEST = 6, range(6)
 

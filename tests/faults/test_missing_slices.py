@@ -1,10 +1,12 @@
 """The wait for a slice is a share of its height. After a long height, that must not cost a peer its seat."""
 
+from swarmgrad.protocol.jobs import ClipSlice
+from swarmgrad.protocol.types.statements import Plan
+
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.jobs import ClipSlice
-from swarmgrad.protocol.types.messages import Give, Offer, Push, Want
-from swarmgrad.protocol.types.statements import Plan
+from swarmgrad.protocol.types.messages import Offer, Push
+from swarmgrad.protocol.types.net_messages import Give, Want
 
 
 class SlowStart:

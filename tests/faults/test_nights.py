@@ -6,14 +6,16 @@ from functools import partial
 
 import pytest
 from msgspec.structs import replace
+from swarmgrad.protocol.step.checker import Checker
+from swarmgrad.protocol.step.coin import Coin
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules.state import clock
-from swarmgrad.protocol.step.checker import Checker
-from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.messages import Poll, Routed, Submit, read_sent
+from swarmgrad.protocol.types.messages import Submit, read_sent
+from swarmgrad.protocol.types.net_messages import Routed
+from swarmgrad.protocol.types.sync_messages import Poll
 
 
 @pytest.mark.parametrize("seconds", [120, 3600])

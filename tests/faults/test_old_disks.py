@@ -5,6 +5,7 @@ from dataclasses import replace
 from unittest.mock import patch
 
 import pytest
+from swarmgrad.protocol.rules.membership.membership import coming_voters
 
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import Profile
@@ -12,11 +13,9 @@ from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import remember
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.jobs import Apply, Restore, SaveCommits, SaveRecord
-from swarmgrad.protocol.rules.membership.membership import coming_voters
-from swarmgrad.protocol.types.blocks import Phase
-from swarmgrad.protocol.types.messages import Want
-from swarmgrad.protocol.types.statements import Vote
+from swarmgrad.protocol.core_jobs import Apply, Restore, SaveCommits, SaveRecord
+from swarmgrad.protocol.types.commits import Phase, Vote
+from swarmgrad.protocol.types.net_messages import Want
 
 
 def reboot(swarm, hosts, **knowledge):

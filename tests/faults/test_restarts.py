@@ -4,6 +4,8 @@ import gc
 from unittest.mock import patch
 
 import pytest
+from swarmgrad.protocol.disputes.mempool import Mempool
+from swarmgrad.protocol.leader import Leader
 
 from swarmgrad.lab.promises import stored_record
 from swarmgrad.lab.schedules import Schedule
@@ -12,13 +14,11 @@ from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.agreement import Agreement
-from swarmgrad.protocol.disputes.mempool import Mempool
-from swarmgrad.protocol.jobs import SaveCommits
-from swarmgrad.protocol.leader import Leader
+from swarmgrad.protocol.core_jobs import SaveCommits
 from swarmgrad.protocol.net.serving import Server
-from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Status
-from swarmgrad.protocol.types.statements import Vote
+from swarmgrad.protocol.types.commits import Vote
+from swarmgrad.protocol.types.records import Signed
+from swarmgrad.protocol.types.sync_messages import Status
 
 
 def test_the_first_peer_to_restart_finds_the_model_on_its_own_disk():

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 from msgspec import structs
+from swarmgrad.protocol.rules.state.view import View
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.lab.promises import BrokenPromise
@@ -14,11 +15,12 @@ from swarmgrad.node.compute.history import commits, remember
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.lifecycle import Standing
 from swarmgrad.protocol.net.guest_admission import GuestAdmission
-from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.sync.rivals import VOTED_ELSEWHERE
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Certificate, Commit, Phase, decode_block, encode
-from swarmgrad.protocol.types.messages import Commits, Rival
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import Certificate, Commit, Phase
+from swarmgrad.protocol.types.records import encode
+from swarmgrad.protocol.types.sync_messages import Commits, Rival
 
 
 def stopped(swarm):

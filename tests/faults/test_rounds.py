@@ -4,6 +4,11 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+from swarmgrad.protocol.rules.parts import speeds
+from swarmgrad.protocol.rules.parts.lines import Standard
+from swarmgrad.protocol.rules.training.efforts import SETTLING_TRIES
+from swarmgrad.protocol.step.contributor import Contributor
+from swarmgrad.protocol.step.tiles import TileOwner
 
 from swarmgrad.lab.attacks import colluders, parts_for
 from swarmgrad.lab.promises import BrokenPromise, Checker
@@ -12,13 +17,8 @@ from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.parts import speeds
-from swarmgrad.protocol.rules.parts.lines import Standard
-from swarmgrad.protocol.rules.training.efforts import SETTLING_TRIES
-from swarmgrad.protocol.step.contributor import Contributor
-from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.records import encode
 
 ROUND_SECONDS = 1.0
 MEAN_JITTER = 1.05

@@ -2,13 +2,13 @@
 
 import pytest
 from msgspec.structs import replace
+from swarmgrad.protocol.types.statements import Release
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.line_speed import LineSpeed
-from swarmgrad.protocol.types.messages import Lack, Parcel, Want
-from swarmgrad.protocol.types.statements import Release
+from swarmgrad.protocol.types.net_messages import Lack, Parcel, Want
 
 SCALE = 500
 """The model counts as two million floats."""

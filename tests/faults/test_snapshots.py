@@ -5,6 +5,8 @@ from itertools import islice, pairwise
 
 import pytest
 from msgspec import structs
+from swarmgrad.protocol.rules.state.seals import seal_of
+from swarmgrad.protocol.rules.state.trust import trust_in
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
@@ -14,17 +16,20 @@ from swarmgrad.lab.simulator.fakes import FakeVerifier, MemoryStore
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import bases, horizon, upkeep
 from swarmgrad.node.compute.history import commits, is_of_another_run, remember
+from swarmgrad.protocol import core_jobs
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol import jobs
+from swarmgrad.protocol.proofs import TRUST_DAYS
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state.seals import seal_of
-from swarmgrad.protocol.rules.state.trust import TRUST_DAYS, trust_in
 from swarmgrad.protocol.sync import snapshots
 from swarmgrad.protocol.sync.rivals import VOTED_ELSEWHERE
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Certificate, Phase, decode_block, encode
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.canonical import canonical
-from swarmgrad.protocol.types.messages import (
+from swarmgrad.protocol.types.commits import Certificate, Phase, Vote
+from swarmgrad.protocol.types.messages import decode_message
+from swarmgrad.protocol.types.net_messages import Want
+from swarmgrad.protocol.types.records import encode
+from swarmgrad.protocol.types.sync_messages import (
     MAX_PIECE_BYTES,
     MAX_STATE_PIECES,
     Base,
@@ -32,11 +37,8 @@ from swarmgrad.protocol.types.messages import (
     Pruned,
     Rival,
     Status,
-    Want,
     WantBase,
-    decode_message,
 )
-from swarmgrad.protocol.types.statements import Vote
 
 RULES = {"checkpoint_steps": 4}
 PHASES = Phase.PRECOMMIT, Phase.AUDITED
@@ -255,7 +257,7 @@ def test_a_true_snapshot_with_spoiled_certificates_is_not_stored():
     swarm, sleeper = left_behind(2)
 
     def spoil(job, got):
-        if isinstance(job, jobs.ReadCommits) and job.start >= swarm.hosts[0].store.first():
+        if isinstance(job, core_jobs.ReadCommits) and job.start >= swarm.hosts[0].store.first():
             return [structs.replace(c, certificate=structs.replace(c.certificate, round=9)) for c in got]
         return got
 
@@ -438,7 +440,7 @@ def test_a_state_that_everybody_sends_slowly_arrives_in_the_end():
     swarm.stop_running_peers_at(swarm.step + 2)
 
     def slowly(host, event, feed=swarm.feed):
-        given = isinstance(event, fx.Done) and isinstance(event.request.job, jobs.ReadBlobs)
+        given = isinstance(event, fx.Done) and isinstance(event.request.job, core_jobs.ReadBlobs)
         return swarm.at(6, lambda: feed(host, event)) if given else feed(host, event)
 
     swarm.feed = slowly
@@ -492,7 +494,9 @@ def test_a_liar_that_is_heard_first_cannot_stall_a_return_by_sending_slowly():
     answer_with(liar, lambda _, got: structs.replace(got, pieces=pieces) if isinstance(got, Base) else got)
 
     def slowly(host, event, feed=swarm.feed):
-        given = host is liar and isinstance(event, fx.Done) and isinstance(event.request.job, jobs.ReadBlobs)
+        given = (
+            host is liar and isinstance(event, fx.Done) and isinstance(event.request.job, core_jobs.ReadBlobs)
+        )
         return swarm.at(9, lambda: feed(host, event)) if given else feed(host, event)
 
     swarm.feed, offers = slowly, swarm.sent(Base)
@@ -560,7 +564,9 @@ def test_a_liar_that_sends_true_states_slowly_keeps_nobody_from_the_blocks(monke
     answer_with(liar, lambda _, got: offers.pop(0) if isinstance(got, Base) and offers else got)
 
     def slowly(host, event, feed=swarm.feed):
-        given = host is liar and isinstance(event, fx.Done) and isinstance(event.request.job, jobs.ReadBlobs)
+        given = (
+            host is liar and isinstance(event, fx.Done) and isinstance(event.request.job, core_jobs.ReadBlobs)
+        )
         return swarm.at(1.5, lambda: feed(host, event)) if given else feed(host, event)
 
     swarm.feed, requests = slowly, swarm.sent(WantBase)
@@ -590,7 +596,7 @@ def test_the_first_block_of_a_snapshot_needs_a_quorum_too(monkeypatch, seats):
     def lie(job, got):
         return (
             [*map(alone, got)]
-            if isinstance(job, jobs.ReadCommits)
+            if isinstance(job, core_jobs.ReadCommits)
             else offer
             if isinstance(got, Base)
             else got

@@ -7,10 +7,10 @@ from swarmgrad.lab.simulator import Profile, wires
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import horizon, upkeep
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.jobs import SaveCommits
+from swarmgrad.protocol.core_jobs import SaveCommits
 from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.types.messages import Commits, Status
-from swarmgrad.protocol.types.statements import Vote
+from swarmgrad.protocol.types.commits import Vote
+from swarmgrad.protocol.types.sync_messages import Commits, Status
 
 
 def need(condition, what):

@@ -1,6 +1,6 @@
 """What hostile members can do within format 7's rules, apart from its network."""
 
-from swarmgrad.format7.types.entries import Announcement, Draw, Presence, Result, Step, Tally
+from swarmgrad.protocol.types.entries import Announcement, Draw, Presence, Result, Step, Tally
 
 from .bench import true_result, wrong_result
 from .swarm import Attack

@@ -1,9 +1,13 @@
 """A ledger of format 7 with its members' keys, on which a test signs entries and commits blocks by hand."""
 
 from swarmgrad.crypto.hashing import derive, digest
-from swarmgrad.format7.rules import ledger, steps
-from swarmgrad.format7.types.blocks import decode_block
-from swarmgrad.format7.types.entries import (
+from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.protocol.rules import ledger, steps
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import Certificate, Commit, Phase
+from swarmgrad.protocol.types.entries import (
     Announcement,
     Draw,
     Model,
@@ -17,13 +21,8 @@ from swarmgrad.format7.types.entries import (
     Tally,
     TimeUp,
 )
-from swarmgrad.format7.types.run import FORMAT, Rules, Run, Workload
-from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
-from swarmgrad.numeric.specs import OptimizerSpec, Precision
-from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.commits import Certificate, Commit, Phase
 from swarmgrad.protocol.types.joining import Invitation
-from swarmgrad.protocol.types.run import Calibration, TaskSpec
+from swarmgrad.protocol.types.run import FORMAT, Calibration, Rules, Run, TaskSpec, Workload
 from swarmgrad.protocol.types.signing import member_of
 
 

@@ -8,9 +8,9 @@ import random
 from collections import Counter
 
 from swarmgrad.errors import Invalid
-from swarmgrad.format7.rules import clock, ledger, odds, tallies, workers
-from swarmgrad.format7.rules.events import Conviction, LeftOut
-from swarmgrad.format7.types.entries import Announcement, Draw, Step, Tally, TimeUp
+from swarmgrad.protocol.rules import clock, ledger, odds, tallies, workers
+from swarmgrad.protocol.rules.events import Conviction, LeftOut
+from swarmgrad.protocol.types.entries import Announcement, Draw, Step, Tally, TimeUp
 
 from .bench import Bench, true_result
 

@@ -6,10 +6,10 @@ import pytest
 
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid
-from swarmgrad.format7.rules import leaders, roll, workers
-from swarmgrad.format7.types.entries import Draw, Result
-from swarmgrad.format7.types.run import Workload
+from swarmgrad.protocol.rules import leaders, roll, workers
+from swarmgrad.protocol.types.entries import Draw, Result
 from swarmgrad.protocol.types.joining import Delegation
+from swarmgrad.protocol.types.run import Workload
 
 from .attacks import Ambush, Erratic, Everything, Outvote
 from .bench import Bench, true_result, wrong_result

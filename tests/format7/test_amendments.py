@@ -3,10 +3,10 @@
 import pytest
 
 from swarmgrad.errors import Invalid
-from swarmgrad.format7.types.entries import Amendment, Proposal
-from swarmgrad.format7.types.run import Workload
 from swarmgrad.protocol.types.amendments import Change, Motion
+from swarmgrad.protocol.types.entries import Amendment, Proposal
 from swarmgrad.protocol.types.records import encode
+from swarmgrad.protocol.types.run import Workload
 
 from .bench import Bench
 

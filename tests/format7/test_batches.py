@@ -2,11 +2,11 @@
 
 import pytest
 
-from swarmgrad.format7.rules import queue
-from swarmgrad.format7.rules.events import LeftOut
-from swarmgrad.format7.types.entries import Result
-from swarmgrad.format7.types.run import Workload
+from swarmgrad.protocol.rules import queue
+from swarmgrad.protocol.rules.events import LeftOut
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.entries import Result
+from swarmgrad.protocol.types.run import Workload
 
 from .attacks import Everything
 from .bench import true_result

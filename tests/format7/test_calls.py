@@ -3,7 +3,7 @@
 import pytest
 
 from swarmgrad.errors import Invalid
-from swarmgrad.format7.rules import odds
+from swarmgrad.protocol.rules import odds
 
 from .bench import Bench
 

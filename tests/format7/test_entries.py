@@ -10,13 +10,13 @@ from msgspec import msgpack
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import TrustingVerifier
 from swarmgrad.errors import Invalid
-from swarmgrad.format7.rules import ledger, snapshots
-from swarmgrad.format7.types.entries import Amendment, Entry, Proposal, Publication, Result
-from swarmgrad.format7.types.run import Workload
+from swarmgrad.protocol.rules import ledger, snapshots
 from swarmgrad.protocol.types.amendments import Change, Motion
 from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.entries import Amendment, Entry, Proposal, Publication, Result
 from swarmgrad.protocol.types.joining import Delegation
 from swarmgrad.protocol.types.records import MAX_COUNT, encode, parse
+from swarmgrad.protocol.types.run import Workload
 
 from .bench import Bench, wrong_result
 from .test_seats import news

@@ -3,9 +3,9 @@
 import pytest
 
 from swarmgrad.errors import Invalid
-from swarmgrad.format7.rules import workers
-from swarmgrad.format7.rules.events import Conviction
-from swarmgrad.format7.types.entries import Result
+from swarmgrad.protocol.rules import workers
+from swarmgrad.protocol.rules.events import Conviction
+from swarmgrad.protocol.types.entries import Result
 
 from .bench import Bench, true_result, wrong_result
 from .swarm import Swarm

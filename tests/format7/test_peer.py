@@ -6,20 +6,20 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid
-from swarmgrad.format7 import adapters
-from swarmgrad.format7.consensus.leaving import LEAVE_SECONDS
-from swarmgrad.format7.consensus.stopwatch import Stopwatch
-from swarmgrad.format7.rules.clock import HEARD_TICKS, MIN_TICK_SECONDS
-from swarmgrad.format7.types.blocks import decode_block
-from swarmgrad.format7.types.entries import Announcement
 from swarmgrad.lab.ring.machine import FIRST_CHECKPOINT
 from swarmgrad.lab.ring.swarm import RingSwarm, peer_of
+from swarmgrad.protocol import adapters
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.consensus.leaving import LEAVE_SECONDS
+from swarmgrad.protocol.consensus.stopwatch import Stopwatch
 from swarmgrad.protocol.core_jobs import FindBase
 from swarmgrad.protocol.lifecycle import Turn
+from swarmgrad.protocol.rules.clock import HEARD_TICKS, MIN_TICK_SECONDS
 from swarmgrad.protocol.types.amendments import Change, Motion
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.commits import Certified, Phase, decode_commit
+from swarmgrad.protocol.types.entries import Announcement
 from swarmgrad.protocol.types.records import Signed, encode
 
 IDLE = {"min_peers": 100}

@@ -6,8 +6,8 @@ from itertools import combinations
 
 import pytest
 
-from swarmgrad.format7.rules import odds, order, pace
-from swarmgrad.format7.rules.ring import Ring
+from swarmgrad.protocol.rules import odds, order, pace
+from swarmgrad.protocol.rules.ring import Ring
 
 
 def ring_of(size, hostile, allowance):

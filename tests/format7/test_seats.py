@@ -3,8 +3,8 @@
 import pytest
 
 from swarmgrad.errors import Invalid
-from swarmgrad.format7.rules import admission, roll
-from swarmgrad.format7.types.entries import InvitationNews, Invitations
+from swarmgrad.protocol.rules import admission, roll
+from swarmgrad.protocol.types.entries import InvitationNews, Invitations
 from swarmgrad.protocol.types.joining import Delegation
 
 from .bench import Bench

@@ -6,13 +6,13 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid
-from swarmgrad.format7.rules import ledger
-from swarmgrad.format7.rules.state import State
-from swarmgrad.format7.types.entries import Model, Publication
-from swarmgrad.format7.types.run import Workload
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.commits import Commit
+from swarmgrad.protocol.types.entries import Model, Publication
 from swarmgrad.protocol.types.records import encode
+from swarmgrad.protocol.types.run import Workload
 
 from .attacks import Lie
 from .bench import Bench, wrong_result

@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.format7.rules import workers
-from swarmgrad.format7.rules.events import Conviction, LeftOut
-from swarmgrad.format7.training import jobs, messages, neighbours
-from swarmgrad.format7.types.run import Workload
+from swarmgrad.protocol.rules import workers
+from swarmgrad.protocol.rules.events import Conviction, LeftOut
+from swarmgrad.protocol.training import jobs, messages, neighbours
+from swarmgrad.protocol.types.run import Workload
 
 from .bench import Bench
 from .trainers import Member, Trainers

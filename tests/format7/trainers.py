@@ -12,16 +12,15 @@ from types import SimpleNamespace
 
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
-from swarmgrad.format7 import petitions
-from swarmgrad.format7.consensus.pool import Pool
-from swarmgrad.format7.rules import clock
-from swarmgrad.format7.training import jobs
-from swarmgrad.format7.training.trainer import Trainer
-from swarmgrad.format7.types.blocks import decode_block
-from swarmgrad.protocol import effects
+from swarmgrad.protocol import effects, petitions
+from swarmgrad.protocol.consensus.pool import Pool
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import ModelState, SaveBlobs
 from swarmgrad.protocol.options import Options
+from swarmgrad.protocol.rules import clock
+from swarmgrad.protocol.training import jobs
+from swarmgrad.protocol.training.trainer import Trainer
+from swarmgrad.protocol.types.blocks import decode_block
 
 from .bench import Bench
 

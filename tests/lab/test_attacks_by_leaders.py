@@ -3,6 +3,7 @@
 from collections import Counter
 
 import pytest
+from swarmgrad.protocol.types.statements import Complaint, Plan
 
 from swarmgrad.lab.attacks import parts_for, statement_in
 from swarmgrad.lab.attacks.skirmish import Skirmish
@@ -10,9 +11,10 @@ from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Send
-from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Phase, encode
-from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, WantTile
-from swarmgrad.protocol.types.statements import Certified, Complaint, Plan
+from swarmgrad.protocol.types.commits import Certified, Phase
+from swarmgrad.protocol.types.messages import WantTile
+from swarmgrad.protocol.types.net_messages import MAX_MESSAGE_BYTES
+from swarmgrad.protocol.types.records import MAX_BLOCK_BYTES, encode
 
 
 def test_a_commit_without_its_audit_is_completed_and_passed_on_once():

@@ -4,7 +4,7 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.net.addresses import MOVES_PER_HEIGHT
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.types.messages import Whereabouts
+from swarmgrad.protocol.types.net_messages import Whereabouts
 
 
 def test_presences_do_not_keep_out_the_proof_against_their_author():

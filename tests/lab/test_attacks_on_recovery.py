@@ -7,7 +7,8 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Received
 from swarmgrad.protocol.net.routing import RELAY_QUOTA
-from swarmgrad.protocol.types.messages import Poll, Routed, StatusReply
+from swarmgrad.protocol.types.net_messages import Routed
+from swarmgrad.protocol.types.sync_messages import Poll, StatusReply
 
 
 def test_answers_to_polls_leave_a_relay_room_for_votes():

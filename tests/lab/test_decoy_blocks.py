@@ -5,16 +5,17 @@ from typing import ClassVar
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from swarmgrad.protocol.jobs import Contribution
+from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.types.statements import Accusation, EntryBatch, Tile
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.attacks import BUILT_IN, Attack, statement_in
 from swarmgrad.lab.simulator.fakes import FakeIdentity
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.jobs import Contribution
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.protocol.types.blocks import Phase, decode_block
-from swarmgrad.protocol.types.statements import Accusation, EntryBatch, Proposal, Tile, Vote
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import Phase, Proposal, Vote
 
 
 class Decoy(Attack):

@@ -3,18 +3,18 @@
 from dataclasses import replace
 
 import pytest
+from swarmgrad.protocol.height import Height
+from swarmgrad.protocol.rules.parts.certificates import Certificates
+from swarmgrad.protocol.rules.trials import cases
 
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.schedules import Schedule
 from swarmgrad.lab.volunteers import BeatsSchedule, VolunteersSchedule
 from swarmgrad.protocol import certificates
 from swarmgrad.protocol.consensus import agreement
-from swarmgrad.protocol.height import Height
 from swarmgrad.protocol.lifecycle import Lifecycle, Standing
-from swarmgrad.protocol.rules.parts.certificates import Certificates
-from swarmgrad.protocol.rules.parts.grid import majority, quorum
+from swarmgrad.protocol.quorums import majority, quorum
 from swarmgrad.protocol.rules.state import view
-from swarmgrad.protocol.rules.trials import cases
 from swarmgrad.protocol.sync import recovery
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 

@@ -10,7 +10,8 @@ from swarmgrad.node.overview.log import Log
 from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.watcher import Watcher
 from swarmgrad.node.settings import Settings
-from swarmgrad.protocol.types.blocks import decode_block, decode_commit
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import decode_commit
 
 
 def look(home):

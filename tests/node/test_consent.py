@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
+from swarmgrad.protocol.rules.state.view import View
 
 from swarmgrad.cli import amend
 from swarmgrad.lab.simulator import Profile, Simulation
@@ -17,9 +18,8 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import least_disk, with_disk_limit
 from swarmgrad.numeric.rates import stretched
 from swarmgrad.numeric.specs import Group, OptimizerSpec
-from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.amendments import Change, Data, Edition, Rates, with_edition
-from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.run import ROOT_BYTES, Dataset
 
 DATASET = Dataset(bytes(ROOT_BYTES), 1000, 2048, 4)

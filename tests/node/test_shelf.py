@@ -9,7 +9,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.storage import files
 from swarmgrad.node.storage.shelf import Shelf, is_right, room_for
-from swarmgrad.protocol.jobs import LayOut, ListData, Shelve
+from swarmgrad.protocol.core_jobs import LayOut, ListData, Shelve
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks import BatchData
 from swarmgrad.tasks.shards import write_data

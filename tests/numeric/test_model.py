@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model, learning_rate
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
-from swarmgrad.protocol.jobs import CHUNK_BYTES
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES
 from swarmgrad.protocol.sync import stripes
 
 FLOATS = 70_001

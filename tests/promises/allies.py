@@ -3,12 +3,14 @@
 from dataclasses import replace
 from itertools import filterfalse
 
-from swarmgrad.lab.attacks.roles import BadTile
 from swarmgrad.protocol.jobs import ClipTile
 from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.step.tiles import TileOwner
-from swarmgrad.protocol.types.messages import Give, Inspect
 from swarmgrad.protocol.types.statements import Tile, read_as
+
+from swarmgrad.lab.attacks.roles import BadTile
+from swarmgrad.protocol.types.messages import Inspect
+from swarmgrad.protocol.types.net_messages import Give
 
 
 class FriendlyTile(BadTile):

@@ -6,17 +6,18 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from swarmgrad.protocol.jobs import Contribution
+from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.rules.trials import cases, evidence, juries
+from swarmgrad.protocol.types.statements import Accusation, Charge, Claim, Recipe, Tile
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
-from swarmgrad.protocol.jobs import Contribution
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.protocol.rules.trials import cases, evidence, juries
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Certificate, Phase, SliceResult, Verdict
-from swarmgrad.protocol.types.statements import Accusation, Charge, Claim, Recipe, Tile
+from swarmgrad.protocol.types.blocks import Block, SliceResult, Verdict
+from swarmgrad.protocol.types.commits import Certificate, Phase
 
 HASH = bytes(32)
 

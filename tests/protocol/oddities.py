@@ -8,8 +8,10 @@ from msgspec import Struct, inspect, msgpack, structs
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.types.amendments import Change
-from swarmgrad.protocol.types.blocks import Signed, decode_block, encode, parse
-from swarmgrad.protocol.types.messages import decode_message, read_letter, read_sent
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.messages import decode_message, read_sent
+from swarmgrad.protocol.types.net_messages import read_letter
+from swarmgrad.protocol.types.records import Signed, encode, parse
 
 LONGEST = 1 << 17
 """For a field whose type sets no lower limit."""

@@ -8,20 +8,21 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
+from swarmgrad.protocol.disputes.mempool import news_of_invitations
+from swarmgrad.protocol.rules.membership import membership
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.node.setup import register
-from swarmgrad.protocol.disputes.mempool import news_of_invitations
+from swarmgrad.protocol.quorums import fewest_voters, quorum
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.membership import membership
-from swarmgrad.protocol.rules.parts.grid import fewest_voters, quorum
 from swarmgrad.protocol.rules.state import roll, trust
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Certificate, Delegation
-from swarmgrad.protocol.types.statements import Invitations, Presence
+from swarmgrad.protocol.types.blocks import Block
+from swarmgrad.protocol.types.commits import Certificate
+from swarmgrad.protocol.types.joining import Delegation, Invitations, Presence
 
 from .successors import founded_from, stored_origin
 

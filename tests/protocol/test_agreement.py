@@ -11,9 +11,9 @@ from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.types.blocks import Block, Phase, decode_block
+from swarmgrad.protocol.types.blocks import Block, decode_block
+from swarmgrad.protocol.types.commits import Certified, Phase, Proposal
 from swarmgrad.protocol.types.signing import NO_SUBJECT
-from swarmgrad.protocol.types.statements import Certified, Proposal
 
 ME = 0
 PHASES = {"prepared": Phase.EMPTY, "committed": Phase.PRECOMMIT, "timeout": Phase.TIMEOUT}

@@ -2,6 +2,10 @@
 
 import numpy as np
 import pytest
+from swarmgrad.protocol.rules.parts import carries
+from swarmgrad.protocol.rules.parts.grid import BUNDLE_GRADIENTS
+from swarmgrad.protocol.rules.trials.evidence import largest_bundle
+from swarmgrad.protocol.types.statements import Plan, Tile
 
 from swarmgrad.lab.attacks import Attack, statement_in
 from swarmgrad.lab.attacks.skirmish import Skirmish
@@ -9,12 +13,9 @@ from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
-from swarmgrad.protocol.rules.parts import carries
-from swarmgrad.protocol.rules.parts.grid import BUNDLE_GRADIENTS
-from swarmgrad.protocol.rules.trials.evidence import largest_bundle
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.commits import Proposal
 from swarmgrad.protocol.types.messages import Inspect, WantTile
-from swarmgrad.protocol.types.statements import Plan, Proposal, Tile
 from swarmgrad.tasks.builtin import synthetic
 
 OWNER = 3

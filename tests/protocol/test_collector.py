@@ -3,17 +3,18 @@
 from collections import Counter
 
 import pytest
+from swarmgrad.protocol.consensus.collector import Collector
+from swarmgrad.protocol.types.statements import Claim, Holdings
 
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.consensus import collector
-from swarmgrad.protocol.consensus.collector import Collector
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.consensus.voter import Voter
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Phase
-from swarmgrad.protocol.types.messages import Routed, read_sent
-from swarmgrad.protocol.types.statements import Claim, Holdings, Vote
+from swarmgrad.protocol.types.commits import Phase, Vote
+from swarmgrad.protocol.types.messages import read_sent
+from swarmgrad.protocol.types.net_messages import Routed
 
 PEERS = 60
 

@@ -3,22 +3,22 @@
 import asyncio
 
 import pytest
+from swarmgrad.protocol.disputes.exhibits import Exhibits
+from swarmgrad.protocol.leader import Leader
+from swarmgrad.protocol.rules.trials import claims, evidence
+from swarmgrad.protocol.types.statements import Charge, EntryBatch
 
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.versions import Versions
 from swarmgrad.node.compute.workers import Workers
+from swarmgrad.protocol import core_jobs, jobs
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol import jobs
 from swarmgrad.protocol.containment import Damaged, Failed
-from swarmgrad.protocol.disputes.exhibits import Exhibits
-from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.trials import claims, evidence
 from swarmgrad.protocol.sync.replica import Replica
-from swarmgrad.protocol.types.messages import Want
-from swarmgrad.protocol.types.statements import Charge, EntryBatch
+from swarmgrad.protocol.types.net_messages import Want
 
 
 def fail(*_, **__):
@@ -120,4 +120,4 @@ def test_a_real_worker_reports_a_failed_check_and_crashes_on_a_failed_write():
         return result
 
     assert isinstance(asyncio.run(outcome(jobs.Join([]))), Failed)
-    assert isinstance(asyncio.run(outcome(jobs.SaveBlobs("aggregate", 1, []))), IndexError)
+    assert isinstance(asyncio.run(outcome(core_jobs.SaveBlobs("aggregate", 1, []))), IndexError)

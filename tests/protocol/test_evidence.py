@@ -4,15 +4,11 @@ import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
-
-from swarmgrad.errors import Invalid
 from swarmgrad.protocol.jobs import Contribution
 from swarmgrad.protocol.rules.training import bounds, gradients
 from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.rules.trials import claims, evidence
 from swarmgrad.protocol.rules.trials.claims import check
-from swarmgrad.protocol.types.blocks import Equivocation, Finding, Phase, encode
-from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.protocol.types.statements import (
     MAX_PATH_BYTES,
     Accusation,
@@ -20,9 +16,14 @@ from swarmgrad.protocol.types.statements import (
     Charge,
     Holdings,
     Input,
-    Vote,
     read,
 )
+
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol.types.blocks import Equivocation, Finding
+from swarmgrad.protocol.types.commits import Phase, Vote
+from swarmgrad.protocol.types.records import encode
+from swarmgrad.protocol.types.signing import Domain
 
 OTHER = b"\1" * 32
 SLICE = Input(1, 1, 0, 2, 8, OTHER, bytes(16), OTHER, b"", OTHER)

@@ -3,17 +3,18 @@
 from dataclasses import replace
 
 import pytest
+from swarmgrad.protocol.disputes import evidence_backfill, exhibits
+from swarmgrad.protocol.jobs import FindBans
+from swarmgrad.protocol.rules.membership import membership
+from swarmgrad.protocol.rules.trials import cases, evidence, juries
 
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import commits
-from swarmgrad.protocol.disputes import evidence_backfill, exhibits
+from swarmgrad.protocol.core_jobs import SaveBlobs
 from swarmgrad.protocol.effects import Connect, Perform
-from swarmgrad.protocol.jobs import FindBans, SaveBlobs
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.membership import membership
-from swarmgrad.protocol.rules.trials import cases, evidence, juries
-from swarmgrad.protocol.types.messages import Want
+from swarmgrad.protocol.types.net_messages import Want
 
 LIAR, PEERS = 63, 64
 

@@ -1,22 +1,14 @@
 """The counts that safety rests on, for every roll and however few of it are seated."""
 
 import pytest
-
-from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.protocol.rules.parts.grid import (
-    CAPTURE_ODDS,
-    capture_odds,
-    draw_layout,
-    fewest_voters,
-    hostile_odds,
-    most_hostile,
-    quorum,
-    tolerated,
-)
+from swarmgrad.protocol.rules.parts.grid import CAPTURE_ODDS, capture_odds, draw_layout, hostile_odds
 from swarmgrad.protocol.rules.state.state import Case
 from swarmgrad.protocol.rules.trials import juries
-from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.statements import Charge
+
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.protocol.quorums import fewest_voters, most_hostile, quorum, tolerated
+from swarmgrad.protocol.types.records import Signed
 
 
 def test_every_roll_fills_its_floor_and_goes_on_there_without_the_faulty():

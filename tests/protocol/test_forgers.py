@@ -1,18 +1,18 @@
 """A forger chooses who ignores it. That must hide nothing that others act on."""
 
 import pytest
+from swarmgrad.protocol.neighbourhood import Neighbourhood
+from swarmgrad.protocol.rules.parts.certificates import Certificates
+from swarmgrad.protocol.types.statements import NewRound, Tile
 
 from swarmgrad.lab.attacks import statement_in
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Received
-from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.peer import Peer
-from swarmgrad.protocol.rules.parts.certificates import Certificates
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Certificate, Phase
-from swarmgrad.protocol.types.messages import Status, StatusReply
+from swarmgrad.protocol.types.commits import Certificate, Certified, Phase, Vote
 from swarmgrad.protocol.types.signing import NO_SUBJECT
-from swarmgrad.protocol.types.statements import Certified, NewRound, Tile, Vote
+from swarmgrad.protocol.types.sync_messages import Status, StatusReply
 
 LIAR = 6
 

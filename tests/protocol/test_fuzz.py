@@ -8,6 +8,7 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
+from swarmgrad.protocol.types.statements import read
 
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.lab.attacks import parts_for
@@ -17,9 +18,10 @@ from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, commits, remember
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.types.blocks import Signed, decode_block, decode_commit, encode
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import decode_commit
 from swarmgrad.protocol.types.messages import decode_message, read_sent
-from swarmgrad.protocol.types.statements import read
+from swarmgrad.protocol.types.records import Signed, encode
 
 EXAMPLES = settings.default.max_examples
 FUZZER = 6

@@ -5,20 +5,12 @@ from itertools import combinations
 from types import SimpleNamespace
 
 import pytest
+from swarmgrad.protocol.rules.membership.membership import deal_odds
+from swarmgrad.protocol.rules.parts.grid import CAPTURE_ODDS, Grid, capture_odds, committee_count, draw_layout
+from swarmgrad.protocol.rules.parts.lines import RUN_ODDS
 
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.protocol.rules.membership.membership import deal_odds
-from swarmgrad.protocol.rules.parts.grid import (
-    CAPTURE_ODDS,
-    Grid,
-    capture_odds,
-    committee_count,
-    draw_layout,
-    fewest_witnesses,
-    majority,
-    quorum,
-)
-from swarmgrad.protocol.rules.parts.lines import RUN_ODDS
+from swarmgrad.protocol.quorums import fewest_witnesses, majority, quorum
 from swarmgrad.protocol.types.run import Rules
 
 

@@ -9,7 +9,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.net import serving
 from swarmgrad.protocol.types import messages as wire
-from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.records import encode
 
 CALLERS = range(-1040, -1000)
 

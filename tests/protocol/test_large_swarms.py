@@ -6,6 +6,7 @@ from math import inf
 from unittest.mock import patch
 
 from msgspec.structs import replace
+from swarmgrad.protocol.rules.parts import lines
 
 from swarmgrad.crypto import keys
 from swarmgrad.lab.simulator.fakes import FakeVerifier
@@ -14,12 +15,11 @@ from swarmgrad.node.compute.history import remember
 from swarmgrad.protocol import grid_routes
 from swarmgrad.protocol.consensus import beats
 from swarmgrad.protocol.net import batches, routes
-from swarmgrad.protocol.rules.parts import lines
-from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.sync import recovery
 from swarmgrad.protocol.sync.status_poll import SOUGHT_AT_ONCE, StatusPoll
 from swarmgrad.protocol.types.amendments import Change, Rates
-from swarmgrad.protocol.types.messages import Poll
+from swarmgrad.protocol.types.sync_messages import Poll
 
 
 def test_the_trainers_are_counted_without_trying_each_number():

@@ -5,10 +5,10 @@ from itertools import combinations
 from math import comb
 
 import pytest
-
 from swarmgrad.protocol.rules.parts import lines
-from swarmgrad.protocol.rules.parts.grid import most_hostile
 from swarmgrad.protocol.rules.parts.lines import Lines, Standard
+
+from swarmgrad.protocol.quorums import most_hostile
 
 
 @pytest.mark.parametrize(("seats", "allies", "lead"), [(12, 4, 1), (12, 4, 2), (13, 5, 3), (9, 3, 4)])

@@ -4,6 +4,9 @@ from functools import partial
 
 import pytest
 from msgspec.structs import replace
+from swarmgrad.protocol.rules.membership import membership
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.types.statements import Checked
 
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.errors import Invalid
@@ -11,24 +14,13 @@ from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.node.compute.history import commits
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.state import clock
-from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import (
-    Block,
-    Certificate,
-    Commit,
-    Outcome,
-    Phase,
-    Roots,
-    SliceResult,
-    Work,
-    decode_block,
-)
+from swarmgrad.protocol.types.blocks import Block, Outcome, Roots, SliceResult, Work, decode_block
+from swarmgrad.protocol.types.commits import Certificate, Certified, Commit, Phase
+from swarmgrad.protocol.types.joining import Invitations, Presence
 from swarmgrad.protocol.types.run import Origin, Passes
 from swarmgrad.protocol.types.signing import Domain
-from swarmgrad.protocol.types.statements import Certified, Checked, Invitations, Presence
 
 
 class Chain:

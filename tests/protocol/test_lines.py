@@ -1,15 +1,15 @@
 """Tiles get their lines of attesters, whatever some of those do. All times are simulated."""
 
 import pytest
+from swarmgrad.protocol.rules.training.attesters import Attesters
+from swarmgrad.protocol.types.statements import Attestation
 
 from swarmgrad.lab.attacks import Attack, statement_in
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.peer import Peer
-from swarmgrad.protocol.rules.parts.grid import fewest_voters
-from swarmgrad.protocol.rules.training.attesters import Attesters
+from swarmgrad.protocol.quorums import fewest_voters
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Attested
-from swarmgrad.protocol.types.statements import Attestation
 
 HOSTILE = range(34, 40)
 

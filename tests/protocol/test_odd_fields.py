@@ -7,6 +7,8 @@ from typing import get_args
 import pytest
 from msgspec import inspect
 from msgspec.structs import replace
+from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.rules.trials import claims, evidence
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
@@ -16,11 +18,11 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import commits
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.protocol.rules.trials import claims, evidence
 from swarmgrad.protocol.types import messages as wire
 from swarmgrad.protocol.types import statements as said
-from swarmgrad.protocol.types.blocks import Signed, decode_block, decode_commit, encode
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import decode_commit
+from swarmgrad.protocol.types.records import Signed, encode
 
 from .oddities import plain, variants
 

@@ -5,6 +5,10 @@ from contextlib import closing, nullcontext
 
 import pytest
 from msgspec.structs import replace
+from swarmgrad.protocol.rules.membership import admission
+from swarmgrad.protocol.step.coin import Coin
+from swarmgrad.protocol.step.reports import Reports
+from swarmgrad.protocol.types.statements import Attestation, Ballot, Claim, EntryBatch, Plan
 
 from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob
@@ -16,12 +20,10 @@ from swarmgrad.node.events import EventLog, recent_events
 from swarmgrad.node.home import Home
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.membership import admission
-from swarmgrad.protocol.step.coin import Coin
-from swarmgrad.protocol.step.reports import Reports
 from swarmgrad.protocol.types import messages as wire
-from swarmgrad.protocol.types.blocks import Finding, Signed, encode
-from swarmgrad.protocol.types.statements import Attestation, Ballot, Claim, EntryBatch, Plan, Proposal
+from swarmgrad.protocol.types.blocks import Finding
+from swarmgrad.protocol.types.commits import Proposal
+from swarmgrad.protocol.types.records import Signed, encode
 
 
 def running(peers=7, **options):

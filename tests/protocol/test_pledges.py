@@ -8,14 +8,7 @@ from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
-
-from swarmgrad.crypto import threshold
-from swarmgrad.errors import Invalid
-from swarmgrad.lab.simulator.fakes import FakeVerifier
-from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.setup import ledger_size
 from swarmgrad.protocol.keeper import CoinKeeper
-from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership.shortage import FAILED_ATTEMPTS
 from swarmgrad.protocol.rules.parts import keepers
 from swarmgrad.protocol.rules.parts.grid import hostile_odds
@@ -28,9 +21,17 @@ from swarmgrad.protocol.step.coin import Coin
 from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.step.proofs import Proofs
 from swarmgrad.protocol.step.reports import Reports
-from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Refuted, Roots, encode
 from swarmgrad.protocol.types.statements import Accusation, Charge, Checked, Result, WrongShare, read
+
+from swarmgrad.crypto import threshold
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.simulator.fakes import FakeVerifier
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.setup import ledger_size
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Refuted, Roots
+from swarmgrad.protocol.types.records import encode
 
 AUTHOR, LIE = 7, bytes([1] * 32)
 

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 from msgspec import msgpack
+from swarmgrad.protocol.types.statements import Attestation, Input, Tile
 
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.promises import Checker
@@ -15,9 +16,8 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.messages import decode_message
-from swarmgrad.protocol.types.statements import Attestation, Input, Tile
+from swarmgrad.protocol.types.records import encode
 
 
 def run(profiles, steps):

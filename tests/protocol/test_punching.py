@@ -4,14 +4,14 @@ from dataclasses import replace
 from itertools import combinations
 
 import pytest
+from swarmgrad.protocol.grid_routes import routes_of
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.attacks import Attack, parts_for
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.grid_routes import routes_of
-from swarmgrad.protocol.types.messages import Parcel
+from swarmgrad.protocol.types.net_messages import Parcel
 from swarmgrad.protocol.types.run import Rules
 
 PEERS = 20

@@ -5,8 +5,8 @@ from collections import Counter
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.net.batches import READ_PER_BEAT, SHORT_BYTES, Batches, packed, unpacked
-from swarmgrad.protocol.types.blocks import Signed, encode
-from swarmgrad.protocol.types.messages import MAX_BATCH
+from swarmgrad.protocol.types.net_messages import MAX_BATCH
+from swarmgrad.protocol.types.records import Signed, encode
 
 
 def said(signer, body=b"report", signature=bytes(64)):

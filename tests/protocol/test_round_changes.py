@@ -1,6 +1,7 @@
 """What a failed leader costs, and how waits follow a change of pace. All times are simulated."""
 
 import pytest
+from swarmgrad.protocol.types.statements import NewRound
 
 from swarmgrad.lab.attacks import BUILT_IN, Attack
 from swarmgrad.lab.attacks.harness import statement_in
@@ -9,9 +10,9 @@ from swarmgrad.protocol.consensus import pacemaker
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.sync.status_poll import StatusPoll
-from swarmgrad.protocol.types.blocks import Phase, decode_block
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import Certified, Phase, Proposal, Vote
 from swarmgrad.protocol.types.signing import NO_SUBJECT
-from swarmgrad.protocol.types.statements import Certified, NewRound, Proposal, Vote
 
 GRADIENT_SECONDS = 30
 

@@ -4,9 +4,10 @@ from collections import Counter
 from itertools import islice
 
 import pytest
-
 from swarmgrad.protocol.rules.parts import lines
-from swarmgrad.protocol.rules.parts.grid import Grid, draw_layout, most_hostile
+from swarmgrad.protocol.rules.parts.grid import Grid, draw_layout
+
+from swarmgrad.protocol.quorums import most_hostile
 
 
 def lineup(peers, draw=b"", *, unable=(), benched=(), probationers=()):

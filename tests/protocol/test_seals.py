@@ -11,6 +11,10 @@ import msgspec
 import pytest
 from msgspec import Struct
 from msgspec.structs import replace
+from swarmgrad.protocol.rules.parts.debts import Dues, Lane, Source
+from swarmgrad.protocol.rules.state.seals import seal_of
+from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.rules.state.view import View
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
@@ -22,16 +26,13 @@ from swarmgrad.node.formats.format6.seals import links
 from swarmgrad.protocol import leader
 from swarmgrad.protocol.containment import Damaged
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.parts.debts import Dues, Lane, Source
-from swarmgrad.protocol.rules.state.seals import seal_of
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Certificate, Phase, decode_block, encode
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.commits import Certificate, Phase, Proposal, Vote
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.run import Origin, Passes
 from swarmgrad.protocol.types.signing import member_of
-from swarmgrad.protocol.types.statements import Proposal, Vote
 
 REPLAY = """
 import sys, msgspec

@@ -1,13 +1,14 @@
 """Who gets a held blob ahead of the step's own traffic, and what a repeated request costs."""
 
+from swarmgrad.protocol.rules.trials import cases, juries
+from swarmgrad.protocol.types.statements import Charge
+
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Options
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES
 from swarmgrad.protocol.effects import Perform
-from swarmgrad.protocol.jobs import CHUNK_BYTES
 from swarmgrad.protocol.net.serving import REPEATS, Server
-from swarmgrad.protocol.rules.trials import cases, juries
-from swarmgrad.protocol.types.messages import Give
-from swarmgrad.protocol.types.statements import Charge
+from swarmgrad.protocol.types.net_messages import Give
 
 BLOB = Blob.of(b"a slice")
 

@@ -4,6 +4,8 @@ from dataclasses import replace as changed
 
 import pytest
 from msgspec.structs import replace
+from swarmgrad.protocol.rules.membership import admission
+from swarmgrad.protocol.rules.training import credit
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid
@@ -16,11 +18,9 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.net import serving
 from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.membership import admission
 from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.rules.training import credit
 from swarmgrad.protocol.types import messages as wire
-from swarmgrad.protocol.types.blocks import Delegation
+from swarmgrad.protocol.types.joining import Delegation
 
 KEY = FakeIdentity(derive("sign-up key"))
 

@@ -3,14 +3,14 @@
 from collections import Counter
 
 import pytest
+from swarmgrad.protocol.types.statements import Attestation
 
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Received, Tick
-from swarmgrad.protocol.types.messages import Give, Lack
-from swarmgrad.protocol.types.statements import Attestation
+from swarmgrad.protocol.types.net_messages import Give, Lack
 
 
 def test_a_resting_owner_does_not_lead():

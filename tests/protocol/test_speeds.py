@@ -3,13 +3,14 @@
 import random
 
 import pytest
+from swarmgrad.protocol.rules.parts import speeds
+from swarmgrad.protocol.rules.parts.grid import USUAL_SPEED, Grid, draw_layout
+from swarmgrad.protocol.step.tiles import TileOwner
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.rules.parts import speeds
-from swarmgrad.protocol.rules.parts.grid import USUAL_SPEED, Grid, draw_layout, most_hostile
-from swarmgrad.protocol.step.tiles import TileOwner
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.types.messages import Inspect, Part
 
 

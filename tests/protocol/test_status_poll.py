@@ -5,8 +5,10 @@ from collections import Counter
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.sync.status_poll import SOUGHT_AT_ONCE
-from swarmgrad.protocol.types.messages import Poll, Routed, read_sent
+from swarmgrad.protocol.types.messages import read_sent
+from swarmgrad.protocol.types.net_messages import Routed
 from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.types.sync_messages import Poll
 
 PEERS = 64
 

@@ -8,6 +8,8 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from swarmgrad.protocol.rules.parts import lines
+from swarmgrad.protocol.rules.training import gradients
 
 from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob
@@ -16,10 +18,8 @@ from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.data.holders import KEEPERS, Ring
-from swarmgrad.protocol.rules.parts import lines
-from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.rules.state import batches
-from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.types.run import Rules
 
 BATCH_BYTES = 2048

@@ -2,19 +2,21 @@
 
 import pytest
 from msgspec.structs import replace
+from swarmgrad.protocol.rules.state.seals import seal_of
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity, Verifier, _add_keys
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.proofs import digest_of
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import trust
-from swarmgrad.protocol.rules.state.seals import digest_of, seal_of
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Certificate, Commit, Phase, Seal, encode
 from swarmgrad.protocol.types.canonical import canonical
-from swarmgrad.protocol.types.messages import Base
+from swarmgrad.protocol.types.commits import Certificate, Commit, Phase, Seal
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.signing import member_of
+from swarmgrad.protocol.types.sync_messages import Base
 
 KEYS = [Identity(bytes([number]) * 32) for number in range(20)]
 MEMBERS = [member_of(key, "") for key in KEYS]

@@ -2,6 +2,8 @@
 
 from collections import Counter, defaultdict
 
+from swarmgrad.protocol.types.statements import Input
+
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.promises import Checker
@@ -9,8 +11,8 @@ from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.pacemaker import Pacemaker
-from swarmgrad.protocol.types.messages import Commits, Give
-from swarmgrad.protocol.types.statements import Input
+from swarmgrad.protocol.types.net_messages import Give
+from swarmgrad.protocol.types.sync_messages import Commits
 
 
 def swarm(peers, attack="", hostile=(), **options):

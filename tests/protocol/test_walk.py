@@ -18,6 +18,9 @@ from types import FunctionType, ModuleType
 
 import pytest
 from msgspec import inspect
+from swarmgrad.protocol.rules.membership.resting import certifies
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.step.cell import Cell
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
@@ -27,12 +30,10 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.membership.resting import certifies
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.types import messages as wire
 from swarmgrad.protocol.types import statements as said
-from swarmgrad.protocol.types.blocks import Block, Signed, encode
+from swarmgrad.protocol.types.blocks import Block
+from swarmgrad.protocol.types.records import Signed, encode
 
 from .oddities import fields
 from .walker import ENTRIES, MESSAGES, STATEMENTS, WAYS, Stage, as_sent, content, type_of

@@ -23,16 +23,9 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.types import messages as wire
 from swarmgrad.protocol.types import statements as said
 from swarmgrad.protocol.types.amendments import Change, Motion, Rates
-from swarmgrad.protocol.types.blocks import (
-    MAX_BLOCK_BYTES,
-    Application,
-    Block,
-    Entry,
-    Lapse,
-    Signed,
-    decode_block,
-    encode,
-)
+from swarmgrad.protocol.types.blocks import Block, Entry, Lapse, decode_block
+from swarmgrad.protocol.types.joining import Application
+from swarmgrad.protocol.types.records import MAX_BLOCK_BYTES, Signed, encode
 
 from .oddities import _inner, fields, odd_values
 

@@ -12,10 +12,11 @@ from swarmgrad.lab.simulator.fakes import FakeIdentity
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Certificate, Delegation, Phase
+from swarmgrad.protocol.types.blocks import Block
+from swarmgrad.protocol.types.commits import Certificate, Phase
+from swarmgrad.protocol.types.joining import Delegation, Invitations, Presence
 from swarmgrad.protocol.types.run import Origin, Passes
 from swarmgrad.protocol.types.signing import Domain
-from swarmgrad.protocol.types.statements import Invitations, Presence
 
 KEYS = [FakeIdentity(derive("pass", number)) for number in range(24)]
 EARLIER = Passes(derive("earlier run"), (KEYS[3].key,), 1, 4, 2, ((KEYS[0].key, 1),))

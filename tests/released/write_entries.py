@@ -11,17 +11,19 @@ from contextlib import suppress
 from pathlib import Path
 
 from msgspec import msgpack
+from swarmgrad.protocol.rules.training import credit
+from swarmgrad.protocol.types.statements import Amendment, read
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import batches, roll
-from swarmgrad.protocol.rules.training import credit
-from swarmgrad.protocol.types.blocks import Application, Signed, decode_block
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.joining import Application, Presence
+from swarmgrad.protocol.types.records import Signed
 from swarmgrad.protocol.types.run import decode_run
-from swarmgrad.protocol.types.statements import Amendment, Presence, read
 
 HERE = Path(__file__).parent
 FOLLOWED = "Application", "Presence", "Invitations", "Effort", "Amendment", "Consent", "Resumption"

@@ -26,7 +26,7 @@ from swarmgrad.node.succession.swap import share_shards
 from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.amendments import MAX_CHANGE_BYTES, NO_CHANGE, Motion, decode_change
-from swarmgrad.protocol.types.blocks import Signed, encode
+from swarmgrad.protocol.types.records import Signed, encode
 from swarmgrad.protocol.types.statements import Amendment, read
 from swarmgrad.terminal import confirm, say
 

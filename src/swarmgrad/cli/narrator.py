@@ -15,7 +15,8 @@ from swarmgrad.node.events import Event
 from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import IF_ENDED, Contribution
 from swarmgrad.node.settings import Settings
-from swarmgrad.protocol.context import NOBODY, Context
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import NOBODY
 from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.membership.membership import lack_of_members
 from swarmgrad.protocol.rules.state import roll

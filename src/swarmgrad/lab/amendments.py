@@ -16,7 +16,7 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.rules import revisions
 from swarmgrad.protocol.types.amendments import NO_CHANGE, Change, Data, Motion, Rates
-from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.tasks import BatchData, Setup, Task, Vector, task_factory
 from swarmgrad.tasks.shards import write_data
 

@@ -11,7 +11,7 @@ from swarmgrad.lab import weakened
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.types.run import Rules
 from swarmgrad.tasks.base import Vector
 

@@ -12,11 +12,12 @@ from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier, MemoryStore
 from swarmgrad.node.compute.history import remember
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.jobs import Apply, Preview
+from swarmgrad.protocol.core_jobs import Apply
+from swarmgrad.protocol.jobs import Preview
 from swarmgrad.protocol.peer import RecoveredState
-from swarmgrad.protocol.rules.parts.grid import fewest_witnesses, quorum
-from swarmgrad.protocol.types.blocks import Phase, Signed
-from swarmgrad.protocol.types.statements import Certified, Vote
+from swarmgrad.protocol.quorums import fewest_witnesses, quorum
+from swarmgrad.protocol.types.commits import Certified, Phase, Vote
+from swarmgrad.protocol.types.records import Signed
 
 Remedy = Callable[[], None]
 SHORT_HUNDRED = 0x42C8

@@ -10,7 +10,7 @@ from math import cos, pi, sin, tau
 from swarmgrad.lab.simulator import Host
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.quorums import most_hostile
 
 
 @dataclass(frozen=True)

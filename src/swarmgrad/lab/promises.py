@@ -10,7 +10,8 @@ from swarmgrad.lab.simulator import Host, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.jobs import Repeat, SaveBase, SaveCommits, WalRecord
+from swarmgrad.protocol.core_jobs import SaveBase, SaveCommits, WalRecord
+from swarmgrad.protocol.jobs import Repeat
 from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.seals import seal_of
@@ -18,8 +19,9 @@ from swarmgrad.protocol.rules.training import confirmations, pledging
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.training.roots import Answer
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Phase, Signed, Work, decode_block
-from swarmgrad.protocol.types.statements import Statement, Vote
+from swarmgrad.protocol.types.blocks import Block, Work, decode_block
+from swarmgrad.protocol.types.commits import Certificate, Commit, Phase, Vote
+from swarmgrad.protocol.types.records import Signed, Statement
 
 
 class BrokenPromise(Exception):

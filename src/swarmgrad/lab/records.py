@@ -26,7 +26,8 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import confirmations
 from swarmgrad.protocol.rules.trials import evidence
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Signed, SliceResult, Work, parse
+from swarmgrad.protocol.types.blocks import Block, SliceResult, Work
+from swarmgrad.protocol.types.records import Signed, parse
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Input, Tile, read, read_as
 from swarmgrad.tasks.base import Vector

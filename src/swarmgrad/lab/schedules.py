@@ -9,7 +9,7 @@ from swarmgrad.lab.attacks import BUILT_IN, coins, colluders, parts_for
 from swarmgrad.lab.mishaps import Mishaps, Remedy
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Simulation
-from swarmgrad.protocol.rules.parts.grid import fewest_voters, most_hostile, quorum
+from swarmgrad.protocol.quorums import fewest_voters, most_hostile, quorum
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.run import Rules
 

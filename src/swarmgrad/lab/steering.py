@@ -13,10 +13,10 @@ from swarmgrad.lab.attacks.coalition import Coalition, Goal, Sight, Tactic
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.numeric.codec import Clipped
+from swarmgrad.protocol.core_jobs import Apply
 from swarmgrad.protocol.effects import Effect, Leave, Perform
-from swarmgrad.protocol.jobs import Apply
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.rules.parts import speeds
-from swarmgrad.protocol.rules.parts.grid import most_hostile
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.trials import evidence
 from swarmgrad.protocol.types.blocks import Work

@@ -11,10 +11,10 @@ from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.node.marks import Vote
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.attendance.leaving import LEAVE_SECONDS
-from swarmgrad.protocol.jobs import ANY_HEIGHT, WalRecord
+from swarmgrad.protocol.core_jobs import ANY_HEIGHT, WalRecord
 from swarmgrad.protocol.peer import RecoveredState
 from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.records import encode
 
 EXIT_SECONDS = 3 * LEAVE_SECONDS + 5
 """A leaver waits for at most two minutes for the others, and one for its own disk."""

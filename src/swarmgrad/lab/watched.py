@@ -15,8 +15,8 @@ from swarmgrad.protocol.attendance.leaving import LEAVE_SECONDS
 from swarmgrad.protocol.lifecycle import Course
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.amendments import Change, Motion
-from swarmgrad.protocol.types.blocks import Signed, encode
 from swarmgrad.protocol.types.messages import read_sent
+from swarmgrad.protocol.types.records import Signed, encode
 
 
 class WatchedSwarm(Simulation):

@@ -13,9 +13,9 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.storage.files import write_durably
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.trust import trust_in
-from swarmgrad.protocol.types.blocks import DIGEST_BYTES, encode, parse
-from swarmgrad.protocol.types.messages import Trust
+from swarmgrad.protocol.types.records import DIGEST_BYTES, encode, parse
 from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.types.sync_messages import Trust
 
 RENEW_SECONDS = 60.0
 

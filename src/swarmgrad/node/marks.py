@@ -33,9 +33,9 @@ from swarmgrad.node.sectors import has_bad_sector, read_despite_errors
 from swarmgrad.node.storage.files import disk_errors, sync, sync_directory, write_durably
 from swarmgrad.node.storage.mounts import IN_MEMORY, file_system
 from swarmgrad.node.storage.store import DATABASE, Store
-from swarmgrad.protocol.jobs import ANY_HEIGHT, WalRecord
+from swarmgrad.protocol.core_jobs import ANY_HEIGHT, WalRecord
 from swarmgrad.protocol.peer import RecoveredState
-from swarmgrad.protocol.types.blocks import encode, parse
+from swarmgrad.protocol.types.records import encode, parse
 from swarmgrad.protocol.types.run import Run
 
 INNER = f"{DATABASE}.mark"

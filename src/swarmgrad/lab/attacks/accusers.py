@@ -13,30 +13,20 @@ from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.trials import cases
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import (
-    Certificate,
-    Entry,
-    Equivocation,
-    Finding,
-    Outcome,
-    Phase,
-    Signed,
-    Verdict,
-    encode,
-)
-from swarmgrad.protocol.types.messages import Routed, Submit
+from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Outcome, Verdict
+from swarmgrad.protocol.types.commits import Certificate, Certified, Phase, Proposal, Vote
+from swarmgrad.protocol.types.messages import Submit
+from swarmgrad.protocol.types.net_messages import Routed
+from swarmgrad.protocol.types.records import Signed, encode
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     Accusation,
     AnyStatement,
-    Certified,
     Charge,
     EntryBatch,
     Input,
     Plan,
-    Proposal,
     Tile,
-    Vote,
     read_as,
 )
 

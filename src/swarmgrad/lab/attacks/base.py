@@ -12,16 +12,15 @@ from msgspec import Struct
 from swarmgrad.crypto.hashing import Blob, Buffer
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core_jobs import Job
 from swarmgrad.protocol.effects import Received, Send
-from swarmgrad.protocol.jobs import Job
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
-from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.records import Record
+from swarmgrad.protocol.types.records import Record, Signed, Statement
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
-from swarmgrad.protocol.types.statements import Statement, TileList
+from swarmgrad.protocol.types.statements import TileList
 from swarmgrad.tasks.base import Vector
 
 

@@ -13,15 +13,16 @@ from swarmgrad.lab.attacks.coins import HoldBack
 from swarmgrad.lab.attacks.gradients import SignFlip, drift_direction
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.roles import BadTile, ask_allies_first
+from swarmgrad.protocol.core_jobs import Job
 from swarmgrad.protocol.effects import Received, Send
-from swarmgrad.protocol.jobs import ClipTile, Contribution, Job
+from swarmgrad.protocol.jobs import ClipTile, Contribution
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.step.slicer import VERSIONS
-from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Inspect
+from swarmgrad.protocol.types.records import Signed, Statement
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     MAX_RESULTS,
@@ -30,7 +31,6 @@ from swarmgrad.protocol.types.statements import (
     Input,
     Proof,
     Result,
-    Statement,
     Strays,
     Tile,
     read_as,

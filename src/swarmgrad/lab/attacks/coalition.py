@@ -30,8 +30,9 @@ from swarmgrad.protocol.step.column import Column, HeldTile
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.planner import MIN_ROW_SHARE, Planner
 from swarmgrad.protocol.step.tiles import TileOwner
-from swarmgrad.protocol.types.blocks import Signed, Work
+from swarmgrad.protocol.types.blocks import Work
 from swarmgrad.protocol.types.messages import Abstain, Message, Submit
+from swarmgrad.protocol.types.records import Signed
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.types.statements import DRAW_BYTES, Effort, Input, TileList, read_as
 from swarmgrad.tasks.base import Vector

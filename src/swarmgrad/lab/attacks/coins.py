@@ -9,7 +9,8 @@ from swarmgrad.crypto import threshold
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.protocol.effects import Received, Send
-from swarmgrad.protocol.types.statements import Checked, CoinPart, Dealing, Statement, Toss
+from swarmgrad.protocol.types.records import Statement
+from swarmgrad.protocol.types.statements import Checked, CoinPart, Dealing, Toss
 
 
 class Jam(Attack):

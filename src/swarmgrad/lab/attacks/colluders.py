@@ -12,10 +12,12 @@ from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.lab.attacks.gradients import Size, drift_direction
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.roles import BadTile
+from swarmgrad.protocol.core_jobs import Job
 from swarmgrad.protocol.effects import Send
-from swarmgrad.protocol.jobs import ClipTile, Job
+from swarmgrad.protocol.jobs import ClipTile
 from swarmgrad.protocol.rules.training.attesters import Attesters
-from swarmgrad.protocol.types.statements import Checked, Statement
+from swarmgrad.protocol.types.records import Statement
+from swarmgrad.protocol.types.statements import Checked
 from swarmgrad.tasks.base import Vector
 
 Allies = Annotated[int, Meta(ge=0)]

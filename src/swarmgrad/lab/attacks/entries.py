@@ -12,19 +12,13 @@ from swarmgrad.lab.attacks.network import TwoVersions
 from swarmgrad.protocol.disputes.mempool import MAX_WAITING
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.types.blocks import (
-    MAX_BLOCK_BYTES,
-    Equivocation,
-    Signed,
-)
-from swarmgrad.protocol.types.messages import Submit, Whereabouts
-from swarmgrad.protocol.types.statements import (
-    EntryBatch,
-    Presence,
-    Proposal,
-    Statement,
-    Tile,
-)
+from swarmgrad.protocol.types.blocks import Equivocation
+from swarmgrad.protocol.types.commits import Proposal
+from swarmgrad.protocol.types.joining import Presence
+from swarmgrad.protocol.types.messages import Submit
+from swarmgrad.protocol.types.net_messages import Whereabouts
+from swarmgrad.protocol.types.records import MAX_BLOCK_BYTES, Signed, Statement
+from swarmgrad.protocol.types.statements import EntryBatch, Tile
 
 
 class Doorstop(TwoVersions):

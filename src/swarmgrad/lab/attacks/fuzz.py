@@ -12,9 +12,11 @@ from swarmgrad.errors import Invalid
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.types.blocks import Signed, decode_block, encode
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import Proposal
 from swarmgrad.protocol.types.messages import decode_message
-from swarmgrad.protocol.types.statements import Proposal, read
+from swarmgrad.protocol.types.records import Signed, encode
+from swarmgrad.protocol.types.statements import read
 
 
 class Fuzz(Attack):

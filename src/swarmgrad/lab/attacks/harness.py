@@ -12,8 +12,8 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.node.compute.engine import Engine
+from swarmgrad.protocol import core_jobs, jobs
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol import jobs
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.lifecycle import REJECTIONS
 from swarmgrad.protocol.net.batches import unpacked
@@ -25,11 +25,12 @@ from swarmgrad.protocol.rules.trials import cases
 from swarmgrad.protocol.rules.trials.claims import Claim
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.planner import Planner
-from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Signed
-from swarmgrad.protocol.types.messages import Attested, Batch, Routed, Submit
-from swarmgrad.protocol.types.records import Record
+from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding
+from swarmgrad.protocol.types.messages import Attested, Submit
+from swarmgrad.protocol.types.net_messages import Batch, Routed
+from swarmgrad.protocol.types.records import Record, Signed, Statement
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Accusation, AnyStatement, Ballot, EntryBatch, Statement, read
+from swarmgrad.protocol.types.statements import Accusation, AnyStatement, Ballot, EntryBatch, read
 from swarmgrad.tasks.base import Vector
 
 
@@ -83,7 +84,7 @@ class HostilePeer(Peer):
     def _sign_instead(self, statement: Statement) -> Signed:
         return self._sign(attack.statement(statement) if (attack := self.attack) else statement)
 
-    def _new_cell(self, model: jobs.ModelState) -> Cell:
+    def _new_cell(self, model: core_jobs.ModelState) -> Cell:
         cell = super()._new_cell(model)
         if attack := self.attack_after(cell.stage.view):
             _hook_planner(cell.planner, attack)

@@ -15,19 +15,13 @@ from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.step.planner import MIN_ROW_SHARE
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Certificate, Phase, Signed, decode_block
-from swarmgrad.protocol.types.messages import Routed
+from swarmgrad.protocol.types.blocks import Block, decode_block
+from swarmgrad.protocol.types.commits import Certificate, Certified, Phase, Proposal, Vote
+from swarmgrad.protocol.types.joining import Presence
+from swarmgrad.protocol.types.net_messages import Routed
+from swarmgrad.protocol.types.records import Signed, Statement
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import (
-    Certified,
-    EntryBatch,
-    Plan,
-    Presence,
-    Proposal,
-    Statement,
-    TileList,
-    Vote,
-)
+from swarmgrad.protocol.types.statements import EntryBatch, Plan, TileList
 
 TRIES = 64
 

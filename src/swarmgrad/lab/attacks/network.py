@@ -10,31 +10,17 @@ from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES
 from swarmgrad.protocol.effects import Received, Send
-from swarmgrad.protocol.jobs import (
-    CHUNK_BYTES,
-)
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types import messages as wire
-from swarmgrad.protocol.types.blocks import (
-    MAX_BLOCK_BYTES,
-    Certificate,
-    Commit,
-    Equivocation,
-    Phase,
-    Signed,
-    decode_block,
-    encode,
-)
-from swarmgrad.protocol.types.messages import Locked, Routed, WantTile
-from swarmgrad.protocol.types.statements import (
-    FINGERPRINT_BYTES,
-    Certified,
-    EntryBatch,
-    Input,
-    Tile,
-    Vote,
-)
+from swarmgrad.protocol.types.blocks import Equivocation, decode_block
+from swarmgrad.protocol.types.commits import Certificate, Certified, Commit, Phase, Vote
+from swarmgrad.protocol.types.messages import WantTile
+from swarmgrad.protocol.types.net_messages import Routed
+from swarmgrad.protocol.types.records import MAX_BLOCK_BYTES, Signed, encode
+from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, EntryBatch, Input, Tile
+from swarmgrad.protocol.types.sync_messages import Locked
 
 
 class _Unprovable(Attack):

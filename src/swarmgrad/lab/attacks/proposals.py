@@ -13,26 +13,18 @@ from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import (
-    Block,
-    Certificate,
-    Phase,
-    Signed,
-    decode_block,
-)
+from swarmgrad.protocol.types.blocks import Block, decode_block
+from swarmgrad.protocol.types.commits import Certificate, Certified, Phase, Proposal, Vote
+from swarmgrad.protocol.types.records import Signed, Statement
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.signing import NO_SUBJECT
 from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
-    Certified,
     EntryBatch,
     Input,
     Plan,
-    Proposal,
-    Statement,
     Tile,
     TileList,
-    Vote,
     read_as,
 )
 

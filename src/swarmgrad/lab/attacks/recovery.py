@@ -7,15 +7,11 @@ from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.protocol.effects import Connect, Send
 from swarmgrad.protocol.net.routing import RELAY_QUOTA
-from swarmgrad.protocol.types.blocks import (
-    Phase,
-)
-from swarmgrad.protocol.types.messages import Poll, Routed, Status
+from swarmgrad.protocol.types.commits import Phase, Vote
+from swarmgrad.protocol.types.net_messages import Routed
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import (
-    Claim,
-    Vote,
-)
+from swarmgrad.protocol.types.statements import Claim
+from swarmgrad.protocol.types.sync_messages import Poll, Status
 
 FOR_EVER = 1 << 40
 

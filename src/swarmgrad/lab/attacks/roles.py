@@ -12,24 +12,25 @@ from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.gradients import Size, drift_direction
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.numeric.codec import Clipped
+from swarmgrad.protocol.core_jobs import Job
 from swarmgrad.protocol.detector import Duty
 from swarmgrad.protocol.effects import Received, Send
-from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, Contribution, Job
+from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, Contribution
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.rules.trials import evidence
-from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Give, Inspect
+from swarmgrad.protocol.types.commits import Vote
+from swarmgrad.protocol.types.messages import Inspect
+from swarmgrad.protocol.types.net_messages import Give
+from swarmgrad.protocol.types.records import Signed, Statement
 from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
     Attestation,
     Checked,
     EntryBatch,
     Holdings,
-    Statement,
     Tile,
-    Vote,
 )
 
 

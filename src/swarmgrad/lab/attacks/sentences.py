@@ -4,11 +4,12 @@ from typing import ClassVar
 
 from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.lab.attacks.colluders import Frame
+from swarmgrad.protocol.core_jobs import SaveBlobs
 from swarmgrad.protocol.effects import Received
-from swarmgrad.protocol.jobs import SaveBlobs
 from swarmgrad.protocol.rules.trials import ladder
 from swarmgrad.protocol.types.messages import Inspect
-from swarmgrad.protocol.types.statements import Accusation, Charge, EntryBatch, Statement
+from swarmgrad.protocol.types.records import Statement
+from swarmgrad.protocol.types.statements import Accusation, Charge, EntryBatch
 from swarmgrad.tasks.base import Vector
 
 

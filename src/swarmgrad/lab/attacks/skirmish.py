@@ -10,7 +10,7 @@ from swarmgrad.lab.attacks import check_attack, parts_for
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.protocol.effects import Effect, Note
-from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.run import Rules
 

@@ -17,7 +17,8 @@ from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.rules.training import efforts
 from swarmgrad.protocol.types.messages import Abstain
-from swarmgrad.protocol.types.statements import Effort, EntryBatch, Input, Statement
+from swarmgrad.protocol.types.records import Statement
+from swarmgrad.protocol.types.statements import Effort, EntryBatch, Input
 from swarmgrad.tasks.base import Vector
 
 STUDIED_PEERS = 6

@@ -12,7 +12,8 @@ from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.types.messages import Item, Order, Piece, Push, Stock
-from swarmgrad.protocol.types.statements import Input, Statement
+from swarmgrad.protocol.types.records import Statement
+from swarmgrad.protocol.types.statements import Input
 
 FOREVER_SECONDS = 1e9
 

@@ -12,19 +12,15 @@ from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.lab.attacks.gradients import Drift, Size
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.protocol.consensus.tally import Tally
+from swarmgrad.protocol.core_jobs import Job, ModelState, SaveBlobs
 from swarmgrad.protocol.effects import Received, Send
-from swarmgrad.protocol.jobs import Contribute, Contribution, Job, ModelState, SaveBlobs
+from swarmgrad.protocol.jobs import Contribute, Contribution
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.trials.juries import decides, is_hung
-from swarmgrad.protocol.types.blocks import (
-    Block,
-    Finding,
-    Refuted,
-    Signed,
-    Verdict,
-    decode_block,
-)
+from swarmgrad.protocol.types.blocks import Block, Finding, Refuted, Verdict, decode_block
+from swarmgrad.protocol.types.commits import Proposal
+from swarmgrad.protocol.types.records import Signed, Statement
 from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT
 from swarmgrad.protocol.types.statements import (
     DRAW_BYTES,
@@ -34,8 +30,6 @@ from swarmgrad.protocol.types.statements import (
     EntryBatch,
     Input,
     Proof,
-    Proposal,
-    Statement,
     TileList,
     read_as,
 )

@@ -16,7 +16,8 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Commit, Work
+from swarmgrad.protocol.types.blocks import Work
+from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.run import FULL_EFFORT
 
 

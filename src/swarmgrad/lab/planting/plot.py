@@ -20,8 +20,9 @@ from swarmgrad.lab.simulator import Profile, Simulation, simulation
 from swarmgrad.node.shell import Parts
 from swarmgrad.numeric.clipping import NEGLIGIBLE_SHARE
 from swarmgrad.numeric.specs import OptimizerSpec
-from swarmgrad.protocol.jobs import ClipTile, Job
-from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.core_jobs import Job
+from swarmgrad.protocol.jobs import ClipTile
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.rules.parts.pledges import root_in
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import confirmations, roots

@@ -8,14 +8,14 @@ from dataclasses import replace
 from msgspec import structs
 
 from swarmgrad.errors import Invalid
-from swarmgrad.format7 import adapters
-from swarmgrad.format7.peer import Peer
-from swarmgrad.format7.rules import ledger
-from swarmgrad.format7.rules.clock import MIN_TICK_SECONDS
-from swarmgrad.format7.types.blocks import decode_block
-from swarmgrad.format7.types.messages import Submission
+from swarmgrad.protocol import adapters
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.peer import Peer
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Certified, Proposal, Vote
+from swarmgrad.protocol.types.messages import Submission
 from swarmgrad.protocol.types.net_messages import Batch, Routed
 from swarmgrad.protocol.types.records import Record, Signed, Statement, encode
 from swarmgrad.protocol.types.sync_messages import Commits, Locked, Status

@@ -10,13 +10,13 @@ from msgspec import msgpack
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
-from swarmgrad.format7.rules import ledger, snapshots
-from swarmgrad.format7.rules.view import View
-from swarmgrad.format7.types.blocks import decode_block
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol import core_jobs as jobs
+from swarmgrad.protocol import core_jobs
+from swarmgrad.protocol.rules import ledger, snapshots
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.sync.memory import Memory
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.commits import Commit, decode_commit
 from swarmgrad.protocol.types.records import encode
@@ -35,13 +35,13 @@ class Disk:
     def recall(self, *, unproven: bool, owners_word: bool) -> Memory[View]:
         store, view = self.store, self._genesis
         if store.created:
-            store.put(RECORD, encode(jobs.WalRecord(0, doubt=jobs.ANY_HEIGHT)))
+            store.put(RECORD, encode(core_jobs.WalRecord(0, doubt=core_jobs.ANY_HEIGHT)))
             store.created = False
         if bases := self._bases():
             view = self._view_at(bases[0])
         for commit in self._commits(view.height):
             view = ledger.apply(view, commit.block, is_committed=True)
-        record = msgpack.decode(data, type=jobs.WalRecord) if (data := store.get(RECORD)) else None
+        record = msgpack.decode(data, type=core_jobs.WalRecord) if (data := store.get(RECORD)) else None
         tail = list(self._commits(self._first_needed(view.checkpoint[0])))
         blank = record is not None and record.doubt >= view.height
         return Memory(view, tail, record, blank, unproven=unproven, owners_word=owners_word)
@@ -75,46 +75,46 @@ class Disk:
         return msgpack.decode(self.store.get(HANDOVERS) or encode(()), type=tuple[Commit, ...])
 
     @singledispatchmethod
-    def perform(self, job: jobs.Job[Any]) -> Any:
+    def perform(self, job: core_jobs.Job[Any]) -> Any:
         raise NotImplementedError(type(job).__name__)
 
     @perform.register
-    def _save_record(self, job: jobs.SaveRecord) -> None:
+    def _save_record(self, job: core_jobs.SaveRecord) -> None:
         self.store.put(RECORD, encode(job.record))
 
-    @perform.register(jobs.SaveCommits)
-    def _save_commits(self, job: jobs.SaveCommits[View]) -> None:
+    @perform.register(core_jobs.SaveCommits)
+    def _save_commits(self, job: core_jobs.SaveCommits[View]) -> None:
         for base in job.bases:
             self.store.write_pack(STATE, base.last_height, [Blob.of(canonical(base.state))])
         if job.handovers:
             self.store.put(HANDOVERS, encode((*self._handovers(), *job.handovers)[-MAX_COMMITS:]))
         self.store.append_many(job.view.height - len(job.commits), map(encode, job.commits))
 
-    @perform.register(jobs.SaveBase)
-    def _save_base(self, job: jobs.SaveBase[View]) -> None:
+    @perform.register(core_jobs.SaveBase)
+    def _save_base(self, job: core_jobs.SaveBase[View]) -> None:
         self.store.write_pack(STATE, job.view.last_height, [Blob.of(canonical(job.view.state))])
         self.store.put(HANDOVERS, encode(job.handovers))
         self.store.begin_at(job.view.height - len(job.commits), [encode(commit) for commit in job.commits])
 
     @perform.register
-    def _read_commits(self, job: jobs.ReadCommits) -> list[Commit]:
+    def _read_commits(self, job: core_jobs.ReadCommits) -> list[Commit]:
         with suppress(Invalid):
             return list(islice(self._commits(job.start), MAX_COMMITS))
         return []
 
     @perform.register
-    def _find_first(self, job: jobs.FindFirst) -> int:
+    def _find_first(self, job: core_jobs.FindFirst) -> int:
         return self.store.first()
 
     @perform.register
-    def _read_fingerprint(self, job: jobs.ReadFingerprint) -> bytes:
+    def _read_fingerprint(self, job: core_jobs.ReadFingerprint) -> bytes:
         return b""
 
     @perform.register
-    def _find_base(self, job: jobs.FindBase) -> Base | None:
+    def _find_base(self, job: core_jobs.FindBase) -> Base | None:
         for height in (height for height in self._bases() if height >= job.trust.height):
             page, view, state = (
-                self._read_commits(jobs.ReadCommits(height)),
+                self._read_commits(core_jobs.ReadCommits(height)),
                 self._view_at(height),
                 self._state_at(height),
             )
@@ -125,15 +125,15 @@ class Disk:
         return None
 
     @perform.register
-    def _save_blobs(self, job: jobs.SaveBlobs) -> None:
+    def _save_blobs(self, job: core_jobs.SaveBlobs) -> None:
         self.store.write_pack(job.kind, job.number, job.blobs)
 
     @perform.register
-    def _read_blobs(self, job: jobs.ReadBlobs) -> list[Blob | None]:
+    def _read_blobs(self, job: core_jobs.ReadBlobs) -> list[Blob | None]:
         return list(map(self.store.read, job.digests))
 
     @perform.register
-    def _tidy(self, job: jobs.Tidy) -> None:
+    def _tidy(self, job: core_jobs.Tidy) -> None:
         """History is cut only at a checkpoint, so that the oldest stored state can still be offered."""
         run = self._genesis.run
         if self._history_steps is not None:

@@ -3,13 +3,13 @@
 from typing import Any
 
 from swarmgrad.crypto.hashing import Blob, derive, digest
-from swarmgrad.format7.rules import steps
-from swarmgrad.format7.rules.view import View
-from swarmgrad.format7.training import jobs as training
-from swarmgrad.format7.types.blocks import StepRecord
 from swarmgrad.lab.ring.disk import Disk
-from swarmgrad.protocol import core_jobs as jobs
+from swarmgrad.protocol import core_jobs
 from swarmgrad.protocol.core_jobs import ModelState
+from swarmgrad.protocol.rules import steps
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.training import jobs as training
+from swarmgrad.protocol.types.blocks import StepRecord
 
 FIRST_CHECKPOINT = Blob.of(derive("first parameters"))
 """A checkpoint is one blob, which holds the state hash."""
@@ -20,12 +20,12 @@ class Machine:
         self.disk, self._genesis, self._batch_seconds = disk, genesis, batch_seconds
         self.model: ModelState | None = None
 
-    def perform(self, job: jobs.Job[Any]) -> Any:
+    def perform(self, job: core_jobs.Job[Any]) -> Any:
         match job:
-            case jobs.Restore():
+            case core_jobs.Restore():
                 blob = self.disk.store.read(job.manifest)
                 return self._arrive(job.step, bytes(blob.data)) if blob else [job.manifest]
-            case jobs.Apply():
+            case core_jobs.Apply():
                 return self._apply(job.work)
             case training.TimeBatch():
                 return self._batch_seconds

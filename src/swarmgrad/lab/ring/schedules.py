@@ -2,12 +2,11 @@
 
 import random
 
-from swarmgrad.format7 import adapters
-from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.ring.attacks import ATTACKS
-from swarmgrad.lab.ring.swarm import RingSwarm, peer_of
+from swarmgrad.lab.ring.swarm import BrokenPromise, RingSwarm, peer_of
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.simulator.hosts import Host
+from swarmgrad.protocol import adapters
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.types.commits import Phase, Vote

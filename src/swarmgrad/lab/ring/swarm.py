@@ -5,12 +5,6 @@ from dataclasses import replace
 from typing import Any, cast
 
 from swarmgrad.crypto.hashing import derive, digest
-from swarmgrad.format7.peer import Peer
-from swarmgrad.format7.rules import ledger, revisions
-from swarmgrad.format7.rules.view import View
-from swarmgrad.format7.training.jobs import ComputeUpdate, TimeBatch
-from swarmgrad.format7.types.run import FORMAT, Rules, Run, Workload
-from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.ring.disk import Disk
 from swarmgrad.lab.ring.machine import FIRST_CHECKPOINT, Machine
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier, MemoryStore
@@ -20,7 +14,11 @@ from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.core_jobs import Queue, SaveCommits
 from swarmgrad.protocol.options import Options
-from swarmgrad.protocol.types.run import Calibration, TaskSpec
+from swarmgrad.protocol.peer import Peer
+from swarmgrad.protocol.rules import ledger, revisions
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.training.jobs import ComputeUpdate, TimeBatch
+from swarmgrad.protocol.types.run import FORMAT, Calibration, Rules, Run, TaskSpec, Workload
 from swarmgrad.protocol.types.signing import member_of
 
 ENDLESS = 1 << 30
@@ -31,6 +29,10 @@ def peer_of(host: Host) -> Peer:
     peer = cast(object, host.peer)
     assert isinstance(peer, Peer), f"host {host.number} is down"
     return peer
+
+
+class BrokenPromise(Exception):
+    pass
 
 
 class RingSwarm(World):

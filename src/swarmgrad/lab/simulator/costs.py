@@ -15,13 +15,14 @@ from typing import Any
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.simulator.hosts import Action, Clock, Host
+from swarmgrad.protocol import core_jobs, jobs
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol import jobs
 from swarmgrad.protocol.net.batches import unpacked
-from swarmgrad.protocol.types import messages
-from swarmgrad.protocol.types.blocks import Signed, decode_block
-from swarmgrad.protocol.types.records import Record
-from swarmgrad.protocol.types.statements import Certified, Proof, Proposal
+from swarmgrad.protocol.types import messages, net_messages
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import Certified, Proposal
+from swarmgrad.protocol.types.records import Record, Signed
+from swarmgrad.protocol.types.statements import Proof
 
 CORES_PER_MACHINE = 4
 JOB_SECONDS, WRITE_SECONDS = 250e-6, 1.2e-3
@@ -32,7 +33,7 @@ JOB_BYTE_SECONDS: dict[type, float] = {
     jobs.RemakeTile: 1.4e-9,
     jobs.ClipSlice: 0.9e-9,
     jobs.Preview: 3.3e-9,
-    jobs.Apply: 3.3e-9,
+    core_jobs.Apply: 3.3e-9,
 }
 COPIED_BYTE_SECONDS, LINK_BYTE_SECONDS, HEADER_BYTE_SECONDS = 0.4e-9, 0.85e-9, 100e-9
 EVENT_SECONDS, MESSAGE_SECONDS, SIGNATURE_SECONDS, PAIRING_SECONDS = 60e-6, 45e-6, 75e-6, 2e-3
@@ -112,15 +113,15 @@ class Processors:
         host.cpu_seconds += seconds
         self._machines[host.number % len(self._machines)].run(seconds, partial(host.act, host.life, then))
 
-    def perform(self, host: Host, job: jobs.Job[Any], then: Action, *, gradient: bool) -> None:
+    def perform(self, host: Host, job: core_jobs.Job[Any], then: Action, *, gradient: bool) -> None:
         given = (part for value in vars(job).values() for part in (value if type(value) is list else [value]))
         size = sum(part.size for part in given if isinstance(part, Blob))
-        if isinstance(job, jobs.Preview | jobs.Apply):
+        if isinstance(job, jobs.Preview | core_jobs.Apply):
             size *= self._process(host).is_new(job.work.digests)
         of_inputs = isinstance(job, jobs.ClipSlice) and not job.recipe.weights
         seconds = size * JOB_BYTE_SECONDS.get(jobs.ClipTile if of_inputs else type(job), COPIED_BYTE_SECONDS)
         seconds += gradient * self._floats * FLOAT_SECONDS
-        overhead = WRITE_SECONDS if job.queue is jobs.Queue.DISK else JOB_SECONDS
+        overhead = WRITE_SECONDS if job.queue is core_jobs.Queue.DISK else JOB_SECONDS
         self._spend(host, overhead + self._scale * seconds, then)
 
     def feed(
@@ -160,7 +161,7 @@ class Processors:
 
     def _to_take(self, process: _Process, event: fx.Event) -> float:
         if not isinstance(event, fx.Received):
-            begins_step = isinstance(event, fx.Done) and isinstance(event.request.job, jobs.Apply)
+            begins_step = isinstance(event, fx.Done) and isinstance(event.request.job, core_jobs.Apply)
             if begins_step:
                 process.batched.clear()
             return PAIRING_SECONDS if begins_step else EVENT_SECONDS
@@ -170,7 +171,7 @@ class Processors:
         seconds = 0.0
         if isinstance(message, messages.Attested):
             return SIGNATURE_SECONDS * len(message.words)
-        if isinstance(message, messages.Batch):
+        if isinstance(message, net_messages.Batch):
             news = (signed for signed in unpacked(message) if process.is_unread(signed))
             return COPY_SECONDS * len(message.statements) + sum(self._to_read(process, s) for s in news)
         if isinstance(message, Certified):

@@ -13,8 +13,8 @@ from swarmgrad.lab.simulator.fakes import FakeIdentity
 from swarmgrad.lab.simulator.hosts import Action, Clock, Host, Profile
 from swarmgrad.lab.simulator.wires import Wires
 from swarmgrad.node.compute.workers import RETRY_SECONDS
+from swarmgrad.protocol import core_jobs
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol import jobs
 from swarmgrad.protocol.containment import result_of
 
 
@@ -90,7 +90,7 @@ class World(ABC):
 
         Without `power` it is a kill, which the others notice at once.
         """
-        if host.engine and (write := host.working.get(jobs.Queue.DISK)) and self.random.random() < 0.5:
+        if host.engine and (write := host.working.get(core_jobs.Queue.DISK)) and self.random.random() < 0.5:
             with suppress(OSError):
                 host.engine.perform(write.job)
         host.life += 1
@@ -178,7 +178,7 @@ class World(ABC):
         host.stop = stop
         self.notes.append((self.now, host.number, fx.Note("exited", {})))
 
-    def _work(self, host: Host, name: jobs.Queue) -> None:
+    def _work(self, host: Host, name: core_jobs.Queue) -> None:
         queue = host.queues[name]
         while queue and name not in host.working:
             if (request := heapq.heappop(queue)[2]).wanted():
@@ -186,7 +186,7 @@ class World(ABC):
 
     def _finish(self, host: Host, request: fx.Perform) -> None:
         try:
-            worker = host.shelf if request.job.queue is jobs.Queue.DATA else host.engine
+            worker = host.shelf if request.job.queue is core_jobs.Queue.DATA else host.engine
             result = result_of(request.job, worker.perform) if worker else None
         except OSError:
             self.feed(host, fx.DiskFull())

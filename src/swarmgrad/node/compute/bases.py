@@ -9,12 +9,14 @@ from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.node.storage.records import RECENT
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.jobs import CHUNK_BYTES
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.trust import are_linked
-from swarmgrad.protocol.types.blocks import Commit, decode_block, decode_commit, encode, parse
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.commits import Commit, decode_commit
+from swarmgrad.protocol.types.records import encode, parse
 
 KIND = "state"
 """Of the packs, whose numbers are heights."""

@@ -10,7 +10,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.model import Model, state_arrays
 from swarmgrad.protocol.sync import stripes
-from swarmgrad.protocol.types.blocks import Digest, Record, encode, parse
+from swarmgrad.protocol.types.records import Digest, Record, encode, parse
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
 

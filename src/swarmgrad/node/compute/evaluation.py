@@ -9,8 +9,8 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.compute.divergence import PATIENCE_STEPS, Watch, blown_up, is_finite, require_success
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.workers import Workers
+from swarmgrad.protocol.core_jobs import Job, Queue
 from swarmgrad.protocol.effects import Milestone, Perform, Reached
-from swarmgrad.protocol.jobs import Job, Queue
 
 TIME_SHARE = 0.05
 MIN_INTERVAL_SECONDS = 0.5

@@ -17,7 +17,7 @@ from swarmgrad.node.storage.records import CACHE, RECENT
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.jobs import ANY_HEIGHT, WalRecord
+from swarmgrad.protocol.core_jobs import ANY_HEIGHT, WalRecord
 from swarmgrad.protocol.peer import RecoveredState
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.seals import seal_of
@@ -26,18 +26,10 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.sync.gaps import Gaps
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import (
-    Block,
-    Commit,
-    Phase,
-    Work,
-    decode_block,
-    decode_commit,
-    encode,
-    parse,
-    require,
-)
+from swarmgrad.protocol.types.blocks import Block, Work, decode_block
 from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.commits import Commit, Phase, decode_commit
+from swarmgrad.protocol.types.records import encode, parse, require
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.tasks.base import Vector

@@ -20,7 +20,7 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.trials import cases, evidence
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import parse
+from swarmgrad.protocol.types.records import parse
 from swarmgrad.protocol.types.run import Run
 
 RECENT_BLOCKS, RECENT_BYTES = 1024, 3 << 20

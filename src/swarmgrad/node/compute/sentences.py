@@ -7,7 +7,8 @@ from typing import NamedTuple
 from swarmgrad.node.compute.history import sound_blocks
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules.trials import cases
-from swarmgrad.protocol.types.blocks import Block, Finding, Refuted, Signed, Verdict
+from swarmgrad.protocol.types.blocks import Block, Finding, Refuted, Verdict
+from swarmgrad.protocol.types.records import Signed
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, read_as
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from swarmgrad.protocol import jobs
+from swarmgrad.protocol import core_jobs, jobs
 
 _CHECKS = jobs.Repeat, jobs.Recompute, jobs.Confirm, jobs.Retest
 
@@ -20,7 +20,7 @@ class Timesheet:
         return {name: round(seconds, 4) for name, seconds in self._seconds.items()}
 
     @contextmanager
-    def timing(self, job: jobs.Job[Any]) -> Iterator[None]:
+    def timing(self, job: core_jobs.Job[Any]) -> Iterator[None]:
         start = time.monotonic()
         yield
         if isinstance(job, jobs.Contribute):

@@ -18,7 +18,7 @@ from swarmgrad.node.storage.store import READY, Store
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import require
+from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Task
 from swarmgrad.tasks.rounds.rounds import retune

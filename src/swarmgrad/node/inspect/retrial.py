@@ -12,7 +12,8 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.trials import cases, claims, evidence
 from swarmgrad.protocol.rules.trials.claims import Claim
-from swarmgrad.protocol.types.blocks import Finding, require
+from swarmgrad.protocol.types.blocks import Finding
+from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.statements import Charge, Input
 from swarmgrad.tasks.founding.calibrate import self_test
 

@@ -7,12 +7,14 @@ from swarmgrad.crypto.hashing import digest
 from swarmgrad.node.compute.history import commits, sound_blocks
 from swarmgrad.node.compute.sentences import sentences
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.rules.parts.grid import quorum
+from swarmgrad.protocol.quorums import quorum
 from swarmgrad.protocol.rules.state.state import Case, LedgerEvent
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.trials import cases
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Commit, Equivocation, Phase, decode_block, require
+from swarmgrad.protocol.types.blocks import Block, Equivocation, decode_block
+from swarmgrad.protocol.types.commits import Commit, Phase
+from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import PeerId
 
 

@@ -24,12 +24,14 @@ from swarmgrad.node.storage.pruning import pruned_below
 from swarmgrad.node.storage.records import Records
 from swarmgrad.node.storage.store import DATABASE, Store
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.jobs import WalRecord
+from swarmgrad.protocol.core_jobs import WalRecord
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import Block, Commit, Work, decode_block, parse, require
+from swarmgrad.protocol.types.blocks import Block, Work, decode_block
+from swarmgrad.protocol.types.commits import Commit
+from swarmgrad.protocol.types.records import parse, require
 from swarmgrad.protocol.types.run import FORMAT, format_of
 
 _UNEXCUSED = f"is missing, and no file {DATABASE}.pruned-* covers it"

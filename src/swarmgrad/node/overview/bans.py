@@ -14,11 +14,8 @@ from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.trials import cases, evidence
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import (
-    Block,
-    Equivocation,
-    Signed,
-)
+from swarmgrad.protocol.types.blocks import Block, Equivocation
+from swarmgrad.protocol.types.records import Signed
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import read
 

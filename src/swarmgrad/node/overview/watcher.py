@@ -20,9 +20,10 @@ from swarmgrad.node.overview.timing import PHASES
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.usage.format6 import usage_of
+from swarmgrad.protocol.quorums import fewest_voters
 from swarmgrad.protocol.rules.membership.membership import cause_of_wait, lack_of_members
 from swarmgrad.protocol.rules.membership.shortage import cause_of_shortage
-from swarmgrad.protocol.rules.parts.grid import committee_count, fewest_voters
+from swarmgrad.protocol.rules.parts.grid import committee_count
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.types.run import TaskSpec
 

@@ -13,7 +13,7 @@ from swarmgrad.node.setup.turnout import Turnout
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.muon import ITERATIONS
 from swarmgrad.numeric.specs import Precision, TensorSpec
-from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.rules.parts.lines import turns
 from swarmgrad.protocol.rules.parts.pledges import Account
 from swarmgrad.protocol.rules.parts.ways import Way

@@ -26,10 +26,11 @@ from swarmgrad.node.storage.files import write_durably
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.trust import trust_in
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import Count, Delegation, Digest, Invitation, encode, parse
-from swarmgrad.protocol.types.messages import Trust
+from swarmgrad.protocol.types.joining import Delegation, Invitation
+from swarmgrad.protocol.types.records import Count, Digest, encode, parse
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import Domain, is_granted
+from swarmgrad.protocol.types.sync_messages import Trust
 from swarmgrad.terminal import say
 
 FORMAT = 1

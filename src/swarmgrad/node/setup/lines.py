@@ -2,8 +2,9 @@
 
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.rules.parts import carries
-from swarmgrad.protocol.rules.parts.grid import column_count, committee_count, most_hostile
+from swarmgrad.protocol.rules.parts.grid import column_count, committee_count
 from swarmgrad.protocol.rules.parts.lines import standards, step_odds
 from swarmgrad.protocol.rules.parts.ways import Crews, Way
 from swarmgrad.protocol.types.run import Rules, Run

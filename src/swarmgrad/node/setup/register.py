@@ -18,7 +18,7 @@ from swarmgrad.node.storage.mounts import require_local
 from swarmgrad.protocol.effects import Issued
 from swarmgrad.protocol.rules.membership import admission
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import Digest
+from swarmgrad.protocol.types.records import Digest
 
 FILE = "invitations.json"
 PER_SECOND = 1 << 15

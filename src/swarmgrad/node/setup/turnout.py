@@ -5,8 +5,8 @@ from dataclasses import dataclass, replace
 from math import ceil, floor, log, sqrt
 from statistics import NormalDist
 
+from swarmgrad.protocol.quorums import fewest_voters, most_hostile, quorum
 from swarmgrad.protocol.rules.membership.admission import MAX_MEMBERS
-from swarmgrad.protocol.rules.parts.grid import fewest_voters, most_hostile, quorum
 
 MARGIN = 4
 """In standard deviations. No seat changes in a pause, so a dip of minutes can stop a run for days."""

@@ -15,7 +15,7 @@ from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import UserError
 from swarmgrad.node.storage.files import disk_errors, write_whole
-from swarmgrad.protocol import jobs
+from swarmgrad.protocol import core_jobs
 from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, TaskSpec
 from swarmgrad.tasks.base import Machine, Task
 from swarmgrad.tasks.custom.files import Stamp, stamp
@@ -135,17 +135,17 @@ class Shelf:
         return frozenset(self._task.shard_names if self._task else ())
 
     @disk_errors()
-    def perform(self, job: jobs.Job[object]) -> set[bytes] | list[bytes]:
-        if isinstance(job, jobs.LayOut):
+    def perform(self, job: core_jobs.Job[object]) -> set[bytes] | list[bytes]:
+        if isinstance(job, core_jobs.LayOut):
             self._in_use = job.in_use
             return [name for name in job.names if not self._lay_out(name)]
-        assert isinstance(job, jobs.Shelve | jobs.ListData)
+        assert isinstance(job, core_jobs.Shelve | core_jobs.ListData)
         with self._lock:
             self._spares = job.spares
             if job.task and job.task is not self._task:
                 self._task = job.task
                 self.__dict__.pop("_present", None)
-            if isinstance(job, jobs.Shelve):
+            if isinstance(job, core_jobs.Shelve):
                 self._own, self._elsewhere, self._in_use = job.own, job.elsewhere, job.in_use
                 return self._put(job.blob.digest, job.blob.data, job.needed)
             self._files.update(self._listing())

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from swarmgrad.node.formats.hand_on import HandOn, Roll
-from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.types.run import Member, Origin, PeerId, Rules
 
 

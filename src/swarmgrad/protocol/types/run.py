@@ -11,7 +11,9 @@ from swarmgrad.crypto.merkle import ROOT_BYTES, Part
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import CENTERED_CLIPPING, OptimizerSpec, Precision, TensorSpec
 
-FORMAT = 6
+FORMAT = 7
+MAX_STEP_BATCHES = 1 << 16
+MAX_JOB_BATCHES = 1 << 12
 FULL_EFFORT = 8
 """A contribution covers `effort` eighths of a batch."""
 MAX_LOCAL_STEPS = 4096
@@ -204,7 +206,25 @@ class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
     """Like `references`, for many small batches of a task whose code reads its surroundings."""
 
 
+class Workload(Struct, frozen=True, forbid_unknown_fields=True):
+    """How many batches the run trains on."""
+
+    step_batches: Annotated[int, Meta(ge=1, le=MAX_STEP_BATCHES)] = 1
+    """The batches of a full step. A step's sum is always divided by this number."""
+    job_batches: Annotated[int, Meta(ge=1, le=MAX_JOB_BATCHES)] = 1
+    """The most batches that one crew computes in one try."""
+    total_batches: Annotated[int, Meta(ge=0, le=1 << 47)] = 0
+    """The run ends once so many have counted or been left out. If it is 0, the run ends by its steps."""
+    most_left_out: Annotated[int, Meta(ge=0)] = 0
+    """A run that leaves out more failing batches than this is reported as a failure."""
+
+
 class Rules(Struct, frozen=True, forbid_unknown_fields=True):
+    workload: Workload = Workload()
+    slack: Annotated[int, Meta(ge=0, le=64)] = 0
+    """How many members a crew can lose and still certify its job."""
+    least_signers: Annotated[int, Meta(ge=1, le=64)] = 2
+    """The fewest members that must agree on a result, even in a swarm with no room for a liar."""
     admission: Literal["invitation", "open"] = "invitation"
     min_peers: Positive = 1
     """Training waits until this many members have joined."""

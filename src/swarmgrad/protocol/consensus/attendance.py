@@ -1,0 +1,152 @@
+"""What this peer tells the ledger about itself, and the entries that it carries for peers without seats."""
+
+from collections.abc import Callable
+from math import inf
+
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import NOBODY
+from swarmgrad.protocol.effects import Wishes
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.commits import Commit
+from swarmgrad.protocol.types.entries import (
+    MAX_WITHDRAWALS,
+    Amendment,
+    Announcement,
+    InvitationNews,
+    Invitations,
+    Presence,
+    Profile,
+    Proposal,
+    Sum,
+)
+from swarmgrad.protocol.types.messages import Request, Submit
+from swarmgrad.protocol.types.run import PeerId
+
+CARRIERS = 3
+KNOCK_SECONDS = 1.0
+"""A peer without a seat repeats its entries so often."""
+MAX_CARRIED = 64
+
+
+class Attendance:
+    def __init__(self, ctx: Context, batch_ms: Callable[[], int]) -> None:
+        """`batch_ms` gives the time that I state for a batch, or 0 if I cannot train."""
+        self._ctx, self._batch_ms = ctx, batch_ms
+        self._carried: dict[tuple[PeerId, type], Request] = {}
+        self._knock_at = -inf
+        self.wishes = Wishes()
+
+    @property
+    def profile(self) -> Profile:
+        """What I would have the ledger say of me."""
+        ctx, own, options = self._ctx, self._ctx.membership, self._ctx.options
+        listed = ctx.view.state.roll.profiles[ctx.me]
+        return Profile(
+            attendance="gone" if own.for_good else "away" if own.leaving else "here",
+            batch_ms=0 if own.leaving else self._batch_ms(),
+            address=own.address,
+            name=options.name,
+            team=options.team,
+            revision=options.revision,
+            version=options.version,
+            consent=self.wishes.agrees,
+            resume=self.wishes.lifts,
+            punches=own.offering,
+            nonce=ctx.nonce if own.needs_entry else listed.nonce,
+        )
+
+    def learn(self) -> None:
+        """Call this after each block."""
+        ctx = self._ctx
+        if ctx.me != NOBODY and ctx.view.state.roll.profiles[ctx.me].nonce == ctx.nonce:
+            ctx.membership.in_ledger, ctx.membership.needs_entry = True, False
+
+    def entries(self) -> list[Request]:
+        """My own, and those that I carry and the next block could still take."""
+        self._carried = {key: entry for key, entry in self._carried.items() if not self._objection(entry)}
+        return [*self._own(), *self._carried.values()]
+
+    def _own(self) -> list[Request]:
+        ctx, view = self._ctx, self._ctx.view
+        if ctx.me == NOBODY:
+            wants_to_join = view.last_height and not ctx.membership.leaving
+            application = wants_to_join and ctx.membership.application(
+                ctx.membership.address, view.last_height
+            )
+            return [application] if application else []
+        return [entry for entry in (self._announcement(), self._invitations(), self._amendment()) if entry]
+
+    def _announcement(self) -> Announcement | None:
+        """A member that has expired or has missed a job must announce itself again, even without news."""
+        ctx, view, state, profile = self._ctx, self._ctx.view, self._ctx.view.state, self.profile
+        has_lapsed = (profile.attendance == "here" and ctx.me in state.roll.former) or (
+            profile.batch_ms and ctx.me not in state.workers.ready
+        )
+        if profile == state.roll.profiles[ctx.me] and not has_lapsed:
+            return None
+        signature = ctx.options.identity.sign(view.domain.announcement(ctx.me, view.last_height, profile))
+        return Announcement(ctx.me, view.last_height, profile, signature)
+
+    def _invitations(self) -> Invitations | None:
+        """What the ledger lacks of the organizer's own record."""
+        ctx, issued, known = self._ctx, self._ctx.membership.issued, self._ctx.view.state.admission
+        numbers, void = dict(issued.numbers), max(issued.void_below - 1, known.void_below - 1, known.expired)
+        # Each withdrawn key lowers the count of the unused, so none is listed that is void by its number.
+        unlisted = issued.withdrawn - known.withdrawn - known.used
+        withdrawn = sorted(key for key in unlisted if numbers.get(key, issued.count) > void)[:MAX_WITHDRAWALS]
+        revoked = sorted(issued.revoked - known.withdrawn)[:MAX_WITHDRAWALS]
+        if not (withdrawn or revoked or issued.count > known.issued or issued.void_below > known.void_below):
+            return None
+        news = InvitationNews(issued.count, tuple(withdrawn), issued.void_below, tuple(revoked))
+        return Invitations(news, ctx.options.identity.sign(ctx.view.domain.invitation_news(news)))
+
+    def _amendment(self) -> Amendment | None:
+        """Only the organizer has a motion. It is sent for as long as the ledger could take it."""
+        ctx, view = self._ctx, self._ctx.view
+        if self.wishes.motion is None:
+            return None
+        proposal = Proposal(self.wishes.motion)
+        signature = ctx.options.identity.sign(view.domain.amendment(view.last_height, proposal))
+        return None if self._objection(entry := Amendment(view.last_height, proposal, signature)) else entry
+
+    def owes_presence(self, last: Commit | None) -> bool:
+        """Whether the next block would show nothing that I have signed since the last tick."""
+        ctx, state = self._ctx, self._ctx.view.state
+        if ctx.me == NOBODY or (last and bitmap.contains(last.certificate.signers, ctx.me)):
+            return False
+        return state.roll.heard[ctx.me] < state.clock and not ctx.membership.leaving
+
+    def _objection(self, entry: Request) -> str:
+        try:
+            ledger.enter(self._ctx.view.draft(), entry)
+        except Invalid as error:
+            return str(error)
+        return ""
+
+    def carry(self, sender: PeerId, entry: Request) -> bool:
+        """Returns whether it is news for the leader."""
+        key = sender, type(entry)
+        is_taken = (
+            key not in self._carried and len(self._carried) < MAX_CARRIED and not self._objection(entry)
+        )
+        if is_taken:
+            self._carried[key] = entry
+        return is_taken
+
+    def knock(self) -> None:
+        """While I have no route to the leader, I ask a few neighbours to carry my entries."""
+        ctx, view = self._ctx, self._ctx.view
+        if ctx.now < self._knock_at or ctx.options.watching:
+            return None
+        self._knock_at, entries = ctx.now + KNOCK_SECONDS, self._own()
+        if ctx.me == NOBODY and entries and (refusal := self._objection(entries[0])):
+            return ctx.refused(refusal)
+        if self.owes_presence(None):
+            signature = ctx.options.identity.bls_sign(view.domain.heard(view.state.clock))
+            entries.append(Presence(view.state.clock, Sum(bitmap.pack([ctx.me]), signature)))
+        seated = sorted(ctx.links & view.seated)
+        for entry in entries:
+            ctx.send(ctx.random.sample(seated, min(CARRIERS, len(seated))), Submit(entry))
+        return None

@@ -1,0 +1,105 @@
+"""Getting parts. I take each from the first member that offers it, and from another if it is overdue."""
+
+from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
+
+from swarmgrad.protocol.training.messages import MAX_PARTS, Ask, Got, Offer, Part, Take
+from swarmgrad.protocol.training.stage import Stage
+from swarmgrad.protocol.types.run import PeerId
+
+
+class _Order(NamedTuple):
+    source: PeerId
+    at: float
+    bytes_ahead: int
+    """All that I was waiting for then, this part included."""
+
+
+class Intake:
+    def __init__(
+        self, stage: Stage, needs: Callable[[Part], bool], makers: Callable[[Part], Sequence[PeerId]]
+    ) -> None:
+        self._stage, self._needs, self._makers = stage, needs, makers
+        self._part_bytes = stage.view.codec(stage.attempt.columns).size("input")
+        self._orders: dict[Part, _Order] = {}
+        self._offered_by: dict[Part, set[PeerId]] = {}
+        self._taken_from: dict[Part, set[PeerId]] = {}
+        self._asked: set[PeerId] = set()
+
+    def on_offer(self, sender: PeerId, offer: Offer) -> None:
+        stage, ctx = self._stage, self._stage.ctx
+        needed = [part for part in dict.fromkeys(offer.parts) if self._needs(part)]
+        for part in needed:
+            self._offered_by.setdefault(part, set()).add(sender)
+        # A member that has failed to deliver is my last resort. So is one that I know nothing about.
+        is_trusted = sender in stage.neighbours and not ctx.detector.silence(sender, "part")
+        is_open = is_trusted or sender in self._asked
+        free = [
+            p
+            for p in needed
+            if is_open and p not in self._orders and sender not in self._taken_from.get(p, ())
+        ]
+        ctx.random.shuffle(free)
+        free.sort(key=lambda part: part.is_slice)
+        for part in free[: offer.room]:
+            self._order(part, sender)
+        stage.send([sender], Take(stage.number, tuple(free[: offer.room]), tuple(free[offer.room :])))
+
+    def _order(self, part: Part, source: PeerId) -> None:
+        stage, sources = self._stage, self._taken_from.setdefault(part, set())
+        order = self._orders[part] = _Order(source, stage.ctx.now, (len(self._orders) + 1) * self._part_bytes)
+        # Each further source gets longer, since it may be my own link that is slow.
+        patience = stage.timing.for_bytes(order.bytes_ahead) * 2 ** len(sources)
+        sources.add(source)
+
+        def check() -> None:
+            if self._orders.get(part) is order:
+                self.give_up(part, source)
+
+        stage.scope.after(patience, check)
+
+    def give_up(self, part: Part, source: PeerId) -> None:
+        """The source has not delivered this part in time, or has delivered something else."""
+        self._stage.ctx.detector.timed_out(source, "part")
+        if part in self._orders and self._orders[part].source == source:
+            del self._orders[part]
+        self.ask_for([part])
+
+    def accepts(self, sender: PeerId, part: Part) -> bool:
+        """Whether I have taken this part from the sender. A late delivery still counts."""
+        stage = self._stage
+        if sender not in self._taken_from.get(part, ()):
+            return False
+        stage.send([sender], Got(stage.number, part))
+        if (order := self._orders.get(part)) and order.source == sender:
+            seconds = max(0, stage.ctx.now - order.at - stage.timing.round_trip)
+            stage.timing.pace.record("byte", seconds / order.bytes_ahead)
+        return self._needs(part)
+
+    def on_good(self, sender: PeerId, part: Part) -> None:
+        self._stage.ctx.detector.answered(sender, "part", late=False)
+        self._orders.pop(part, None)
+
+    def on_link(self, peer: PeerId) -> None:
+        """What I had taken from it may be lost, and it will offer everything again."""
+        lost = [part for part, order in self._orders.items() if order.source == peer]
+        for part in lost:
+            del self._orders[part]
+            self._taken_from[part].discard(peer)
+        self.ask_for(lost)
+
+    def ask_for(self, parts: Iterable[Part]) -> None:
+        """Ask for each part that I need and have not taken, of one who has offered it or has made it."""
+        stage, ctx, asks = self._stage, self._stage.ctx, dict[PeerId, list[Part]]()
+        for part in parts:
+            if self._needs(part) and part not in self._orders:
+                used = self._taken_from.get(part, set()) | {ctx.me}
+                sources = self._offered_by.get(part, set()) - used or set(self._makers(part)) - used
+                shuffled = ctx.random.sample(sorted(sources), len(sources))
+                if shuffled:
+                    source = min(shuffled, key=lambda peer: ctx.detector.silence(peer, "part"))
+                    self._offered_by.get(part, set()).discard(source)
+                    asks.setdefault(source, []).append(part)
+        for source, wanted in asks.items():
+            self._asked.add(source)
+            stage.send([source], Ask(stage.number, tuple(wanted[:MAX_PARTS])))

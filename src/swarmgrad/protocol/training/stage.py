@@ -1,0 +1,67 @@
+"""What the parts of one try share."""
+
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Protocol
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.core import Core, Scope
+from swarmgrad.protocol.effects import expiry
+from swarmgrad.protocol.rules.state import Try
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.training.messages import Input, Message, Part, Proof
+from swarmgrad.protocol.training.timing import Timing
+from swarmgrad.protocol.types.jobs import UpdateJob
+from swarmgrad.protocol.types.run import PeerId
+
+
+class TrainingHost(Protocol):
+    """What training needs from the rest of a peer, beside its links, timers and jobs."""
+
+    def changed(self) -> None:
+        """My entries, my petitions or my stated time may have changed."""
+
+    def missing(self, job: UpdateJob) -> Sequence[int]:
+        """The places of the job's batches that have not arrived yet."""
+
+    @property
+    def leader(self) -> PeerId:
+        """Who is to make the next block, as far as I know."""
+
+
+@dataclass
+class Stage:
+    ctx: Core
+    host: TrainingHost
+    timing: Timing
+    scope: Scope
+    """It is closed when the try ends."""
+    view: View
+    attempt: Try
+    """Both are as of the latest block."""
+    neighbours: frozenset[PeerId]
+    on_unsteady: Callable[[str], None]
+    held: dict[Part, tuple[Input | Proof, Blob]] = field(default_factory=dict)
+    """The parts that I have, each with the message that goes with it."""
+
+    @property
+    def number(self) -> int:
+        return self.attempt.number
+
+    @cached_property
+    def crew_of(self) -> dict[PeerId, int]:
+        return {member: at for at, crew in enumerate(self.attempt.crews) for member in crew}
+
+    @property
+    def computes_twice(self) -> bool:
+        """After a conviction, I make sure that my machine agrees with itself before I sign."""
+        return self.ctx.me in self.view.state.workers.notices
+
+    def certified_root(self, work: int) -> bytes | None:
+        result = self.attempt.works[work].certified
+        return result.value if result and result.kind == "root" else None
+
+    def send(self, to: Iterable[PeerId], message: Message, blob: Blob | None = None) -> None:
+        expires = expiry(self.view.opened, planned=True) if blob else None
+        self.ctx.send(to, message, blob, expires=expires, relay=True)

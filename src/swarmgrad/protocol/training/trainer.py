@@ -1,0 +1,144 @@
+"""All that the rest of a peer sees of training. It is told of blocks, and has entries for the next one."""
+
+from collections import deque
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.core_jobs import ModelState
+from swarmgrad.protocol.petitions import UNSIGNED, Petition
+from swarmgrad.protocol.rules import evidence, steps
+from swarmgrad.protocol.rules.state import Try
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.training import neighbours
+from swarmgrad.protocol.training.attempt import Attempt
+from swarmgrad.protocol.training.jobs import TimeBatch
+from swarmgrad.protocol.training.messages import Message
+from swarmgrad.protocol.training.shares import ShareCollector
+from swarmgrad.protocol.training.stage import Stage, TrainingHost
+from swarmgrad.protocol.training.timing import Timing
+from swarmgrad.protocol.training.uplink import Uplink
+from swarmgrad.protocol.types.entries import Draw, Entry, Model, Publication, Tally, TimeUp
+from swarmgrad.protocol.types.run import PeerId
+
+EARLY_MESSAGES = 8
+"""So many of each member's messages are kept until the block comes that they follow."""
+
+RETIMING_STEPS = 4
+"""A member outside the crews times a batch so often, since it may have been slow only for a while."""
+
+
+class Trainer:
+    def __init__(self, ctx: Core, host: TrainingHost, view: View) -> None:
+        self._ctx, self._host, self._view = ctx, host, view
+        self._timing, self._uplink = Timing(view.codec(1).size("input")), Uplink()
+        self._attempt: Attempt | None = None
+        self._last_shares: list[ShareCollector] = []
+        self._model: Model | None = None
+        self._early: dict[PeerId, deque[Message]] = {}
+        self._call = self._overdue_call = 0
+        self._timing_step, self._is_unsteady = 0, False
+
+    @property
+    def batch_ms(self) -> int:
+        """What my profile should state. It is 0 while I cannot train."""
+        return 0 if self._is_unsteady else self._timing.batch_ms
+
+    @property
+    def neighbours(self) -> frozenset[PeerId]:
+        """The members to which the present try needs links."""
+        return self._attempt.stage.neighbours if self._attempt else frozenset()
+
+    def follow(self, view: View, model: ModelState | None) -> None:
+        """Call this after each block and each applied step, unless my ledger is still catching up."""
+        ctx, training = self._ctx, view.state.training
+        self._view, self._timing.setbacks = view, training.setbacks
+        self._model = None
+        if model and model.step == training.step:
+            checkpoint = model.checkpoint if steps.checkpoint_is_due(view.run, model.step) else None
+            self._model = Model(model.step, model.state_hash, checkpoint)
+        is_stopped = (
+            0 < ctx.options.stop_at <= training.step and ctx.options.stop_at != view.run.founded.steps
+        )
+        self._follow_try(None if is_stopped else training.current)
+        if (call := view.state.rings.call) and call.height != self._call:
+            height = self._call = call.height
+            ctx.forever.after(self._timing.for_call, lambda: self._on_call_deadline(height))
+        is_idle = self._attempt is None or ctx.me not in self._attempt.stage.crew_of
+        if self._model and (is_idle or not self.batch_ms) and training.step >= self._timing_step:
+            self._timing_step = training.step + RETIMING_STEPS
+            ctx.forever.run(TimeBatch(), self._on_timed)
+        self._host.changed()
+
+    def _follow_try(self, current: Try | None) -> None:
+        ctx, view = self._ctx, self._view
+        if (old := self._attempt) and not (current and current.number == old.stage.number):
+            old.end(has_stepped=view.step > old.stage.view.step)
+            self._attempt, self._last_shares = None, old.collectors()
+        if current is None:
+            return
+        if self._attempt is None:
+            linked = neighbours.of(ctx.me, current, view.voters | view.next_voters, view.state.rings.seed)
+            scope = ctx.forever.child()
+            stage = Stage(ctx, self._host, self._timing, scope, view, current, linked, self._on_unsteady)
+            self._attempt = Attempt(stage, self._uplink)
+        self._attempt.on_block(view, current)
+        if self._model and not self._is_unsteady:
+            self._attempt.on_model(self._model)
+        early, self._early = self._early, {}
+        for sender, messages in early.items():
+            for message in messages:
+                ctx.attempt(self.on_message, sender, message, None)
+
+    def _on_timed(self, seconds: float | None) -> None:
+        if seconds is not None:
+            self._timing.record_batch(seconds)
+            self._host.changed()
+
+    def _on_unsteady(self, reason: str) -> None:
+        self._is_unsteady = True
+        self._ctx.note("unfit", reason=reason)
+        self._host.changed()
+
+    def _on_call_deadline(self, height: int) -> None:
+        self._overdue_call = height
+        self._host.changed()
+
+    def on_message(self, sender: PeerId, message: Message, blob: Blob | None) -> None:
+        attempt, state = self._attempt, self._view.state
+        if not 0 <= sender < len(state.roll.members):
+            return
+        if attempt and message.try_number == attempt.stage.number and not attempt.is_early(message):
+            attempt.on_message(sender, message, blob)
+        elif message.try_number >= state.training.tries:
+            self._early.setdefault(sender, deque(maxlen=EARLY_MESSAGES)).append(message)
+
+    def link_changed(self, peer: PeerId) -> None:
+        if self._attempt and peer >= 0:
+            self._attempt.on_link(peer)
+
+    def entries(self) -> list[Entry]:
+        """What I want in the next block. Each new leader must be sent all of it."""
+        ctx, view, attempt = self._ctx, self._view, self._attempt
+        found: list[Entry] = [*(attempt.entries() if attempt else ())]
+        if (call := view.state.rings.call) and ctx.me in call.drawers and ctx.me not in call.draws:
+            found.append(Draw(ctx.me, ctx.options.identity.bls_sign(view.domain.draw(call.height))))
+        for shares in [*self._last_shares, *(attempt.collectors() if attempt else ())]:
+            if root := evidence.certified_root(view.state, shares.job):
+                found += [tally for tally in shares.other_roots(root) if self._convicts(tally)]
+        return found
+
+    def _convicts(self, tally: Tally) -> bool:
+        state = self._view.state
+        is_open = any(each.number == tally.try_number for each in evidence.open_tries(state))
+        return is_open and any(evidence.is_news(state, m, tally.try_number) for m in tally.signed.signers)
+
+    def petitions(self) -> list[Petition]:
+        """What I endorse. Each new leader must be sent my signatures on all of it."""
+        state, found = self._view.state, list[Petition]()
+        if self._attempt:
+            found += self._attempt.petitions()
+        elif self._model and (state.training.published or (-1,))[0] < self._model.step:
+            found.append(Publication(self._model, UNSIGNED))
+        if (call := state.rings.call) and call.height == self._overdue_call and not call.closing:
+            found.append(TimeUp("call", call.height, UNSIGNED))
+        return found
