@@ -4,19 +4,17 @@ import pytest
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.types.amendments import Change, Motion
-from swarmgrad.protocol.types.entries import Amendment, Proposal
+from swarmgrad.protocol.types.entries import Amendment
 from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.run import Workload
 
 from .bench import Bench
 
 
-def amendment(bench, workload=None, at=None, then="train", signer=0, **change):
+def amendment(bench, at=None, then="train", signer=0, **change):
     motion = Motion(bench.state.amendments.proposed + 1, encode(Change(**change)), at, then)
-    proposal, height = Proposal(motion, workload), bench.state.height
-    return Amendment(
-        height, proposal, bench.identities[signer].sign(bench.domain.amendment(height, proposal))
-    )
+    height = bench.state.height
+    return Amendment(height, motion, bench.identities[signer].sign(bench.domain.amendment(height, motion)))
 
 
 def say(bench, members, **fields):
@@ -40,8 +38,8 @@ def paused():
 def test_a_new_size_of_steps_needs_a_quorum_and_begins_two_steps_later():
     bench, sizes = Bench(7).begin(), []
     with pytest.raises(Invalid, match="forged"):
-        bench.commit(amendment(bench, Workload(9, 9), signer=1))
-    bench.commit(amendment(bench, Workload(9, 9)))
+        bench.commit(amendment(bench, workload=Workload(9, 9), signer=1))
+    bench.commit(amendment(bench, workload=Workload(9, 9)))
     for members in range(4), [], [], [4], [], []:
         if members:
             agree(bench, members)

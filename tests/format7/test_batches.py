@@ -61,7 +61,7 @@ def test_an_outage_of_the_data_loses_no_batch_and_does_not_grow_the_state():
     swarm.missing = range(1000)
     swarm.run(steps=1, seconds=1500)
     assert swarm.training.tries > 100 and swarm.training.ending is None
-    assert swarm.training.queue.next <= queue.backlog_limit(swarm.training) + 14
+    assert swarm.training.queue.next <= queue.backlog_limit(swarm.view.rules) + 14
     swarm.missing = ()
     assert len(swarm.run(steps=1000, seconds=5000).counted) == 1000
 

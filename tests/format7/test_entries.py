@@ -13,7 +13,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import ledger, snapshots
 from swarmgrad.protocol.types.amendments import Change, Motion
 from swarmgrad.protocol.types.canonical import canonical
-from swarmgrad.protocol.types.entries import Amendment, Entry, Proposal, Publication, Result
+from swarmgrad.protocol.types.entries import Amendment, Entry, Publication, Result
 from swarmgrad.protocol.types.joining import Delegation
 from swarmgrad.protocol.types.records import MAX_COUNT, encode, parse
 from swarmgrad.protocol.types.run import Workload
@@ -63,9 +63,9 @@ def sign_up(bench):
 
 
 def amendment(bench):
-    proposal = Proposal(Motion(1, encode(Change(steps=50)), at=3), Workload(3, 2, 1000))
-    signature = bench.identities[0].sign(bench.domain.amendment(bench.state.height, proposal))
-    return Amendment(bench.state.height, proposal, signature)
+    motion = Motion(1, encode(Change(steps=50, workload=Workload(3, 2, 1000))), at=3)
+    signature = bench.identities[0].sign(bench.domain.amendment(bench.state.height, motion))
+    return Amendment(bench.state.height, motion, signature)
 
 
 def first_tally(bench, result):

@@ -110,7 +110,7 @@ def test_members_that_claim_slowness_cannot_set_the_deadline():
 @pytest.mark.parametrize("batches", [1, 2, 3, 17, 256, 1000])
 def test_each_epoch_holds_each_batch_once(batches):
     epochs = [
-        [order.batch_at(e * batches + place, batches, seed=5) for place in range(batches)] for e in (0, 1)
+        [order.shuffled(e * batches + place, batches, seed=5) for place in range(batches)] for e in (0, 1)
     ]
     assert all(sorted(epoch) == list(range(batches)) for epoch in epochs)
     assert batches < 17 or sorted(epochs[0]) != epochs[0] != epochs[1]

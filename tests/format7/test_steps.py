@@ -33,7 +33,7 @@ def test_a_calm_step_takes_two_blocks_and_counts_a_batch_for_each_member(members
     bench.calm_step()
     assert (bench.state.height, bench.training.step) == (height + 2, step + 1)
     record = bench.training.last_step
-    assert (record.batches, record.divisor, record.counted_before) == (members, members, counted)
+    assert (record.batches, record.divisor, record.progress) == (members, members, counted)
     assert bench.training.published == (step, model.state_hash)
 
 
@@ -191,7 +191,5 @@ def test_a_peer_that_starts_from_any_snapshot_gets_the_same_states():
         snapshot, before = msgspec.msgpack.decode(canonical(view.state), type=State), canonical(view.state)
         ledger.accept(view, commit)
         assert canonical(view.state) == before, "a block has changed the view before it"
-        view = ledger.accept(
-            type(view)(view.run, view.rules, view.domain, view.verifier, snapshot, view.tip), commit
-        )
+        view = ledger.accept(type(view)(view.run, view.domain, view.verifier, snapshot, view.tip), commit)
     assert view.state == swarm.state and swarm.state.workers.notices

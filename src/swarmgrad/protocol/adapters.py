@@ -149,7 +149,7 @@ class _Training:
         return STEP_GRADIENTS
 
     def batches_wanted(self, view: View) -> int:
-        return view.state.training.workload.job_batches
+        return view.rules.workload.job_batches
 
     def occasion(self, view: View, me: PeerId, peer: PeerId, digest: bytes) -> bytes:
         return b""

@@ -56,7 +56,7 @@ class Machine:
             or not all(map(self.disk.store.has, work.roots))
         ):
             return None
-        weights = work.batches, work.divisor, work.counted_before
+        weights = work.batches, work.divisor, work.progress
         return self._arrive(work.number, derive("step", self.model.state_hash, *work.roots, *weights))
 
     def _arrive(self, step: int, state_hash: bytes) -> ModelState:

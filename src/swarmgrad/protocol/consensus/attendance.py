@@ -18,7 +18,6 @@ from swarmgrad.protocol.types.entries import (
     Invitations,
     Presence,
     Profile,
-    Proposal,
     Sum,
 )
 from swarmgrad.protocol.types.messages import Request, Submit
@@ -105,11 +104,10 @@ class Attendance:
     def _amendment(self) -> Amendment | None:
         """Only the organizer has a motion. It is sent for as long as the ledger could take it."""
         ctx, view = self._ctx, self._ctx.view
-        if self.wishes.motion is None:
+        if (motion := self.wishes.motion) is None:
             return None
-        proposal = Proposal(self.wishes.motion)
-        signature = ctx.options.identity.sign(view.domain.amendment(view.last_height, proposal))
-        return None if self._objection(entry := Amendment(view.last_height, proposal, signature)) else entry
+        signature = ctx.options.identity.sign(view.domain.amendment(view.last_height, motion))
+        return None if self._objection(entry := Amendment(view.last_height, motion, signature)) else entry
 
     def owes_presence(self, last: Commit | None) -> bool:
         """Whether the next block would show nothing that I have signed since the last tick."""

@@ -10,8 +10,8 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.rules import clock
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.state import Pending, Queue, State
-from swarmgrad.protocol.types.amendments import NO_CHANGE, Edition, decode_change, with_edition
-from swarmgrad.protocol.types.entries import Amendment, Proposal
+from swarmgrad.protocol.types.amendments import NO_CHANGE, Edition, Motion, decode_change, with_edition
+from swarmgrad.protocol.types.entries import Amendment
 from swarmgrad.protocol.types.records import encode, require
 
 NOTICE_STEPS = 2
@@ -22,22 +22,22 @@ MAX_EDITIONS, MAX_EDITIONS_BYTES = 1000, 1 << 21
 
 def enter(draft: Draft, entry: Amendment) -> None:
     """A new amendment replaces any that is pending. One that changes nothing only withdraws that."""
-    state, record, proposal = draft.state, draft.state.amendments, entry.proposal
+    state, record, motion = draft.state, draft.state.amendments, entry.motion
     is_fresh = clock.is_recent(state, entry.height) and entry.height >= record.changed_at
-    require(is_fresh and proposal.motion.number == record.proposed + 1, "another amendment came in between")
-    draft.check_organizer(draft.domain.amendment(entry.height, proposal), entry.signature)
-    check(draft, proposal)
+    require(is_fresh and motion.number == record.proposed + 1, "another amendment came in between")
+    draft.check_organizer(draft.domain.amendment(entry.height, motion), entry.signature)
+    check(draft, motion)
 
-    motion, as_it_is = proposal.motion, "pause" if record.paused_at else "train"
-    is_empty = (motion.change, motion.then, proposal.workload) == (NO_CHANGE, as_it_is, None)
-    name = derive("proposal", draft.domain.run_id, encode(proposal))
-    record.pending = None if is_empty else Pending(proposal, name, motion.at)
+    as_it_is = "pause" if record.paused_at else "train"
+    is_empty = (motion.change, motion.then) == (NO_CHANGE, as_it_is)
+    name = derive("proposal", draft.domain.run_id, encode(motion))
+    record.pending = None if is_empty else Pending(motion, name, motion.at)
     record.proposed, record.changed_at = motion.number, state.height
 
 
-def check(draft: Draft, proposal: Proposal) -> None:
+def check(draft: Draft, motion: Motion) -> None:
     """The reasons are for the organizer to read."""
-    record, training, motion = draft.state.amendments, draft.state.training, proposal.motion
+    record, training = draft.state.amendments, draft.state.training
     require(not training.ending, f"the run has ended at step {training.step:,}")
     require(encode(decode_change(motion.change)) == motion.change, "a change in an unusual encoding")
     sizes = [len(motion.change), *(len(edition.change) for edition in record.editions)]
@@ -72,10 +72,10 @@ def between_tries(draft: Draft, *, is_last_step: bool, has_stepped: bool) -> Non
     """
     state, record, step = draft.state, draft.state.amendments, draft.state.training.step
     if pending := record.pending:
-        cannot_wait = pending.proposal.motion.at is None and (is_last_step or not has_stepped)
+        cannot_wait = pending.motion.at is None and (is_last_step or not has_stepped)
         is_due = pending.at is not None and pending.at <= step
         if pending.passed and (is_due or cannot_wait):
-            _enact(draft, pending.proposal)
+            _enact(draft, pending.motion)
         elif is_due and not record.paused_at:
             record.pending = None
     if record.paused_at:
@@ -86,15 +86,14 @@ def between_tries(draft: Draft, *, is_last_step: bool, has_stepped: bool) -> Non
             _resume(state)
 
 
-def _enact(draft: Draft, proposal: Proposal) -> None:
+def _enact(draft: Draft, motion: Motion) -> None:
     state, record, training = draft.state, draft.state.amendments, draft.state.training
-    motion, task = proposal.motion, draft.run.task
+    task = draft.run.task
     if motion.change != NO_CHANGE:
         record.editions += (Edition(motion.number, training.step, motion.change),)
         draft.run = with_edition(draft.run, record.editions[-1])
     if not draft.run.task.has_batches_of(task):
         training.queue = Queue()
-    training.workload = proposal.workload or training.workload
     record.enacted, record.pending, record.changed_at = motion.number, None, state.height
     if motion.then == "pause":
         record.paused_at = record.paused_at or state.height

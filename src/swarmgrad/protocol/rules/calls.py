@@ -69,7 +69,7 @@ def _best_ring(draft: Draft, free: dict[PeerId, int], least: int, hostile: int) 
         if size <= hostile or size < least:
             return Fraction(0)
         crew = max(least, odds.need_of(size, hostile, allowance)(slack)) + slack
-        return pace.rate(max(1, size // crew), state.training.workload.step_batches, pace_ms)
+        return pace.rate(max(1, size // crew), draft.rules.workload.step_batches, pace_ms)
 
     pace_ms = pace.choose(free.values(), hostile, state.training.setbacks, rate_of)
     pool = [member for member, ms in free.items() if ms <= pace_ms]
@@ -98,7 +98,7 @@ def _is_worthwhile(draft: Draft, wanted: Ring, rate: Fraction, free: dict[PeerId
         return True
     working = within_pace(ring, free)
     crews = ring.cut(working, least, draft.rules.slack)
-    present = pace.rate(len(crews), state.training.workload.step_batches, max(working.values(), default=1))
+    present = pace.rate(len(crews), draft.rules.workload.step_batches, max(working.values(), default=1))
     is_old = state.training.step >= ring.step + OLD_STEPS and state.clock >= ring.clock + OLD_SECONDS
     return rate >= present * WORTHWHILE_GAIN or (is_old and rate > present)
 

@@ -21,7 +21,7 @@ def advance(draft: Draft) -> None:
         amending.between_tries(draft, is_last_step=_is_finished(draft), has_stepped=has_stepped)
         if _is_finished(draft):
             training.ending = "finished"
-        elif training.queue.failed_since_step >= queue.backlog_limit(training):
+        elif training.queue.failed_since_step >= queue.backlog_limit(draft.rules):
             # The task fails on batch after batch, as it does once a model has diverged.
             training.ending = "failed"
     workers.review(state)
@@ -35,8 +35,8 @@ def advance(draft: Draft) -> None:
 
 
 def _is_finished(draft: Draft) -> bool:
-    training = draft.state.training
-    return queue.is_used_up(training) if training.workload.total_batches else training.step >= draft.run.steps
+    by_batches = draft.rules.workload.total_batches
+    return queue.is_used_up(draft) if by_batches else draft.state.training.step >= draft.run.steps
 
 
 def is_complete(state: State) -> bool:

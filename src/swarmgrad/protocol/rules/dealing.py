@@ -49,8 +49,8 @@ def _trials(draft: Draft, crews: list[Crew]) -> list[Work]:
 
 def _new_works(draft: Draft, crews: list[Crew]) -> list[Work]:
     """The batches are dealt as evenly as possible. If there are few, the last crews get no job."""
-    training, workload = draft.state.training, draft.state.training.workload
-    batches = queue.take(training, min(workload.step_batches, len(crews) * workload.job_batches))
+    training, workload = draft.state.training, draft.rules.workload
+    batches = queue.take(draft, min(workload.step_batches, len(crews) * workload.job_batches))
     works = []
     for first, crew in enumerate(crews[: len(batches)]):
         job = UpdateJob(training.step, draft.state.amendments.enacted, tuple(batches[first :: len(crews)]))

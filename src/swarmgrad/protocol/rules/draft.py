@@ -20,13 +20,16 @@ class Draft:
 
     run: Run
     """With its amendments."""
-    rules: Rules
     domain: Domain
     verifier: Verifier
     state: State
     """Its height is that of the new block, and its seats are those of that block's voters."""
     maker: PeerId
     events: list[Event] = field(default_factory=list)
+
+    @property
+    def rules(self) -> Rules:
+        return self.run.rules
 
     def signers_of(self, signed: Sum | Shares) -> frozenset[PeerId]:
         signers = bitmap.unpack(signed.signers) if isinstance(signed, Sum) else signed.signers

@@ -1,12 +1,40 @@
 """The run's order of batches. Each epoch is a shuffle of the whole data set, which anybody can work out."""
 
 from swarmgrad.crypto.hashing import derive
+from swarmgrad.protocol.types.amendments import as_of
+from swarmgrad.protocol.types.jobs import UpdateJob
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, Run
 
 FEISTEL_ROUNDS = 6
+MADE_UP = 1 << 8 * BATCH_NUMBER_BYTES - 1
 
 
-def batch_at(position: int, batches: int, seed: int) -> int:
-    """The number, within a data set of so many batches, of the batch at this position of the order.
+def seeds(run: Run, job: UpdateJob) -> list[bytes]:
+    """What the task is given for each of a job's batches. `run` must have the job's amendments, or more."""
+    run = as_of(run, job.edition)
+    return [seed_at(run, position) for position in job.batches]
+
+
+def seed_at(run: Run, position: int) -> bytes:
+    """It draws all that is random in the task, and its end is the batch's number."""
+    seed = derive("batch", run.seed, run.epochs_since, position)
+    return seed[:-BATCH_NUMBER_BYTES] + batch_at(run, position).to_bytes(BATCH_NUMBER_BYTES)
+
+
+def batch_at(run: Run, position: int) -> int:
+    """The number of the batch at this position of the order.
+
+    A task without a data set makes up its batches. They get numbers that no batch of a data set has.
+    """
+    if (dataset := run.task.dataset) is None:
+        return MADE_UP | position
+    if run.task.reads_in_order:
+        return position % dataset.batches
+    return shuffled(position, dataset.batches, run.seed)
+
+
+def shuffled(position: int, batches: int, seed: int) -> int:
+    """The number at this position, if each epoch shuffles so many batches anew.
 
     A Feistel network shuffles the numbers of some even number of bits, so no list has to be kept. It is
     applied again until the number lies within the data set.

@@ -9,6 +9,7 @@ from collections.abc import Collection, Sequence
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.events import LeftOut
 from swarmgrad.protocol.rules.state import Delay, Training
+from swarmgrad.protocol.types.run import Rules
 
 FAILURES_TO_GIVE_UP = 3
 POSTPONING, MOST_POSTPONINGS = 4, 6
@@ -17,19 +18,20 @@ NAMED_LEFT_OUT = 1024
 """The state names so many of the batches that were given up. Blocks name all of them."""
 
 
-def backlog_limit(training: Training) -> int:
+def backlog_limit(rules: Rules) -> int:
     """While so many batches are postponed, no new ones are dealt. So an outage cannot grow the state."""
-    return 4 * training.workload.step_batches + 64
+    return 4 * rules.workload.step_batches + 64
 
 
-def take(training: Training, count: int) -> list[int]:
+def take(draft: Draft, count: int) -> list[int]:
     """Up to so many batches: the returned ones, then those that are due again, then new ones."""
-    queue, total = training.queue, training.workload.total_batches
+    training = draft.state.training
+    queue, total = training.queue, draft.rules.workload.total_batches
     due = [batch for batch in queue.postponed if queue.delays[batch].due <= training.step]
     queue.postponed = [batch for batch in queue.postponed if queue.delays[batch].due > training.step]
     waiting = queue.returned + due
     taken, queue.returned = waiting[:count], waiting[count:]
-    if len(queue.postponed) < backlog_limit(training):
+    if len(queue.postponed) < backlog_limit(draft.rules):
         new = range(queue.next, total or queue.next + count)[: count - len(taken)]
         taken += new
         queue.next += len(new)
@@ -71,7 +73,7 @@ def postpone(draft: Draft, batch: int, *, failed: bool) -> None:
     draft.events.append(LeftOut(batch))
 
 
-def is_used_up(training: Training) -> bool:
+def is_used_up(draft: Draft) -> bool:
     """Whether a run that ends by its batches has none left to deal. Ask this only between tries."""
-    queue = training.queue
-    return 0 < training.workload.total_batches <= queue.next and not (queue.returned or queue.postponed)
+    queue = draft.state.training.queue
+    return 0 < draft.rules.workload.total_batches <= queue.next and not (queue.returned or queue.postponed)

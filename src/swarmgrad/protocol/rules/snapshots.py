@@ -56,7 +56,7 @@ def view_at(view: View, block: bytes, data: bytes) -> View:
     state = parse(_STATE, data)
     require(ledger.seal_of(state) == seal, "its block names another state")
     run = amended(view.run, state.amendments.editions)
-    return View(run, view.rules, view.domain, view.verifier, state, digest(block))
+    return View(run, view.domain, view.verifier, state, digest(block))
 
 
 def proved(view: View, known: Trust, offer: Base, data: bytes) -> View:

@@ -7,11 +7,11 @@ from msgspec import Struct, field
 
 from swarmgrad.protocol.rules import odds
 from swarmgrad.protocol.rules.ring import Crew, Ring
-from swarmgrad.protocol.types.amendments import Edition
+from swarmgrad.protocol.types.amendments import Edition, Motion
 from swarmgrad.protocol.types.blocks import StepRecord
-from swarmgrad.protocol.types.entries import Profile, Proposal, Result
+from swarmgrad.protocol.types.entries import Profile, Result
 from swarmgrad.protocol.types.jobs import Plan, UpdateJob
-from swarmgrad.protocol.types.run import Member, PeerId, Workload
+from swarmgrad.protocol.types.run import Member, PeerId
 
 
 class Part(Struct, kw_only=True):
@@ -215,7 +215,6 @@ class Training(Part, kw_only=True):
     """The last step with a published state hash, and that hash."""
     checkpoint: tuple[int, bytes]
     """The last step with a published checkpoint, and the digest of its manifest."""
-    workload: Workload
     queue: Queue = field(default_factory=Queue)
     tries: int = 0
     """The number of the present try. One without crews has no record, and ends with the next block."""
@@ -230,7 +229,7 @@ class Training(Part, kw_only=True):
 
 
 class Pending(Struct, frozen=True):
-    proposal: Proposal
+    motion: Motion
     name: bytes
     at: int | None
     """The step after which it takes effect, once that is known."""

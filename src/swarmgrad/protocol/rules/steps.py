@@ -33,8 +33,12 @@ def enter(draft: Draft, step: Step) -> None:
     for name, root in zip(names, roots, strict=True):
         evidence.settle(draft, attempt, name, root)
     attempt.phase = "stepped"
+    if draft.rules.workload.total_batches:
+        progress = draft.run.epochs_since * plan.divisor + training.queue.counted
+    else:
+        progress = training.step * plan.divisor
     training.step += 1
-    training.last_step = StepRecord(training.step, roots, len(plan.batches), plan.divisor, training.counted)
+    training.last_step = StepRecord(training.step, roots, len(plan.batches), plan.divisor, progress)
     queue.count(training, plan.batches)
     credit, counted = draft.state.workers.credit, {update.job for update in plan.updates}
     for work in attempt.works:

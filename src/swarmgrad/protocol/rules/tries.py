@@ -23,7 +23,7 @@ def _fix_plan(draft: Draft, attempt: Try) -> None:
         for work in attempt.works
         if work.certified and work.certified.kind == "root" and not work.is_trial
     )
-    attempt.plan = Plan(updates, attempt.columns, draft.state.training.workload.step_batches)
+    attempt.plan = Plan(updates, attempt.columns, draft.rules.workload.step_batches)
     attempt.phase, attempt.closing = "exchange" if updates else "failed", None
 
 

@@ -20,7 +20,6 @@ from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.jobs import Plan
 from swarmgrad.protocol.types.records import Signed, require
 from swarmgrad.protocol.types.run import Member, PeerId, Rules, Run
-from swarmgrad.protocol.types.run import Run as RunFile
 from swarmgrad.protocol.types.signing import Domain
 
 _codec_of = lru_cache(maxsize=8)(Codec)
@@ -46,7 +45,6 @@ class View:
 
     run: Run
     """With its amendments."""
-    rules: Rules
     domain: Domain
     verifier: Verifier
     state: State
@@ -58,12 +56,16 @@ class View:
     """The views after blocks that have been checked, by their digests, for as long as anybody uses them."""
 
     @property
+    def rules(self) -> Rules:
+        return self.run.rules
+
+    @property
     def height(self) -> int:
         """The height of the next block."""
         return self.state.height + 1
 
     @property
-    def founded(self) -> RunFile:
+    def founded(self) -> Run:
         """The run before any amendment."""
         return self.run.founded
 
@@ -203,4 +205,4 @@ class View:
         """A copy of the state for the next block to change."""
         state = self.state.draft()
         state.height = self.height
-        return Draft(self.run, self.rules, self.domain, verifier or self.verifier, state, self.leader(round))
+        return Draft(self.run, self.domain, verifier or self.verifier, state, self.leader(round))

@@ -30,8 +30,13 @@ class StepRecord(Struct, frozen=True):
     """The root of each slice."""
     batches: int
     divisor: int
-    counted_before: int
-    """The batches of all earlier steps. The optimizer's schedule follows this number."""
+    progress: int
+    """How far the optimizer's schedule had come before this step, in batches. A step has `divisor`."""
+
+    @property
+    def position(self) -> float:
+        """The same in steps. It is `number - 1`, unless a run that ends by its batches had short steps."""
+        return self.progress / self.divisor
 
     @property
     def digests(self) -> tuple[bytes, ...]:
@@ -50,7 +55,7 @@ class Weights(Record, frozen=True):
 
     batches: Count
     divisor: Count
-    counted_before: Count
+    progress: Count
 
 
 class Seal(Record, frozen=True):
@@ -106,7 +111,7 @@ class Block(Record, frozen=True):
         if step is None or (weights := self.seal.weights) is None:
             return None
         roots = tuple(each.root for each in step.slices)
-        return StepRecord(self.step, roots, weights.batches, weights.divisor, weights.counted_before)
+        return StepRecord(self.step, roots, weights.batches, weights.divisor, weights.progress)
 
     @property
     def model(self) -> Model | None:

@@ -9,7 +9,7 @@ from swarmgrad.numeric import pieces
 from swarmgrad.protocol.types.amendments import Motion
 from swarmgrad.protocol.types.joining import Application
 from swarmgrad.protocol.types.records import Bitmap, BlsSignature, Count, Digest, Record, Signature
-from swarmgrad.protocol.types.run import MAX_JOB_BATCHES, Address, MemberId, Name, Workload
+from swarmgrad.protocol.types.run import MAX_JOB_BATCHES, Address, MemberId, Name
 
 MAX_BATCH_MS = 1 << 32
 MAX_SIGNERS = 1 << 17
@@ -161,16 +161,10 @@ class Invitations(Record, tag="invitations", frozen=True):
     signature: Signature
 
 
-class Proposal(Record, frozen=True):
-    motion: Motion
-    workload: Workload | None = None
-    """It is None if the workload stays as it is."""
-
-
 class Amendment(Record, tag="amendment", frozen=True):
     height: Count
     """The organizer's latest block when it signed."""
-    proposal: Proposal
+    motion: Motion
     signature: Signature
 
 

@@ -5,8 +5,9 @@ from dataclasses import dataclass
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.crypto.keys import Identity, Verifier
+from swarmgrad.protocol.types.amendments import Motion
 from swarmgrad.protocol.types.commits import Phase
-from swarmgrad.protocol.types.entries import InvitationNews, Model, Profile, Proposal, Result
+from swarmgrad.protocol.types.entries import InvitationNews, Model, Profile, Result
 from swarmgrad.protocol.types.joining import Application, Delegation, Invitation
 from swarmgrad.protocol.types.records import Signed, Statement, encode
 from swarmgrad.protocol.types.run import Member, PeerId
@@ -49,8 +50,8 @@ class Domain:
     def invitation_news(self, news: InvitationNews) -> bytes:
         return derive("invitation news", self.run_id, encode(news))
 
-    def amendment(self, height: int, proposal: Proposal) -> bytes:
-        return derive("amendment", self.run_id, height, encode(proposal))
+    def amendment(self, height: int, motion: Motion) -> bytes:
+        return derive("amendment", self.run_id, height, encode(motion))
 
     def presence(self, height: int) -> bytes:
         return derive("presence", self.run_id, height)
