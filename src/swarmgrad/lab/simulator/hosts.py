@@ -32,6 +32,7 @@ class Profile:
     """One simulated machine."""
 
     gradient_seconds: float = 0.05
+    """For one batch, or for one local round."""
     disk_seconds: float = 0.003
     delay_seconds: float = 0.005
     """One way, added to what it sends."""
@@ -107,7 +108,6 @@ class Host:
     gauged: float = 0
     """The seconds for a byte that its peer was last told of its own uplink."""
     sent_bytes: float = 0
-    cpu_seconds: float = 0
     headers_until: float = 0
     """When the last message without a blob will have left."""
 

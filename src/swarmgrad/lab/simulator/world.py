@@ -43,7 +43,7 @@ class World(ABC):
     def _amend(self, host: Host, news: fx.Amend) -> None:
         """Have the host's later jobs follow these settings."""
 
-    def run_until(self, done: Callable[[], bool], seconds: float) -> bool:
+    def run_until(self, done: Callable[[], object], seconds: float) -> bool:
         """Run for at most `seconds`. `done` is asked after each event that leaves a note."""
         end, seen = self.now + seconds, -1
         while True:
@@ -52,7 +52,7 @@ class World(ABC):
                 if done():
                     return True
             if not self._clock.step(end):
-                return done()
+                return bool(done())
 
     def wait(self, seconds: float) -> None:
         self.run_until(lambda: False, seconds)

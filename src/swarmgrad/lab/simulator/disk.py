@@ -22,7 +22,7 @@ from swarmgrad.protocol.types.commits import Commit, decode_commit
 from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.sync_messages import MAX_COMMITS, Base
 
-RECORD, HANDOVERS, STATE = "record", "handovers", "state"
+WAL_RECORD, HANDOVERS, STATE = "promises", "handovers", "state"
 
 
 class Disk:
@@ -32,19 +32,19 @@ class Disk:
         """It keeps the blocks and aggregates of so many steps beyond those that it needs, or else all."""
         self.store, self._genesis, self._history_steps = store, genesis, history_steps
 
-    def recall(self, *, unproven: bool, owners_word: bool) -> Memory[View]:
+    def recall(self) -> Memory[View]:
         store, view = self.store, self._genesis
         if store.created:
-            store.put(RECORD, encode(core_jobs.WalRecord(0, doubt=core_jobs.ANY_HEIGHT)))
+            store.put(WAL_RECORD, encode(core_jobs.WalRecord(0, doubt=core_jobs.ANY_HEIGHT)))
             store.created = False
         if bases := self._bases():
             view = self._view_at(bases[0])
         for commit in self._commits(view.height):
             view = ledger.apply(view, commit.block, is_committed=True)
-        record = msgpack.decode(data, type=core_jobs.WalRecord) if (data := store.get(RECORD)) else None
+        record = msgpack.decode(data, type=core_jobs.WalRecord) if (data := store.get(WAL_RECORD)) else None
         tail = list(self._commits(self._first_needed(view.checkpoint[0])))
         blank = record is not None and record.doubt >= view.height
-        return Memory(view, tail, record, blank, unproven=unproven, owners_word=owners_word)
+        return Memory(view, tail, record, blank)
 
     def _commits(self, start: int) -> Iterator[Commit]:
         while records := self.store.records(start, MAX_COMMITS) if start >= self.store.first() else ():
@@ -80,7 +80,7 @@ class Disk:
 
     @perform.register
     def _save_record(self, job: core_jobs.SaveRecord) -> None:
-        self.store.put(RECORD, encode(job.record))
+        self.store.put(WAL_RECORD, encode(job.record))
 
     @perform.register(core_jobs.SaveCommits)
     def _save_commits(self, job: core_jobs.SaveCommits[View]) -> None:

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid
-from swarmgrad.lab.ring.machine import FIRST_CHECKPOINT
-from swarmgrad.lab.ring.swarm import RingSwarm, peer_of
+from swarmgrad.lab.simulator import Profile
+from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import adapters
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.leaving import LEAVE_SECONDS
@@ -15,28 +15,40 @@ from swarmgrad.protocol.consensus.stopwatch import Stopwatch
 from swarmgrad.protocol.core_jobs import FindBase
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.rules.clock import HEARD_TICKS, MIN_TICK_SECONDS
-from swarmgrad.protocol.types.amendments import Change, Motion
+from swarmgrad.protocol.types.amendments import Change
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.commits import Certified, Phase, decode_commit
 from swarmgrad.protocol.types.entries import Announcement
 from swarmgrad.protocol.types.records import Signed, encode
+from swarmgrad.protocol.types.run import Workload
 
 IDLE = {"min_peers": 100}
 """Such a run waits for more members, so its ledger only ticks."""
 
 
+def founded(peers, *, seed=0, steps=10**6, hidden=(), gradient=0.5, **rules):
+    rules["workload"] = Workload(step_batches=peers, job_batches=2 * peers)
+    return WatchedSwarm(
+        peers, seed=seed, steps=steps, hidden=hidden, delay=0.02, gradient=gradient, rules=rules
+    )
+
+
+def join(swarm, **traits):
+    return swarm.join(Profile(swarm.hosts[0].profile.gradient_seconds, delay_seconds=0.02, **traits))
+
+
 def blocks(swarm, after=0):
-    return [decode_block(block) for height, block in swarm.blocks.items() if height > after]
+    return swarm.checker.blocks[after:]
 
 
 def number_of(host):
-    return peer_of(host).ctx.me
+    return host.peer.ctx.me
 
 
 @pytest.mark.parametrize("peers", [1, 2, 3, 4, 7, 20])
 def test_a_calm_step_takes_two_blocks_and_no_second_round(peers):
-    swarm = RingSwarm(peers)
+    swarm = founded(peers)
     swarm.advance(3)
     before = swarm.view.last_height
     swarm.advance(6, swarm.hosts)
@@ -46,23 +58,23 @@ def test_a_calm_step_takes_two_blocks_and_no_second_round(peers):
 
 
 def test_members_that_are_ready_together_enter_the_ledger_together():
-    swarm = RingSwarm(20)
+    swarm = founded(20)
     swarm.expect(lambda: swarm.view.state.workers.ready)
     assert len(swarm.view.state.workers.ready) == 20
 
 
 def test_it_all_works_with_real_signatures(monkeypatch):
     monkeypatch.setattr("swarmgrad.lab.simulator.world.FakeIdentity", Identity)
-    monkeypatch.setattr("swarmgrad.lab.ring.swarm.FakeIdentity", Identity)
-    monkeypatch.setattr("swarmgrad.lab.ring.swarm.FakeVerifier", Verifier)
-    swarm = RingSwarm(4, hidden=[3])
-    swarm.join()
+    monkeypatch.setattr("swarmgrad.lab.simulator.simulation.FakeIdentity", Identity)
+    monkeypatch.setattr("swarmgrad.lab.simulator.simulation.FakeVerifier", Verifier)
+    swarm = founded(4, hidden=[3])
+    join(swarm)
     swarm.expect(lambda: len(swarm.view.voters) == 5)
     swarm.advance(2, swarm.hosts)
 
 
 def test_every_message_survives_the_wire():
-    swarm, kinds = RingSwarm(7, hidden=range(3, 7)), set()
+    swarm, kinds = founded(7, hidden=range(3, 7)), set()
 
     def check(_, effect):
         if isinstance(effect, fx.Send):
@@ -71,13 +83,13 @@ def test_every_message_survives_the_wire():
             kinds.add(type(adapters.read_sent(effect.message) if is_signed else effect.message).__name__)
 
     swarm.observers.append(check)
-    swarm.advance(3, [swarm.join()])
+    swarm.advance(3, [join(swarm)])
     swarm.wait(30)
     assert kinds >= {"Proposal", "Vote", "Submission", "Certified", "Routed", "Parcel", "Submit", "Commits"}
 
 
 def test_an_idle_ledger_makes_one_block_for_each_tick_and_keeps_time():
-    swarm = RingSwarm(7, **IDLE)
+    swarm = founded(7, **IDLE)
     swarm.hosts[6].profile.disk_seconds = 0.3  # Its votes come after each certificate has closed.
     swarm.wait(15)
     before, clock = swarm.view.last_height, swarm.view.state.clock
@@ -88,8 +100,8 @@ def test_an_idle_ledger_makes_one_block_for_each_tick_and_keeps_time():
 
 
 def test_no_leader_can_hasten_the_clock(monkeypatch):
-    swarm, seconds = RingSwarm(7, **IDLE), Stopwatch.seconds
-    liar = peer_of(swarm.hosts[3])._stopwatch
+    swarm, seconds = founded(7, **IDLE), Stopwatch.seconds
+    liar = swarm.hosts[3].peer._stopwatch
     monkeypatch.setattr(Stopwatch, "seconds", lambda own, round: 3600 if own is liar else seconds(own, round))
     swarm.wait(300)
     assert 200 <= swarm.view.state.clock <= 300
@@ -98,7 +110,7 @@ def test_no_leader_can_hasten_the_clock(monkeypatch):
 
 @pytest.mark.parametrize("power", [False, True])
 def test_dead_voters_lose_their_seats_and_get_them_back(power):
-    swarm = RingSwarm(10)
+    swarm = founded(10)
     swarm.advance(3)
     for host in swarm.hosts[7:]:
         swarm.crash(host, power=power)
@@ -111,30 +123,30 @@ def test_dead_voters_lose_their_seats_and_get_them_back(power):
 
 
 def test_members_behind_routers_lead_vote_and_train_through_two_relays():
-    swarm = RingSwarm(10, hidden=range(2, 10))
+    swarm = founded(10, hidden=range(2, 10))
     swarm.advance(12, swarm.hosts)
     assert swarm.view.voters == swarm.view.state.workers.credit.keys() == set(range(10))
     assert {block.round for block in blocks(swarm, 4)} == {0}
 
 
 def test_a_leader_without_the_slices_asks_a_signer_for_the_step():
-    swarm = RingSwarm(7)
+    swarm = founded(7)
     swarm.advance(2)
     for host in swarm.hosts[5:]:
-        peer_of(host).trainer.petitions = list
+        host.peer.trainer.petitions = list
     before = swarm.view.last_height
     swarm.advance(14)
     assert {block.round for block in blocks(swarm, before)} == {0}
 
 
 def test_a_minority_pauses_names_the_missing_and_catches_up():
-    swarm = RingSwarm(7)
+    swarm = founded(7)
     swarm.advance(3)
     swarm.partition([0, 1], range(2, 7))
     swarm.wait(1)
-    height = peer_of(swarm.hosts[0]).ctx.view.height
+    height = swarm.hosts[0].peer.ctx.view.height
     swarm.wait(40)
-    assert peer_of(swarm.hosts[0]).ctx.view.height == height < swarm.view.height
+    assert swarm.hosts[0].peer.ctx.view.height == height < swarm.view.height
     assert swarm.noted("paused", swarm.hosts[0])[-1]["missing"] == [2, 3, 4, 5, 6]
     swarm.heal()
     swarm.advance(3, swarm.hosts)
@@ -142,7 +154,7 @@ def test_a_minority_pauses_names_the_missing_and_catches_up():
 
 
 def test_an_even_split_commits_nothing_and_goes_on_once_it_heals():
-    swarm = RingSwarm(8)
+    swarm = founded(8)
     swarm.advance(3)
     swarm.partition(range(4), range(4, 8))
     swarm.wait(1)
@@ -156,7 +168,7 @@ def test_an_even_split_commits_nothing_and_goes_on_once_it_heals():
 @pytest.mark.parametrize("unproven", [False, True])
 @pytest.mark.parametrize("moment", range(6))
 def test_all_restart_at_once_and_lose_no_step(moment, unproven):
-    swarm = RingSwarm(4, seed=moment, checkpoint_steps=4)
+    swarm = founded(4, seed=moment, checkpoint_steps=4)
     swarm.advance(5)
     swarm.wait(0.23 * moment)
     step = min(map(swarm.step_of, swarm.hosts))
@@ -167,7 +179,7 @@ def test_all_restart_at_once_and_lose_no_step(moment, unproven):
 
 @pytest.mark.parametrize("fault", ["none", "restart", "reboot"])
 def test_a_block_that_only_its_dead_leader_saw_committed_is_committed_again(fault):
-    swarm, decided = RingSwarm(4), []
+    swarm, decided = founded(4), []
     swarm.advance(2)
 
     def cut_off(host, effect):
@@ -181,7 +193,7 @@ def test_a_block_that_only_its_dead_leader_saw_committed_is_committed_again(faul
     swarm.wait(0.2)
     ((leader, commit),) = decided
     others = [host for host in swarm.hosts if host is not leader]
-    assert {peer_of(host).ctx.view.height for host in others} == {commit.height} == {swarm.view.last_height}
+    assert {host.peer.ctx.view.height for host in others} == {commit.height} == {swarm.view.last_height}
     swarm.crash(leader)
     if fault != "none":
         swarm.restart(others, unproven=fault == "reboot")
@@ -192,7 +204,7 @@ def test_a_block_that_only_its_dead_leader_saw_committed_is_committed_again(faul
 
 
 def test_a_lost_disk_votes_only_after_a_block_has_its_new_announcement():
-    swarm = RingSwarm(4, checkpoint_steps=4)
+    swarm = founded(4, checkpoint_steps=4)
     swarm.advance(9)
     loser, heights = swarm.hosts[2], []
 
@@ -204,7 +216,7 @@ def test_a_lost_disk_votes_only_after_a_block_has_its_new_announcement():
     swarm.restart([loser], wipe=True)
     swarm.observers.append(note_votes)
     swarm.advance(8, swarm.hosts)
-    nonce = peer_of(loser).ctx.nonce
+    nonce = loser.peer.ctx.nonce
     entered = min(
         block.height
         for block in blocks(swarm)
@@ -215,7 +227,7 @@ def test_a_lost_disk_votes_only_after_a_block_has_its_new_announcement():
 
 
 def test_a_lost_disk_that_every_block_needs_waits_for_its_owner():
-    swarm = RingSwarm(3)
+    swarm = founded(3)
     swarm.advance(3)
     swarm.restart(swarm.hosts[2:], wipe=True)
     swarm.wait(2)
@@ -228,7 +240,7 @@ def test_a_lost_disk_that_every_block_needs_waits_for_its_owner():
 
 
 def test_the_others_vouch_for_a_lost_disk_whose_line_names_their_last_block():
-    swarm = RingSwarm(3)
+    swarm = founded(3)
     swarm.advance(3)
     swarm.crash(loser := swarm.hosts[2])
     swarm.wait(5)
@@ -239,35 +251,36 @@ def test_the_others_vouch_for_a_lost_disk_whose_line_names_their_last_block():
 
 @pytest.mark.parametrize("dialable", [True, False])
 def test_a_lone_founder_is_joined_by_nine(dialable):
-    swarm = RingSwarm(1, checkpoint_steps=8)
+    swarm = founded(1, checkpoint_steps=8)
     swarm.feed(swarm.hosts[0], fx.Issued(9))
     swarm.wait(15)
     for _ in range(9):
-        swarm.join(dialable=dialable)
+        join(swarm, dialable=dialable)
     swarm.expect(lambda: len(swarm.view.voters) == 10)
     swarm.advance(5, swarm.hosts)
     assert swarm.view.state.admission.unused == 0 and swarm.view.hostile == 1
 
 
 def test_a_newcomer_asks_for_a_seat_only_once_it_has_the_model():
-    swarm = RingSwarm(4, checkpoint_steps=1000)
+    swarm = founded(4, checkpoint_steps=1000)
     swarm.advance(10)
+    first = [swarm.hosts[1].store.read(root) for root in next(b for b in blocks(swarm) if b.work).work.roots]
     for host in swarm.hosts:
-        host.store.delete_packs("checkpoint", 1)
-    newcomer = swarm.join()
+        host.store.delete_packs("aggregate", 2)
+    newcomer = join(swarm)
     swarm.wait(40)
-    assert peer_of(newcomer).ctx.view.height >= swarm.view.height - 1 and not swarm.noted("joined")
-    swarm.hosts[1].store.write_pack("checkpoint", 0, [FIRST_CHECKPOINT])
+    assert newcomer.peer.ctx.view.height >= swarm.view.height - 1 and not swarm.noted("joined")
+    swarm.hosts[1].store.write_pack("aggregate", 1, first)
     swarm.expect(lambda: swarm.noted("joined"))
     assert swarm.step_of(newcomer) >= swarm.view.step - 2
     swarm.expect(lambda: swarm.view.state.workers.credit.get(4))
 
 
 def test_a_withdrawn_invitation_is_refused():
-    swarm = RingSwarm(4)
+    swarm = founded(4)
     swarm.feed(swarm.hosts[0], fx.Issued(2, void_below=2))
     swarm.advance(3)
-    refused, admitted = swarm.join(), swarm.join()
+    refused, admitted = join(swarm), join(swarm)
     swarm.expect(lambda: refused.stop and len(swarm.view.voters) == 5)
     assert (refused.stop.turn, refused.stop.reason) == (Turn.REFUSED, "this invitation has been withdrawn")
     assert number_of(admitted) == 4
@@ -275,13 +288,15 @@ def test_a_withdrawn_invitation_is_refused():
 
 @pytest.mark.parametrize("peers", [4, 7])
 def test_a_sleeper_and_a_newcomer_go_on_from_snapshots(peers):
-    swarm = RingSwarm(peers, checkpoint_steps=4, history_steps=4, batch_seconds=0.1)
+    swarm = founded(peers, checkpoint_steps=4, gradient=0.1)
+    swarm.history_steps = 4
+    swarm.restart(swarm.hosts)
     swarm.advance(2)
     swarm.crash(sleeper := swarm.hosts[-1])
     swarm.advance(40)
     assert all(host.store.first() > sleeper.store.height() + 1 for host in swarm.hosts[:-1])
     swarm.start(sleeper)
-    newcomer = swarm.join()
+    newcomer = join(swarm)
     swarm.expect(lambda: len(swarm.view.voters) == peers + 1)
     swarm.advance(3, swarm.hosts)
     assert swarm.noted("snapshot", sleeper) and swarm.noted("snapshot", newcomer)
@@ -290,14 +305,16 @@ def test_a_sleeper_and_a_newcomer_go_on_from_snapshots(peers):
 
 
 def test_a_snapshot_with_another_state_is_refused():
-    swarm = RingSwarm(7, checkpoint_steps=4, history_steps=4, batch_seconds=0.1)
+    swarm = founded(7, checkpoint_steps=4, gradient=0.1)
+    swarm.history_steps = 4
+    swarm.restart(swarm.hosts)
     swarm.advance(30)
     disk = swarm.hosts[0].engine.disk
     known = adapters.LEDGER.trust_in(swarm.genesis)
     offer = disk.perform(FindBase(known))
     data = bytes(disk.store.read(offer.pieces[0][0]).data)
     view = adapters.LEDGER.open_snapshot(swarm.genesis, known, offer, data)
-    assert swarm.blocks[view.last_height] == offer.commits[0].block
+    assert blocks(swarm)[view.last_height - 1] == decode_block(offer.commits[0].block)
     with pytest.raises(Invalid, match="another state"):
         adapters.LEDGER.open_snapshot(swarm.genesis, known, offer, canonical(replace(view.state, turn=b"x")))
     with pytest.raises(Invalid, match="too few known members"):
@@ -306,7 +323,7 @@ def test_a_snapshot_with_another_state_is_refused():
 
 @pytest.mark.parametrize("for_good", [False, True])
 def test_leavers_vote_until_their_seats_are_gone_so_the_rest_go_on(for_good):
-    swarm = RingSwarm(6)
+    swarm = founded(6)
     swarm.advance(3)
     leavers = swarm.hosts[2:]
     for host in leavers:
@@ -319,7 +336,7 @@ def test_leavers_vote_until_their_seats_are_gone_so_the_rest_go_on(for_good):
 
 
 def test_leavers_wait_for_the_ticks_of_an_idle_run():
-    swarm = RingSwarm(6, **IDLE)
+    swarm = founded(6, **IDLE)
     swarm.wait(25)
     for host in swarm.hosts[2:]:
         swarm.feed(host, fx.Leave())
@@ -328,7 +345,7 @@ def test_leavers_wait_for_the_ticks_of_an_idle_run():
 
 
 def test_one_of_a_pair_leaves_at_once_and_the_run_pauses_until_it_returns():
-    swarm = RingSwarm(2)
+    swarm = founded(2)
     swarm.advance(3)
     stayer, leaver = swarm.hosts
     swarm.feed(leaver, fx.Leave())
@@ -341,30 +358,34 @@ def test_one_of_a_pair_leaves_at_once_and_the_run_pauses_until_it_returns():
 
 
 def test_a_run_ends_with_its_last_hash_published_and_then_makes_no_block():
-    swarm = RingSwarm(4, steps=5)
+    swarm = founded(4, steps=5)
     swarm.hosts[3].profile.stays = False
     swarm.restart(swarm.hosts[3:])
     swarm.expect(lambda: len(swarm.noted("finished")) == 4 and swarm.hosts[3].stop)
     height = swarm.view.height
     swarm.wait(100)
     assert swarm.view.height == height and not swarm.noted("paused")
-    assert swarm.view.state.training.published == (5, bytes.fromhex(swarm.state_hashes[5]))
+    assert swarm.view.state.training.published == (5, bytes.fromhex(swarm.noted("applied")[-1]["state_hash"]))
 
 
 def test_a_quorums_consent_pauses_the_run_and_its_wish_resumes_it():
-    swarm = RingSwarm(4)
+    swarm = founded(4)
+    for host in swarm.hosts:
+        host.profile.consents = False
     swarm.advance(2)
-    swarm.wish(swarm.hosts[:1], motion=Motion(1, encode(Change(steps=40)), then="pause"))
-    swarm.expect(lambda: swarm.view.state.amendments.pending)
-    swarm.wish(swarm.hosts[:2], agrees=swarm.view.state.amendments.pending.name)
+    swarm.propose(Change(steps=40), then="pause")
+    for host in swarm.hosts[:2]:
+        swarm.wish(host, agrees=swarm.view.state.amendments.pending.name)
     swarm.advance(5)
     assert not swarm.view.paused
-    swarm.wish(swarm.hosts[2:3], agrees=swarm.view.state.amendments.pending.name)
+    for host in swarm.hosts[2:3]:
+        swarm.wish(host, agrees=swarm.view.state.amendments.pending.name)
     swarm.expect(lambda: swarm.view.paused)
     step = swarm.view.step
     swarm.restart(swarm.hosts[1:2])
     swarm.wait(100)
-    assert swarm.view.step == step and {peer_of(host).ctx.view.run.steps for host in swarm.hosts} == {40}
-    swarm.wish(swarm.hosts[1:], lifts=swarm.view.state.amendments.paused_at)
+    assert swarm.view.step == step and {host.peer.ctx.view.run.steps for host in swarm.hosts} == {40}
+    for host in swarm.hosts[1:]:
+        swarm.wish(host, lifts=swarm.view.state.amendments.paused_at)
     swarm.expect(lambda: len(swarm.noted("finished")) == 4)
     assert swarm.view.step == 40

@@ -1,34 +1,55 @@
-"""The jobs of a simulated format 7 peer. Its model is only a hash, and its gradients only stand for some."""
+"""An engine that runs on sizes alone. Its model is only a hash, and its blobs only have the right length."""
 
+from collections.abc import Sequence
 from typing import Any
 
 from swarmgrad.crypto.hashing import Blob, derive, digest
-from swarmgrad.lab.ring.disk import Disk
+from swarmgrad.lab.simulator.disk import Disk
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol import core_jobs
 from swarmgrad.protocol.core_jobs import ModelState
 from swarmgrad.protocol.rules import steps
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.training import jobs as training
 from swarmgrad.protocol.types.blocks import StepRecord
+from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Rules, Run, TaskSpec
 
 FIRST_CHECKPOINT = Blob.of(derive("first parameters"))
 """A checkpoint is one blob, which holds the state hash."""
 
 
+def run_of(
+    floats: int, seed: int, steps: int, precision: Precision, rules: Rules, founders: Sequence[Member]
+) -> Run:
+    """A run that only machines of this kind can follow."""
+    return Run(
+        format=FORMAT,
+        name="simulation",
+        seed=seed,
+        steps=steps,
+        task=TaskSpec("synthetic"),
+        calibration=Calibration(floats, floats, bytes(32), 1.0, 0.1, 10.0),
+        optimizer=OptimizerSpec(),
+        precision=precision,
+        rules=rules,
+        checkpoint=FIRST_CHECKPOINT.digest,
+        inviter=founders[0].key,
+        founders=tuple(founders),
+    )
+
+
 class Machine:
-    def __init__(self, disk: Disk, genesis: View, batch_seconds: float) -> None:
-        self.disk, self._genesis, self._batch_seconds = disk, genesis, batch_seconds
+    def __init__(self, disk: Disk, genesis: View) -> None:
+        self.disk, self._genesis, self.run = disk, genesis, genesis.run
         self.model: ModelState | None = None
 
     def perform(self, job: core_jobs.Job[Any]) -> Any:
         match job:
             case core_jobs.Restore():
-                blob = self.disk.store.read(job.manifest)
+                blob = self.disk.store.read(job.manifest) if job.step else FIRST_CHECKPOINT
                 return self._arrive(job.step, bytes(blob.data)) if blob else [job.manifest]
             case core_jobs.Apply():
                 return self._apply(job.work)
-            case training.TimeBatch():
-                return self._batch_seconds
             case training.ComputeUpdate():
                 if not self.model or self.model.step != job.job.step:
                     return None
