@@ -2,7 +2,7 @@
 
 from swarmgrad.protocol.effects import Stop
 from swarmgrad.protocol.lifecycle import Turn, Wait
-from swarmgrad.protocol.rules.membership.admission import UNINVITED
+from swarmgrad.protocol.rules.admission import UNINVITED
 from swarmgrad.protocol.sync.snapshots import RENEW
 
 _AGAIN = "run `swarmgrad leave` again"
@@ -47,7 +47,7 @@ def explain(stop: Stop) -> str:
     match stop.turn:
         case Turn.BANNED:
             return (
-                "this peer has been banned: `swarmgrad verify` on any peer's folder shows the verdict, "
+                "this peer has been banned: `swarmgrad verify` on any peer's folder shows the evidence, "
                 "and a new invitation with a new --home starts afresh"
             )
         case Turn.VOTED_ELSEWHERE:

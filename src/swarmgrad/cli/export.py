@@ -19,7 +19,7 @@ from swarmgrad.node.migration.last_good import last_good_model, model_of_step
 from swarmgrad.node.storage.drafts import atomically, is_vacant
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.succession.lineage import lineage_of
-from swarmgrad.node.usage.format6 import usage_of
+from swarmgrad.node.usage import expected_steps, usage_of
 from swarmgrad.numeric.model import Model
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.registry import BUILT_IN
@@ -124,10 +124,8 @@ def _latest(reader: Reader, task: Task | None, target: Path | None) -> tuple[byt
         remarks.append(
             f"The ledger has reached step {saved_step}, but this peer does not hold the later steps."
         )
-    elif latest.step < reader.run.steps:
-        remarks.append(
-            f"That is not the run's last step, {reader.run.steps}. Other peers may hold later ones."
-        )
+    elif latest.step < (last := expected_steps(view)):
+        remarks.append(f"That is not the run's last step, {last}. Other peers may hold later ones.")
     return run_id, model, remarks + usage_of(view, [reader.home]).sentences()
 
 

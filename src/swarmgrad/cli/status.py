@@ -94,7 +94,10 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
 def _crews(crews: Crews) -> Iterator[tuple[str, str]]:
     if crews.count:
         sizes = " to ".join(map(str, sorted({crews.smallest, crews.largest})))
-        yield "Crews", f"{crews.count:,} of size {sizes}; all in a crew compute the same batches and must agree"
+        yield (
+            "Crews",
+            f"{crews.count:,} of size {sizes}; all in a crew compute the same batches and must agree",
+        )
     if crews.last_step is not None:
         mean = "" if crews.counted_share is None else f", and {crews.counted_share:.0%} in recent steps"
         yield "Batches", f"{crews.last_step:,} of {crews.full_step:,} counted in the last step{mean}"
@@ -107,7 +110,10 @@ def _members(overview: Overview) -> Iterator[tuple[str, str]]:
     needs = f"a block needs {overview.quorum:,} votes"
     yield "Safety", f"the run is safe while at most {overview.hostile:,} of them cheat; {needs}"
     advice = "" if overview.dialable > overview.hostile else ": ask volunteers to open a port"
-    yield "Ports", f"open at {overview.dialable:,} of the voters, and {overview.hostile + 1:,} should be{advice}"
+    yield (
+        "Ports",
+        f"open at {overview.dialable:,} of the voters, and {overview.hostile + 1:,} should be{advice}",
+    )
 
 
 def _amendments(overview: Overview) -> Iterator[str]:
@@ -127,7 +133,9 @@ def _peer_table(overview: Overview) -> Iterator[str]:
 
     yield "Peer   Standing    Crew   Used  Per batch  Address"
     for row in sorted(sorted(overview.peers, key=rank)[:LISTED_PEERS], key=lambda row: row.peer):
-        standing = "missing" if row.peer in overview.missing else "suspended" if row.suspended else row.standing
+        standing = (
+            "missing" if row.peer in overview.missing else "suspended" if row.suspended else row.standing
+        )
         used = "-" if row.used is None else f"{row.used:.0%}"
         pace = duration(row.batch_seconds) if row.batch_seconds else "-"
         place = f"{_number(row, overview):<7}{standing:<11}{row.crew or '-':>5}"

@@ -132,7 +132,9 @@ def expected_steps(view: View, stop_at: int | None = None) -> int:
 def _first_error(homes: Iterable[Home], failed: Collection[int]) -> str:
     for home in homes:
         for event in lasting_events(home.events_file):
-            if event.get("event") == "batch_failed" and any(map(failed.__contains__, event.get("batches", ()))):
+            if event.get("event") == "batch_failed" and any(
+                map(failed.__contains__, event.get("batches", ()))
+            ):
                 return str(event.get("reason"))[:ERROR_CHARACTERS]
     return ""
 

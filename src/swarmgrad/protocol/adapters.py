@@ -62,6 +62,8 @@ class _Ledger:
                     yield "banned" if event.banned else "convicted", {"peer": event.member, **place}
                 case LeftOut():
                     yield "left_out", {"batch": event.batch, **place}
+        if (plan := after.plan) and plan != before.plan and not jumped:
+            yield "planned", {"step": after.step + 1, "batches": len(plan.batches)}
         if (number := after.state.amendments.enacted) != before.state.amendments.enacted:
             yield "amended", {"number": number, "step": None if jumped else after.step}
 

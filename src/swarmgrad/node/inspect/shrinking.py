@@ -8,7 +8,7 @@ from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.rules.trials.cases import oldest_needed
+from swarmgrad.protocol.adapters import LEDGER
 
 
 def shrink(home: Home, disk_bytes: int) -> None:
@@ -21,4 +21,4 @@ def shrink(home: Home, disk_bytes: int) -> None:
         with closing(Store(home.path)) as store:
             keeper = Keeper(store, run, History(store, run, lambda: None), disk_bytes)
             keeper.saved = view
-            keeper.tidy(oldest_needed(view.state, whole))
+            keeper.tidy(min(whole, LEDGER.oldest_needed(view, view.step)))

@@ -16,7 +16,6 @@ from swarmgrad.node.overview.report import Crews, PeerRow, Standing, Team
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules import ledger, roll, tallies
 from swarmgrad.protocol.rules.state import Try
-from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import PeerId, Run
 
 RECENT_BLOCKS, MOST_BLOCKS = 256, 2000
@@ -74,11 +73,13 @@ class Chain:
         first, end, height = store.first(), store.height(), self.view.last_height
         if first <= height + 1 and end - height <= RECENT_BLOCKS:
             return
-        stored = [each for each in bases.heights(store) if max(first, height, end - MOST_BLOCKS) <= each <= end]
+        stored = [
+            each for each in bases.heights(store) if max(first, height, end - MOST_BLOCKS) <= each <= end
+        ]
         older = [each for each in stored if each <= end - RECENT_BLOCKS]
-        views = filter(None, (bases.view_at(store, self.view, each) for each in older[-1:] or stored[:1]))
-        if view := next(views, None):
-            self.view = view
+        states = filter(None, (bases.state_at(store, each) for each in older[-1:] or stored[:1]))
+        if state := next(states, None):
+            self.view = bases.view_with(store, self.view, state)
         elif first > height + 1 or end - height > MOST_BLOCKS:
             self.view = latest_view(store, self.view)
 

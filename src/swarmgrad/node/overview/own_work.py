@@ -61,5 +61,7 @@ def contribution(row: PeerRow, settings: Settings) -> Contribution | None:
 
 def _remedy(settings: Settings) -> str:
     machine = "more --threads or a GPU with --device cuda" if settings.device == "cpu" else "a faster GPU"
-    line = f"raise --upload-mbit from {settings.upload_mbit:g}" if settings.upload_mbit else "stop other uploads"
+    line = (
+        f"raise --upload-mbit from {settings.upload_mbit:g}" if settings.upload_mbit else "stop other uploads"
+    )
     return f"close other programs, use {machine}, or {line}"

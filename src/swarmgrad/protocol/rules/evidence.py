@@ -13,6 +13,8 @@ from swarmgrad.protocol.rules import workers
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.events import Conviction
 from swarmgrad.protocol.rules.state import Notice, State, Try
+from swarmgrad.protocol.types.blocks import Block
+from swarmgrad.protocol.types.entries import Tally
 from swarmgrad.protocol.types.records import MAX_COUNT
 from swarmgrad.protocol.types.run import PeerId
 
@@ -50,6 +52,17 @@ def convict(
             tries = state.training.tries
             notices[member] = Notice(tries + 1, tries + NOTICE_TRIES[earlier], earlier + 1)
         draft.events.append(Conviction(member, try_number, job, signed, certified, banned))
+
+
+def behind_ban(state: State, member: PeerId, block: Block) -> Tally | None:
+    """The wrong share in the block that has banned a member. `state` may be any later one.
+
+    A member on notice is in no crew, so a block can hold its share from such a try only as evidence.
+    """
+    tallies = (
+        entry for entry in block.entries if isinstance(entry, Tally) and member in entry.signed.signers
+    )
+    return next((tally for tally in tallies if workers.is_on_notice(state, member, tally.try_number)), None)
 
 
 def settle(draft: Draft, attempt: Try, job: bytes, root: bytes) -> None:
