@@ -124,9 +124,9 @@ class Narrator:
                 return f"Watching {run.name[:100]!r}, without taking part."
             address = f"at {ctx.options.address}" if ctx.options.address else "behind NAT"
             return f"Running a peer of {run.name[:100]!r} {address}."
-        if name in ("resumed", "joined") and not ctx.view.state.training.last_step:
-            if cause := stalls.cause(ctx.view).reason:
-                return f"Waiting: {cause}."
+        is_early = name in ("resumed", "joined") and not ctx.view.state.training.last_step
+        if is_early and (cause := stalls.cause(ctx.view).reason):
+            return f"Waiting: {cause}."
         if name in ("resumed", "joined") and ctx.me in roll.newcomers(ctx.view.state):
             return "Admitted. Newcomers vote and train once enough of the invited members have joined."
         if name in ("paused", "unpaused", "unreachable") and ctx.view.state.training.ending:

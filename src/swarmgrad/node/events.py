@@ -92,7 +92,7 @@ def older(path: Path) -> Path:
 
 
 def summary(path: Path) -> Path:
-    """What lasts of the lines before those of the `older` file: changes of run, rivals, some losses and errors."""
+    """What lasts of the lines before those of the `older` file: what `lasting_events` gives, thinned."""
     return path.with_name("losses.jsonl")
 
 

@@ -82,7 +82,7 @@ class Usage(Struct, frozen=True, kw_only=True):
         if self.failed:
             unknown = "in the log of each member that computed one"
             yield f"The error {'was: ' + self.first_error if self.first_error else 'is ' + unknown}."
-            yield "The model learns from such a batch only once the organizer has mended the data or the task."
+            yield "Such a batch is learnt only once the organizer has mended the data or the task."
 
 
 def usage_of(view: View, homes: Iterable[Home] = (), last_step: int | None = None) -> Usage:
@@ -105,13 +105,13 @@ def usage_of(view: View, homes: Iterable[Home] = (), last_step: int | None = Non
         gave_up=training.ending == "failed",
         epoch=dataset.batches if dataset else 0,
         used=queue.counted,
-        wanted=training.workload.total_batches,
+        wanted=view.rules.workload.total_batches,
         waiting=len(queue.returned) + len(queue.postponed) - len(failing) - len(missing),
         failed=queue.left_out + len(failing),
         missing=len(missing),
-        left_out_numbers=tuple(sorted({order.number_of(view.run, batch) for batch in named})),
+        left_out_numbers=tuple(sorted({order.batch_at(view.run, batch) for batch in named})),
         first_error=_first_error(homes, set(failed)) if failed else "",
-        allowed=training.workload.most_left_out,
+        allowed=view.rules.max_left_out,
     )
 
 
@@ -120,11 +120,11 @@ def expected_steps(view: View, stop_at: int | None = None) -> int:
     training, pending = view.state.training, view.state.amendments.pending
     if training.ending:
         return training.step
-    last, workload, queue = view.run.last_step(stop_at), training.workload, training.queue
+    last, workload, queue = view.run.last_step(stop_at), view.rules.workload, training.queue
     if workload.total_batches:
         remaining = workload.total_batches - queue.counted - queue.left_out
         last = training.step + ceil(remaining / workload.step_batches)
-    if pending and pending.passed and pending.proposal.motion.then == "end":
+    if pending and pending.passed and pending.motion.then == "end":
         last = min(last, pending.at or last)
     return max(last, training.step)
 

@@ -9,6 +9,7 @@ from swarmgrad.numeric.bounded import BoundedModel
 from swarmgrad.protocol.rules import evidence
 from swarmgrad.protocol.rules.events import Conviction
 from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.amendments import as_of
 from swarmgrad.protocol.types.jobs import Plan, UpdateJob
 from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import PeerId
@@ -73,11 +74,11 @@ def _root(dispute: Dispute, reader: Reader, model: BoundedModel) -> bytes:
     _test_machine(reader)
     plan = dispute.work
     if isinstance(plan, UpdateJob):
-        run = reader.run_of(plan)
+        run = as_of(reader.run, plan.edition)
         return compute_update(run, reader.task_of(run), model.parameters, plan, dispute.conviction.job).root
     inputs = []
     for update in plan.updates:
-        run, name = reader.run_of(update.job), update.job.name(reader.run_id)
+        run, name = as_of(reader.run, update.job.edition), update.job.name(reader.run_id)
         packed = compute_update(run, reader.task_of(run), model.parameters, update.job, name, plan.columns)
         if packed.root != update.root:
             raise UserError("this machine does not get the certified inputs of the sum, so try another one")

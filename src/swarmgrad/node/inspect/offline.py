@@ -18,8 +18,6 @@ from swarmgrad.node.storage.store import READY, Store
 from swarmgrad.numeric.bounded import BoundedModel
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.types.amendments import Amended
-from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Task
@@ -86,13 +84,6 @@ class Reader:
         if step > max(self._known[1], self.run.start):
             self.view()
         return self.run.at(step)
-
-    def run_of(self, job: UpdateJob) -> Run:
-        """Two tries at one step may have different settings."""
-        versions = self.run.versions
-        return next(
-            run for run in versions if not isinstance(run, Amended) or run.edition.number <= job.edition
-        )
 
     def task_at(self, step: int) -> Task:
         return self.task_of(self.run_at(step))

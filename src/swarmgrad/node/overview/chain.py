@@ -108,7 +108,7 @@ class Chain:
             count=len(sizes),
             smallest=min(sizes, default=0),
             largest=max(sizes, default=0),
-            full_step=training.workload.step_batches,
+            full_step=self.view.rules.workload.step_batches,
             last_step=training.last_step.batches if training.last_step else None,
             counted_share=fmean(step.batches / step.full for step in self._latest) if self._recent else None,
             recent_shares=[(step.number, step.batches / step.full) for step in self._recent],

@@ -205,7 +205,9 @@ class Watcher:
             hostile=view.hostile,
             fewest_voters=fewest_voters(view.hostile),
             dialable=len(view.dialable & view.voters - view.quiet),
-            invitations_left=view.run.invitations - len(view.state.admission.used),
+            invitations_left=max(
+                0, view.rules.max_invitations - view.run.admitted - len(view.state.admission.used)
+            ),
             peers=peers,
             teams=teams(peers),
             bans=list(chain.bans.found.values()),
