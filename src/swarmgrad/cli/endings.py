@@ -2,7 +2,6 @@
 
 from swarmgrad.protocol.effects import Stop
 from swarmgrad.protocol.lifecycle import Turn, Wait
-from swarmgrad.protocol.rules.admission import UNINVITED
 from swarmgrad.protocol.sync.snapshots import RENEW
 
 _AGAIN = "run `swarmgrad leave` again"
@@ -63,7 +62,7 @@ def explain(stop: Stop) -> str:
             return f"{stop.reason}: {RENEW}. If that fails too, tell the members, and join with a new --home"
         case Turn.TWO_LEDGERS:
             return f"{stop.reason}: tell the organizer, then {RENEW}"
-        case Turn.REFUSED if stop.reason == UNINVITED:
+        case Turn.REFUSED if "by invitation only" in stop.reason:
             return (
                 f"{stop.reason}, and the ledger does not list this one: if it is a member, its line or "
                 f"those in reach are behind. Once they have caught up, {RENEW}"

@@ -19,7 +19,8 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.usage import expected_steps
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import NOBODY
-from swarmgrad.protocol.rules import amending, roll, stalls
+from swarmgrad.protocol.rules import roll, stalls
+from swarmgrad.protocol.types.amendments import Edition, with_edition
 from swarmgrad.protocol.types.run import name_peers
 from swarmgrad.terminal import inert
 
@@ -134,10 +135,10 @@ class Narrator:
         if name in ("paused", "unreachable") and ctx.me != NOBODY and not ctx.links:
             return f"{_SENTENCES[name].format_map(event)} {IF_ENDED}"
         if name == "proposed" and (pending := ctx.view.state.amendments.pending):
-            return f"{notices(ctx.view)[-1]}." + " To agree, run `swarmgrad amend --accept`." * bool(
-                reason_to_ask(self._settings, amending.proposed(ctx.view, pending.motion))
-                and not amending.is_organizer(ctx.view, ctx.me)
-            )
+            motion = pending.motion
+            proposed = with_edition(run, Edition(motion.number, ctx.view.step, motion.change))
+            asks = ctx.options.identity.key != run.inviter and bool(reason_to_ask(self._settings, proposed))
+            return f"{notices(ctx.view)[-1]}." + " To agree, run `swarmgrad amend --accept`." * asks
         if name in ("amended", "resumed") and ctx.view.state.amendments.paused_at:
             return f"At step {ctx.view.state.training.step:,} {PAUSED}."
         if name == "upgrading":

@@ -47,8 +47,7 @@ def render(overview: Overview, home: Path) -> str:
 
 
 def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
-    identity = "-".join(filter(None, [overview.run_id[:12], overview.ledger_id[:20]]))
-    yield "Run", f"{overview.name} ({overview.task}, {overview.floats:,} floats, id {identity})"
+    yield "Run", f"{overview.name} ({overview.task}, {overview.floats:,} floats, id {overview.run_id[:12]})"
     if mine := overview.contribution:
         pace = "" if mine.batch_seconds is None else f", {duration(mine.batch_seconds)} a batch"
         yield "Your work", f"{mine.used:.0%} used in its last {mine.steps} steps{pace}"
@@ -84,6 +83,8 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
         parts = ", ".join(f"{phase} {duration(seconds)}" for phase, seconds in overview.phases.items())
         yield "Step time", duration(overview.step_seconds) + (parts and f": {parts}")
     yield from _crews(overview.crews)
+    step, name = overview.checkpoint
+    yield "Model", f"{name[:20]} at step {step:,}, which every member should show for that step"
     if overview.shards:
         yield "Data", f"this peer holds {overview.shards_held:,} of {overview.shards:,} shards"
     for number, sentence in enumerate(overview.usage.sentences()):

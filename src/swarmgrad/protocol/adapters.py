@@ -64,8 +64,17 @@ class _Ledger:
                     yield "left_out", {"batch": event.batch, **place}
         if (plan := after.plan) and plan != before.plan and not jumped:
             yield "planned", {"step": after.step + 1, "batches": len(plan.batches)}
-        if (number := after.state.amendments.enacted) != before.state.amendments.enacted:
-            yield "amended", {"number": number, "step": None if jumped else after.step}
+        old, new = before.state.amendments, after.state.amendments
+        if new.enacted != old.enacted:
+            yield "amended", {"number": new.enacted, "step": None if jumped else after.step}
+        if new.pending and new.proposed != old.proposed:
+            yield "proposed", {"number": new.proposed, "step": new.pending.at}
+        elif old.pending and not new.pending and new.enacted < old.pending.motion.number:
+            yield "lapsed", {"number": old.pending.motion.number, "step": None if jumped else after.step}
+        if after.revision != before.revision:
+            yield "upgraded", {"revision": after.revision}
+        elif after.state.coming_revision > before.state.coming_revision:
+            yield "upgrading", {"revision": after.state.coming_revision}
 
     def least_block_seconds(self, view: View) -> int:
         return 0 if view.crews else clock.MIN_TICK_SECONDS

@@ -8,7 +8,7 @@ from swarmgrad.node.overview.report import Overview
 from swarmgrad.tasks.registry import BUILT_IN
 
 _FIELDS = """
-    name run_id ledger_id floats about batch_tokens running condition time last_commit_time
+    name run_id checkpoint floats about batch_tokens running condition time last_commit_time
     step steps height loss losses metrics step_seconds seconds_left batches_a_second phases recent_steps
     crews quorum roll hostile fewest_voters dialable invitations_left
     bans missing teams amendments standstill watching evaluates

@@ -134,8 +134,8 @@ class Overview(Struct, frozen=True, kw_only=True):
     format: int = FORMAT
     name: str
     run_id: str
-    ledger_id: str
-    """The digest of the block with the first step, or empty before it. Members of one ledger share it."""
+    checkpoint: tuple[int, str]
+    """The step and the digest of the last checkpoint. Members of one ledger have the same."""
     task: str
     about: str
     """What is being trained, in words."""

@@ -164,7 +164,7 @@ class Watcher:
         return Overview(
             name=view.run.name,
             run_id=view.domain.run_id.hex(),
-            ledger_id=view.state.first_step.hex(),
+            checkpoint=(view.checkpoint[0], view.checkpoint[1].hex()),
             task=view.run.task.name,
             about=_about(view.run.task),
             floats=view.run.calibration.floats,
