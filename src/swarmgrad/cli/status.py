@@ -108,7 +108,7 @@ def _members(overview: Overview) -> Iterator[tuple[str, str]]:
     standings = Counter(row.standing for row in overview.peers)
     counts = ", ".join(f"{count} {standing}" for standing, count in standings.most_common())
     yield "Members", f"{counts}; the organizer can admit {overview.invitations_left:,} more"
-    needs = f"a block needs {overview.quorum:,} votes"
+    needs = f"a step needs {overview.quorum:,} votes"
     yield "Safety", f"the run is safe while at most {overview.hostile:,} of them cheat; {needs}"
     advice = "" if overview.dialable > overview.hostile else ": ask volunteers to open a port"
     yield (
