@@ -9,7 +9,6 @@ A limit has an argument that no fix is possible.
 - [A run can shrink to one voter, which can vouch for an old disk of its own and train a second ledger](folder-vouches-for-itself.md)
 - [In a run by steps, only the peer that drew a failed batch reports it](data-left-out-in-silence.md)
 - [A widened task compares in float32 after a library's cast by `dtype`](single-times-lose-their-digits.md)
-- [What only a script's loop did was dropped without a word](only-the-loop-does-it.md)
 - [Under faults, batches count in part or at another weight](batches-count-unevenly.md)
 - [A run is not held to the epochs of an amendment](amended-epochs-unchecked.md)
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
@@ -51,6 +50,7 @@ A limit has an argument that no fix is possible.
 
 ## Limits of the design
 
+- [What only a script's loop did was dropped without a word](only-the-loop-does-it.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
 - [Careful liars in a large model in float64 are not banned, and could veto steps without end](acquitted-liars-veto-steps.md)

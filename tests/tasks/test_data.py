@@ -456,6 +456,18 @@ def test_a_link_out_of_the_data_is_followed_only_if_the_owner_asks(tmp_path, kin
     assert len(both) == 2 and found(tmp_path, "data", "data/link", **{kind: True}) == both
 
 
+@pytest.mark.parametrize("target", [".notes", ".private/diary"])
+def test_a_hidden_file_that_a_link_brings_in_is_not_reported_as_left_out(tmp_path, target):
+    write_files(tmp_path, "data/a", "data/.other", f"data/{target}")
+    (tmp_path / "data/link").symlink_to(target)
+    source = find_files([tmp_path / "data"], text=True)
+    assert tmp_path / "data/link" in source.files
+    assert source.remarks["Left out as hidden"] == [str(tmp_path / "data/.other")]
+    assert source.remarks["Read through a link, although otherwise left out"] == [
+        str(tmp_path / "data" / target)
+    ]
+
+
 def test_a_run_file_can_allow_links_and_the_run_does_not_record_that(tmp_path, story):
     (tmp_path / "data").mkdir()
     (tmp_path / "data/link").symlink_to(story)

@@ -208,10 +208,26 @@ def test_a_loop_that_is_written_for_fewer_epochs_than_its_task_is_refused(init, 
         init(loop=LOOP.replace("range(10)", "range(3)"), end=end)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/only-the-loop-does-it.md")
-def test_a_loop_that_cuts_its_epochs_short_is_refused(init):
-    with pytest.raises(UserError):
-        init(after_step="if number == 7: break")
+@pytest.mark.parametrize("last", [0, 7, 8])
+def test_a_loop_that_cuts_its_epochs_short_is_refused(init, last):
+    with pytest.raises(UserError, match=f"it leaves an epoch after {last + 1} of its 10 batches"):
+        init(after_step=f"if number == {last}: break")
+
+
+def test_a_loop_may_break_at_the_last_batch_of_its_epochs(init):
+    assert init(after_step="if number == 9: break")[1].startswith(MATCHES.format(60, 10))
+
+
+@pytest.mark.parametrize(
+    ("change", "finding"),
+    [
+        ("optimizer.param_groups[0]['lr'] /= 2", "it sets a learning rate by hand"),
+        ("model[0].requires_grad_(False)", "it freezes or thaws '0.weight'"),
+    ],
+)
+def test_what_a_loop_does_only_late_in_an_epoch_is_refused(init, change, finding):
+    with pytest.raises(UserError, match=finding):
+        init(after_step=f"if number == 7: {change}")
 
 
 def test_a_loop_that_goes_on_without_its_optimizer_is_refused(init):

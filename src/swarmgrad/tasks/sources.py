@@ -185,6 +185,7 @@ def find_files(
         search.source.files = [path for path in search.source.files if path.resolve() not in same]
         if not search.source.files:
             raise UserError("there is no data beside the validation files: name some under `data`")
+    _correct_for_links(search.source)
     _remark_on_copies(search.source)
     return search.source
 
@@ -378,6 +379,19 @@ def head_of(path: Path) -> bytes:
 def _whole(path: Path) -> bytes:
     with path.open("rb") as file:
         return hashlib.file_digest(file, "sha256").digest()
+
+
+def _correct_for_links(source: Source) -> None:
+    """A file that was left out under its own name may still be read under that of a link."""
+    read = {path.resolve() for path in source.files}
+    places = read.union(*(path.parents for path in read))
+    for remark, names in list(source.remarks.items()):
+        linked = {name for name in names if remark.startswith("Left out") and Path(name).resolve() in places}
+        if linked:
+            targets = {Path(name).resolve() for name in linked}
+            files = [str(path) for path in sorted(read) if not targets.isdisjoint([path, *path.parents])]
+            source.remarks["Read through a link, although otherwise left out"] += files
+            names[:] = [name for name in names if name not in linked]
 
 
 def _remark_on_copies(source: Source) -> None:

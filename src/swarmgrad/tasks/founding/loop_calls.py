@@ -26,6 +26,9 @@ class Calls:
         self.scheduler_steps = 0
         """How often the loop has stepped the task's scheduler."""
         self._within_scheduler = False
+        self._rates: list[float] | None = None
+        """As the scheduler last left them, once they are watched."""
+        self._trains: dict[str, bool] = {}
         if scheduler := given["scheduler"]:
             scheduler.step = self._counted(scheduler.step)
         for kind in set(_with_subclasses(LRScheduler)):
@@ -35,12 +38,35 @@ class Calls:
         replace_everywhere(nn.utils.clip_grad_norm_, self._by_norm(nn.utils.clip_grad_norm_))
         replace_everywhere(nn.utils.clip_grad_value_, self._by_value)
 
+    def watch_rates_and_frozen_weights(self) -> None:
+        """For steps that are no longer compared with the task, which would show such a change."""
+        self._rates, self._trains = self._present_rates(), self._trains_now()
+
+    def _present_rates(self) -> list[float]:
+        return [float(group["lr"]) for group in self._given["optimizer"].param_groups]
+
+    def _trains_now(self) -> dict[str, bool]:
+        return {name: weight.requires_grad for name, weight in self._given["model"].named_parameters()}
+
+    def _check_watched(self) -> None:
+        if self._rates is None:
+            return
+        if not all(map(math.isclose, self._rates, self._present_rates())):
+            self._refuse("it sets a learning rate by hand: set rates only through the scheduler")
+        if changed := [
+            name for name, trains in self._trains_now().items() if trains != self._trains.get(name)
+        ]:
+            self._refuse(f"it freezes or thaws {changed[0]!r}: found a run for each stage")
+
     def _counted(self, step: Callable[..., None]) -> Callable[..., None]:
         def call(*arguments: Any, **named: Any) -> None:
+            self._check_watched()
             self.scheduler_steps += 1
             self._within_scheduler = True  # It may step schedulers that it is made of.
             step(*arguments, **named)
             self._within_scheduler = False
+            if self._rates is not None:
+                self._rates = self._present_rates()
 
         return call
 
@@ -57,6 +83,7 @@ class Calls:
         return call
 
     def _check_optimizer(self, optimizer: Optimizer, *_: object) -> None:
+        self._check_watched()
         stepped = (weight for group in optimizer.param_groups for weight in group["params"])
         if optimizer is not self._given["optimizer"] and not self._weights.isdisjoint(stepped):
             self._refuse(

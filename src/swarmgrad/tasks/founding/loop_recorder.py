@@ -1,6 +1,7 @@
 """Runs a script's own loop in plain PyTorch, and reports each step. It is a process of its own.
 
-The loop gets only a few batches in each epoch, so that it passes through all of its epochs quickly.
+The loop gets only a few batches in each epoch, so that it passes through all of its epochs quickly. Only
+its last epoch runs on for a while, with cheaper checks, to show what the loop does late in an epoch.
 `loop_comparison` starts this process, and holds the run's task against what it reports.
 """
 
@@ -63,6 +64,8 @@ OTHER_LOADERS_SECONDS = 10.0
 """Evaluations are cut short so that together they take about this long."""
 MOST_EXTRA_EPOCHS, EXTRA_SECONDS = 300, 20.0
 """A loop that outlasts the task's epochs is followed this far, since it may count steps instead."""
+RUNNING_ON_SECONDS = 5.0
+"""How long the last epoch goes on after its compared steps."""
 MOST_IDLE_BATCHES, MOST_ACCUMULATED = 8, 1024
 COMPARED_BATCHES = 16
 """So many batches show whether the loop has changed its sampler."""
@@ -119,6 +122,10 @@ class Recorder:
         self._calls = Calls(given, self._refuse)
         self._has_skipped = False
         """Whether the loop has taken a batch of this pass without training on it."""
+        self._runs_on_until: float | None = None
+        """Set once the last compared step is over. No later step is reported."""
+        self._progress = self._unfinished = ""
+        """How many batches of the last epoch the loop has taken, and has trained on, while more are left."""
         self._has_run_out = False
         """Whether the loop came to the end of its `range`, and so did not stop early."""
         self._epoch_has_trained, self._deadline = False, self._began + 2 * SECONDS
@@ -150,12 +157,22 @@ class Recorder:
         if self._steps == 1:
             self._leave_batch()
         self._require_steps()
+        if self._has_run_out:
+            self._require_whole_epoch()
         epochs, each = self._epoch + self._epoch_has_trained, self._whole_steps
         counts_steps = (self._epochs - 1) * each <= self._steps <= self._epochs * (each + 1)
         if (epochs > self._epochs and not counts_steps) or (epochs < self._epochs and self._has_run_out):
             own = count(epochs, "epoch")
             self._refuse(f"it has {own}, and the task {self._epochs:,}: give ScriptTask its `epochs`")
-        self._end("it ended" if epochs < self._epochs else "")
+        self._end("it ended" if epochs < self._epochs or self._unfinished else "")
+
+    def _require_whole_epoch(self) -> None:
+        """A loop may stop for good at any time. But one that only leaves an epoch trains on other rows."""
+        if self._unfinished:
+            self._refuse(
+                f"it leaves an epoch after {self._unfinished}, and a swarm would train on them all: "
+                "delete the `break`, and give the loader only the rows that you want"
+            )
 
     def _require_steps(self) -> None:
         """Only the optimizer's steps are compared, so training without them would go unseen."""
@@ -239,7 +256,10 @@ class Recorder:
         begin_any_epoch(self._loader)  # That sample has seeded the sampler's own generator.
         first_step, idle, self._has_skipped = self._steps, 0, False
         # Loops differ in what they do with an epoch's last, short group of batches, so they get none.
-        for rows in islice(self._loader.batch_sampler, self._whole_steps * int(self._given["accumulate"])):
+        batches = self._whole_steps * int(self._given["accumulate"])
+        is_last = self._is_own_loop and self._epoch == self._epochs - 1
+        for number, rows in enumerate(islice(self._loader.batch_sampler, batches), 1):
+            self._progress = f"{number:,} of its {batches:,} batches" if is_last and number < batches else ""
             yield self._enter_batch(list(rows))
             idle = 0 if self._current is None else idle + 1
             self._has_skipped |= bool(idle)
@@ -247,8 +267,14 @@ class Recorder:
             is_late = time.monotonic() > self._began + SECONDS * (self._epoch + 1) / self._epochs
             is_late |= self._epoch >= self._epochs
             enough = self._steps - first_step >= (1 if is_late else self._steps_in_an_epoch)
-            if enough or idle >= MOST_IDLE_BATCHES:
+            if enough and is_last and self._runs_on_until is None:
+                self._runs_on_until = min(time.monotonic() + RUNNING_ON_SECONDS, self._deadline)
+                self._calls.watch_rates_and_frozen_weights()
+            may_run_on = is_last and time.monotonic() < (self._runs_on_until or 0)
+            if (enough and not may_run_on) or idle >= MOST_IDLE_BATCHES:
                 break
+        if is_last:
+            self._unfinished = ""
 
     def _leave_epoch(self) -> None:
         self._epoch += self._epoch_has_trained
@@ -277,7 +303,7 @@ class Recorder:
         if step := self._step:
             self._step, step.after = None, self._values()
             step.changed = [name for name, (x, first) in self._fixed.items() if x.fingerprint() != first]
-            if step.epoch < self._epochs:
+            if step.epoch < self._epochs and self._runs_on_until is None:
                 self._send(step)
 
     def _note_training(self, *_: object) -> None:
@@ -287,6 +313,9 @@ class Recorder:
                     "it skips a batch or fetches one ahead: train on each batch just after you take it, "
                     "and leave unwanted rows out of the data set"
                 )
+            if not self._epoch_has_trained:
+                self._require_whole_epoch()
+            self._unfinished = self._progress
             self._parts.append(self._current)
             self._current, self._epoch_has_trained = None, True
 
