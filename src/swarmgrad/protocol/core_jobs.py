@@ -1,7 +1,7 @@
 """Slow work that any peer asks its host to do: its disk, its data, and applying steps to its model."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import ClassVar, Generic, TypeVar
 
@@ -49,6 +49,8 @@ class ModelState:
     step: int
     state_hash: bytes
     checkpoint: bytes | None
+    radius: float | None = field(default=None, compare=False)
+    """For the log: that of the whole vector in this step, if the step has just been applied."""
 
 
 @dataclass(frozen=True)

@@ -67,7 +67,7 @@ class Follower:
             last_vote=memory.record.height if memory.record else 0,
         )
         self._rivals = Rivals(ctx, lambda: self.recovery.done)
-        freshness = Freshness(ctx, memory.age, memory.elapsed)
+        self.freshness = freshness = Freshness(ctx, memory.age, memory.elapsed)
         self._snapshots: Snapshots = Snapshots(ctx, fetcher, self._jump, freshness, memory.spare_steps)
         self.replica: Replica = Replica(
             ctx,

@@ -305,7 +305,7 @@ class Replica:
             return self.advance()
         self.model = model
         figures = work.figures(ctx.me if ctx.seated else None)
-        ctx.reach(Milestone.APPLIED, step, state_hash=model.state_hash.hex(), **figures)
+        ctx.reach(Milestone.APPLIED, step, state_hash=model.state_hash.hex(), radius=model.radius, **figures)
         self._aggregate_store.forget(lambda old, _: old <= step)
         self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.checkpoint[0])))
         if stripes.due(ctx.view.run, step):

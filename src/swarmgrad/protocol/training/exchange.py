@@ -164,7 +164,9 @@ class Exchange:
         self.columns.on_proof(proof)
         part, known = Part(proof.column), self.columns.proofs[proof.column]
         if blob and self.intake.accepts(sender, part):
-            if blob.digest == known.slice.root:
+            # A slice of another size could not be applied, so I must not sign that it is stored.
+            is_whole = blob.size == self._stage.view.codec().size("slice")
+            if is_whole and blob.digest == known.slice.root:
                 self.intake.on_good(sender, part)
                 self._keep_slice(known, blob)
             else:
