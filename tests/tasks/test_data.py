@@ -458,11 +458,11 @@ def test_a_link_out_of_the_data_is_followed_only_if_the_owner_asks(tmp_path, kin
 
 @pytest.mark.parametrize("target", [".notes", ".private/diary"])
 def test_a_hidden_file_that_a_link_brings_in_is_not_reported_as_left_out(tmp_path, target):
-    write_files(tmp_path, "data/a", "data/.other", f"data/{target}")
+    write_files(tmp_path, "data/a", f"data/{target}")
     (tmp_path / "data/link").symlink_to(target)
     source = find_files([tmp_path / "data"], text=True)
     assert tmp_path / "data/link" in source.files
-    assert source.remarks["Left out as hidden"] == [str(tmp_path / "data/.other")]
+    assert "Left out as hidden" not in source.remarks
     assert source.remarks["Read through a link, although otherwise left out"] == [
         str(tmp_path / "data" / target)
     ]

@@ -392,6 +392,8 @@ def _correct_for_links(source: Source) -> None:
             files = [str(path) for path in sorted(read) if not targets.isdisjoint([path, *path.parents])]
             source.remarks["Read through a link, although otherwise left out"] += files
             names[:] = [name for name in names if name not in linked]
+            if not names:
+                del source.remarks[remark]
 
 
 def _remark_on_copies(source: Source) -> None:
