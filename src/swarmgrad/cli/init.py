@@ -32,6 +32,7 @@ from swarmgrad.node.succession.swap import exclusive, vacant
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks.founding.stopwatch import Stopwatch
+from swarmgrad.tasks.sources import count
 from swarmgrad.terminal import duration, say, stages
 
 ARITHMETICS = {
@@ -101,7 +102,7 @@ def _continue(old: Home, home: Home, settings: Settings, arguments: Namespace) -
     taken = taken if arguments.at_step is None else arguments.at_step
     charter_after = cache(partial(_charter, arguments.file.absolute(), home, settings, view.run))
     task = charter_after(taken).task  # A mistake in the file shows before the model is loaded.
-    accepted = as_accepted(old, settings, view)
+    accepted = as_accepted(old, settings, view.run, view.domain.run_id)
     if task.has_data_of(view.run.task) and not task.has_data_of(accepted.task):
         raise UserError(
             "the successor would keep an amendment's data, which you have not accepted: "
@@ -152,13 +153,16 @@ def _describe(founded: Run, home: Home, settings: Settings, expected: Expectatio
         else f" --home {shlex.quote(str(home.path))}",
     )
     say(f"Founded {founded.name!r} ({home.run_blob().digest.hex()[:12]}) in {home.path}.")
-    say(f"It trains {measured.trainable:,} parameters for {founded.steps:,} steps.")
+    sizes, rounds = founded.rules.workload, founded.task.has_rounds
+    length = "about " * bool(sizes.total_batches) + count(founded.steps, "step")
+    each = count(sizes.step_batches, "round") if rounds else f"{sizes.step_batches:,} batches"
+    say(f"It trains {measured.trainable:,} parameters for {length} of {each}.")
     if local := founded.task.local_optimizer:
         inner = "Muon and AdamW" if local.name == "muon" else "AdamW"
         inner = "SGD" if local.name == "sgd" else inner
-        say(f"Each is a round of {founded.task.local_steps} local steps of {inner}, which others recompute.")
+        say(f"A crew computes each round of {founded.task.local_steps} local steps of {inner}.")
     task = founded.task
-    _foretell(founded, Forecast(expected, network, founded.rules, task, task.tensors, founded.optimizer.name))
+    _foretell(founded, Forecast.of(founded, expected, network))
     say(ARITHMETICS[founded.task.arithmetic or "plain"])
     if founded.task.arithmetic != "exact" and founded.task.obstacle:
         say(f"They cannot be exact, because {founded.task.obstacle}.")
@@ -179,7 +183,7 @@ def _describe(founded: Run, home: Home, settings: Settings, expected: Expectatio
 
 def _foretell(founded: Run, forecast: Forecast) -> None:
     steps, gradient = founded.steps - founded.start, forecast.gradient_seconds
-    plan = founded.task.local_steps, founded.steps, founded.precision
+    plan = founded.task.local_steps, founded.precision
     step, upload = forecast.step_seconds(*plan), capacity.amount(forecast.upload_bytes(*plan))
     computing = f"{duration(gradient)} for a gradient" if gradient else "without the time for gradients"
     say(f"Expected for {forecast.peers:,} peers with {forecast.mbit:g} Mbit/s up, and {computing}:")
@@ -190,10 +194,8 @@ def _foretell(founded: Run, forecast: Forecast) -> None:
         seconds = total * 8e-6 / forecast.mbit
         say(f"Each volunteer first fetches up to {capacity.amount(each)} of model and data.")
         say(f"Your peer may have to upload all of that: {capacity.amount(total)}, in {duration(seconds)}.")
-    if founded.rules.few_train:
-        say("To send less, few members will train in a step, each on several batches. The others will check.")
     if gradient:
-        worth = forecast.worth(*plan)
+        worth = forecast.worth(founded.task.local_steps, founded.steps, founded.precision)
         say(f"By its time to a loss, the swarm is worth {worth:.2f} such machines with plain PyTorch.")
         if worth < UNCERTAINTY:
             verb = "would" if worth < 1 else "may"

@@ -209,7 +209,7 @@ def _named(
         made = invitations.read_sign_up_key(text)
         _read(home, view, [str(made.blank)])
         return made.delegation.key, None
-    if (secret := (invite := _read(home, view, words)).secret) is None:
+    if (secret := _read(home, view, words).secret) is None:
         raise UserError("an open run's string holds no pass, so there is nothing to withdraw")
     if (key := Identity(secret.seed).key) in view.state.admission.used and not secret.watching:
         raise UserError("that invitation has been used, and the organizer cannot remove a member")

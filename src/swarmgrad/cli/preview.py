@@ -13,8 +13,8 @@ from swarmgrad.node.setup.capacity import (
     written_bytes,
 )
 from swarmgrad.node.setup.forecast import Expectation, Forecast
-from swarmgrad.node.setup.workload import expected_peers
 from swarmgrad.node.setup.task_memory import activation_bytes, frozen_bytes
+from swarmgrad.node.setup.workload import expected_peers
 from swarmgrad.numeric.specs import CENTERED_CLIPPING
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.terminal import duration

@@ -144,7 +144,8 @@ class Forecast:
         """For rounds of this `length`, or for single steps if it is 1."""
         turnout = self.expected.turnout(self.rules)
         plan = workload.of_rounds if length > 1 else workload.of_single_steps
-        chosen = plan(self.rules, self.peers, turnout and max(1, int(turnout.awake)), self.step_batches)
+        awake = max(1, int(turnout.awake)) if turnout else None
+        chosen = plan(self.rules, self.peers, awake, self.step_batches)
         return structs.replace(chosen, job_batches=self.job_batches or chosen.job_batches)
 
     @property

@@ -219,7 +219,11 @@ def choose_contacts(view: View, me: bytes, my_address: str) -> tuple[tuple[bytes
 def _trust(view: View, base: State | None) -> Trust:
     """It begins with the roll of the last signed state, so that a newcomer can prove that state too."""
     first, last = trust_in(dataclasses.replace(view, state=base or view.state)), trust_in(view)
-    return first if replace(last, height=first.height) == first else replace(first, later=Roll(*astuple(last)[:-1]))
+    return (
+        first
+        if replace(last, height=first.height) == first
+        else replace(first, later=Roll(*astuple(last)[:-1]))
+    )
 
 
 def blank_for(view: View, base: State | None, me: bytes, settings: Settings) -> Invite:

@@ -40,7 +40,7 @@ def kept_bytes(run: Run, peers: int) -> int:
 def most_bytes(run: Run, peers: int) -> int:
     """Without the evidence of bans."""
     interval = run.rules.checkpoint_steps
-    # Two intervals stay, the lowest loss keeps a third, and the first stripes of two checkpoints a quarter each.
+    # Two intervals stay, the lowest loss keeps a third, and two checkpoints' stripes a quarter each.
     steps = min(run.steps - run.start, 3.5 * interval)
     blocks = max(2 * RECENT_BYTES, ceil(steps * step_bytes(run, peers) / PAGES_FILLED))
     # The cached state is in the database twice as it is replaced, and in its log.

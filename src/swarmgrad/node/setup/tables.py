@@ -90,6 +90,8 @@ def _place(title: str) -> str:
     return f"under [{title}]" if title else "at the top"
 
 
-def read_rules(table: Mapping[str, Any], report: Callable[[str], None], source: object) -> tuple[Rules, Sizes]:
+def read_rules(
+    table: Mapping[str, Any], report: Callable[[str], None], source: object
+) -> tuple[Rules, Sizes]:
     """A `[rules]` table of some other file than a run file."""
     return Tables(source, report, {}).rules(table)

@@ -59,5 +59,5 @@ def for_swarm(rules: Rules, task: TaskSpec, peers: int) -> Workload:
 
 
 def steps_for(workload: Workload) -> int:
-    """The full steps that the workload's total makes. The run takes more if some of its steps are not full."""
+    """The full steps that its total makes. The run takes more if some of its steps are not full."""
     return -(-workload.total_batches // workload.step_batches)

@@ -7,7 +7,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import NOBODY
 from swarmgrad.protocol.effects import Wishes
-from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules import amending, ledger
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.entries import (
@@ -41,20 +41,28 @@ class Attendance:
     def profile(self) -> Profile:
         """What I would have the ledger say of me."""
         ctx, own, options = self._ctx, self._ctx.membership, self._ctx.options
-        listed = ctx.view.state.roll.profiles[ctx.me]
+        state, wishes = ctx.view.state, self.wishes
+        seconds = wishes.seconds and amending.is_pause_abandoned(ctx.view.run, state)
         return Profile(
             attendance="gone" if own.for_good else "away" if own.leaving else "here",
-            batch_ms=0 if own.leaving else self._batch_ms(),
+            batch_ms=0 if own.leaving or self._shuns_work else self._batch_ms(),
             address=own.address,
             name=options.name,
             team=options.team,
             revision=options.revision,
             version=options.version,
-            consent=self.wishes.agrees,
-            resume=self.wishes.lifts,
+            consent=wishes.agrees,
+            resume=state.amendments.paused_at if seconds else wishes.lifts,
             punches=own.offering,
-            nonce=ctx.nonce if own.needs_entry else listed.nonce,
+            nonce=ctx.nonce if own.needs_entry else state.roll.profiles[ctx.me].nonce,
         )
+
+    @property
+    def _shuns_work(self) -> bool:
+        """Whether an amendment that my owner has not accepted is in effect, or soon will be."""
+        record = self._ctx.view.state.amendments
+        decided = record.proposed if record.pending and record.pending.passed else record.enacted
+        return any(number <= decided for number in self.wishes.shuns)
 
     def learn(self) -> None:
         """Call this after each block."""

@@ -1,6 +1,5 @@
 """Getting in: applications, and the organizer's word on its invitations."""
 
-from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import clock, roll
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.events import Change
@@ -8,24 +7,37 @@ from swarmgrad.protocol.rules.state import SignUps, State
 from swarmgrad.protocol.types.entries import Invitations
 from swarmgrad.protocol.types.joining import Application, Delegation, Invitation
 from swarmgrad.protocol.types.records import require
+from swarmgrad.protocol.types.run import Rules
 from swarmgrad.protocol.types.signing import is_granted
 
 SPARE_WITHDRAWALS = 1000
 """The withdrawals that are allowed beyond the cap on invitations. Every peer keeps their keys for good."""
 DAY_IS_FULL = "today's sign-ups are used up, so this peer waits for the next day's"
+PUBLIC_KEY = bytes(32)
+"""It stands for an open run's sign-up key. Anybody may use that key, so it needs to sign nothing."""
+
+
+def room(rules: Rules, state: State) -> int:
+    """How many more members the run may admit."""
+    return rules.max_invitations - len(state.admission.used)
+
+
+def room_for_withdrawals(rules: Rules, state: State) -> int:
+    return rules.max_invitations + SPARE_WITHDRAWALS - len(state.admission.withdrawn)
 
 
 def check_applicant(draft: Draft, application: Application) -> Invitation:
     """Check that the application's author could join or watch, whether or not it has asked to yet."""
     member, invitation, verifier = application.member, application.invitation, draft.verifier
-    if invitation is None:
-        raise Invalid("this run admits peers by invitation only")
     others = draft.state.roll.members
     known = any(member.key == other.key or member.bls_key == other.bls_key for other in others)
     require(not known, "this key is a member already")
-    _check_invitation(draft, invitation)
-    used = verifier.verify(invitation.key, draft.domain.use(member), invitation.use)
-    require(used, "this invitation is not valid")
+    if invitation:
+        _check_invitation(draft, invitation)
+        used = verifier.verify(invitation.key, draft.domain.use(member), invitation.use)
+        require(used, "this invitation is not valid")
+    else:
+        invitation = _public_invitation(draft, member.key)
     message = draft.domain.application(member, application.height, application.nonce)
     require(verifier.verify(member.key, message, application.signature), "a forged application")
     proven = verifier.verify_possession(member.key, member.bls_key, member.bls_proof)
@@ -33,15 +45,31 @@ def check_applicant(draft: Draft, application: Application) -> Invitation:
     return invitation
 
 
+def _public_invitation(draft: Draft, key: bytes) -> Invitation:
+    rules = draft.rules
+    require(rules.admission == "open", "this run admits peers by invitation only")
+    terms = Delegation(PUBLIC_KEY, rules.sign_ups_per_day, rules.max_invitations, 0, b"")
+    require(_uses_left(rules, draft.state, terms) > 0, _is_full(rules))
+    return Invitation(key, b"", b"", delegation=terms)
+
+
+def _is_full(rules: Rules) -> str:
+    return f"the run has admitted all the {rules.max_invitations:,} members that it may"
+
+
+def check_delegation(rules: Rules, state: State, delegation: Delegation) -> None:
+    require(not _is_withdrawn(state, delegation), "this sign-up key has been withdrawn")
+    require(_uses_left(rules, state, delegation) > 0, "the invitations of this sign-up key are used up")
+
+
 def _check_invitation(draft: Draft, invitation: Invitation) -> None:
-    admission, cap = draft.state.admission, draft.rules.max_invitations
+    admission = draft.state.admission
     if delegation := invitation.delegation:
-        require(not _is_withdrawn(draft.state, delegation), "this sign-up key has been withdrawn")
-        require(_uses_left(draft, delegation) > 0, "the invitations of this sign-up key are used up")
+        check_delegation(draft.rules, draft.state, delegation)
     require(not _is_withdrawn(draft.state, invitation), "this invitation has been withdrawn")
     if not invitation.watching:
         require(invitation.key not in admission.used, "this invitation has been used")
-        require(len(admission.used) < cap, f"the run has admitted all the {cap} members that it may")
+        require(room(draft.rules, draft.state) > 0, _is_full(draft.rules))
         require(delegation or invitation.issued > admission.expired, "this invitation has expired")
     granted = is_granted(invitation, draft.run.inviter, draft.domain, draft.verifier)
     require(granted, "this invitation is not valid")
@@ -51,11 +79,10 @@ def _is_withdrawn(state: State, granted: Invitation | Delegation) -> bool:
     return granted.key in state.admission.withdrawn or granted.issued < state.admission.void_below
 
 
-def _uses_left(draft: Draft, delegation: Delegation) -> int:
+def _uses_left(rules: Rules, state: State, delegation: Delegation) -> int:
     """A sign-up key never takes the room that the organizer's own invitations need."""
-    admission = draft.state.admission
-    room = draft.rules.max_invitations - len(admission.used) - admission.unused
-    return min(room, delegation.uses - admission.sign_ups.get(delegation.key, SignUps()).used)
+    used = state.admission.sign_ups.get(delegation.key, SignUps()).used
+    return min(room(rules, state) - state.admission.unused, delegation.uses - used)
 
 
 def admit(draft: Draft, application: Application) -> None:
@@ -81,7 +108,8 @@ def _sign_up(draft: Draft, delegation: Delegation) -> None:
     if not day_ends:
         left, day_ends = delegation.per_day, draft.state.clock + clock.DAY_SECONDS
     require(left > 0, DAY_IS_FULL)
-    sign_ups[delegation.key] = SignUps(used + 1, min(left, _uses_left(draft, delegation)) - 1, day_ends)
+    left = min(left, _uses_left(draft.rules, draft.state, delegation))
+    sign_ups[delegation.key] = SignUps(used + 1, left - 1, day_ends)
 
 
 def _count_issued(state: State, issued: int) -> None:
@@ -97,8 +125,7 @@ def enter_news(draft: Draft, entry: Invitations) -> None:
     revoked = set(news.revoked) - admission.withdrawn
     voids = news.void_below > admission.void_below
     require(withdrawn or revoked or voids or news.issued > admission.issued, "no news of invitations")
-    room = draft.rules.max_invitations + SPARE_WITHDRAWALS - len(admission.withdrawn)
-    require(len(withdrawn | revoked) <= room, "too many withdrawals")
+    require(len(withdrawn | revoked) <= room_for_withdrawals(draft.rules, state), "too many withdrawals")
     draft.check_organizer(draft.domain.invitation_news(news), entry.signature)
 
     if voids:

@@ -4,15 +4,25 @@ No vote on a block depends on that consent, so a refusal cannot halt the run. Se
 tries, when no job is under way.
 """
 
+from math import inf
+
 from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.rules import clock
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.state import Pending, Queue, State
-from swarmgrad.protocol.types.amendments import NO_CHANGE, Edition, Motion, decode_change, with_edition
+from swarmgrad.protocol.types.amendments import (
+    NO_CHANGE,
+    Amended,
+    Edition,
+    Motion,
+    decode_change,
+    with_edition,
+)
 from swarmgrad.protocol.types.entries import Amendment
 from swarmgrad.protocol.types.records import encode, require
+from swarmgrad.protocol.types.run import Run
 
 NOTICE_STEPS = 2
 """The fewest steps between a quorum's consent, or a proposal that names its step, and the change."""
@@ -26,31 +36,57 @@ def enter(draft: Draft, entry: Amendment) -> None:
     is_fresh = clock.is_recent(state, entry.height) and entry.height >= record.changed_at
     require(is_fresh and motion.number == record.proposed + 1, "another amendment came in between")
     draft.check_organizer(draft.domain.amendment(entry.height, motion), entry.signature)
-    check(draft, motion)
+    check(draft.run, state, motion)
 
-    as_it_is = "pause" if record.paused_at else "train"
-    is_empty = (motion.change, motion.then) == (NO_CHANGE, as_it_is)
     name = derive("proposal", draft.domain.run_id, encode(motion))
-    record.pending = None if is_empty else Pending(motion, name, motion.at)
+    record.pending = None if is_void(state, motion) else Pending(motion, name, motion.at)
     record.proposed, record.changed_at = motion.number, state.height
 
 
-def check(draft: Draft, motion: Motion) -> None:
+def is_void(state: State, motion: Motion) -> bool:
+    """Such a one only withdraws what is pending, and so needs no consent."""
+    return (motion.change, motion.then) == (NO_CHANGE, "pause" if state.amendments.paused_at else "train")
+
+
+def proposed(run: Run, state: State, motion: Motion) -> Amended:
+    """The run as it would be."""
+    after = state.training.step if motion.at is None else motion.at
+    return with_edition(run, Edition(motion.number, after, motion.change))
+
+
+def check(run: Run, state: State, motion: Motion) -> None:
     """The reasons are for the organizer to read."""
-    record, training = draft.state.amendments, draft.state.training
+    record, training = state.amendments, state.training
     require(not training.ending, f"the run has ended at step {training.step:,}")
     require(encode(decode_change(motion.change)) == motion.change, "a change in an unusual encoding")
     sizes = [len(motion.change), *(len(edition.change) for edition in record.editions)]
     fits = len(sizes) <= MAX_EDITIONS and sum(sizes) <= MAX_EDITIONS_BYTES
     require(fits or motion.change == NO_CHANGE, "the ledger has no room for more amendments")
-    with_edition(draft.run, Edition(motion.number, training.step, motion.change))
-    if motion.at is not None and record.paused_at:
-        require(motion.at == training.step, f"the run is paused at step {training.step:,}")
-    elif motion.at is not None:
-        first = training.step + NOTICE_STEPS
+    new, step = proposed(run, state, motion), training.step
+    require(not new.task.has_rounds or new.rules.workload.job_batches == 1, "a job of several local rounds")
+    earliest = step if record.paused_at else min(step + NOTICE_STEPS, _last_step(run))
+    require(_last_step(new) >= earliest, f"the run cannot end before step {earliest:,}")
+    if motion.at is not None:
+        latest = step if record.paused_at else min(_last_step(run), _last_step(new))
         require(
-            motion.at >= first, f"the run is at step {training.step:,}, and {first:,} is the first to choose"
+            motion.at >= earliest, f"the run is at step {step:,}, and {earliest:,} is the first to choose"
         )
+        halt = "is paused" if record.paused_at else "ends"
+        require(motion.at <= latest, f"the run {halt} at step {latest:,}")
+
+
+def _last_step(run: Run) -> float:
+    """A run that ends by its batches may take any number of steps."""
+    return inf if run.rules.workload.total_batches else run.steps
+
+
+def is_pause_abandoned(run: Run, state: State) -> bool:
+    """Whether a voter asks to end a pause, and the organizer has not been heard for an hour."""
+    roll, paused_at = state.roll, state.amendments.paused_at
+    if not (paused_at and any(roll.profiles[voter].resume == paused_at for voter in state.seats.voters)):
+        return False
+    heard = (time for member, time in zip(roll.members, roll.heard, strict=True) if member.key == run.inviter)
+    return state.clock >= next(heard, 0) + clock.HOUR_SECONDS
 
 
 def count_consent(draft: Draft) -> None:
@@ -60,7 +96,8 @@ def count_consent(draft: Draft) -> None:
         if draft.is_quorum(
             [voter for voter in state.seats.voters if profiles[voter].consent == pending.name]
         ):
-            soon = state.training.step + NOTICE_STEPS
+            last = _last_step(proposed(draft.run, state, pending.motion))
+            soon = int(min(state.training.step + NOTICE_STEPS, last))
             record.pending = replace(pending, at=soon if pending.at is None else pending.at, passed=True)
 
 
