@@ -45,7 +45,7 @@ def test_only_the_batches_that_keep_failing_are_left_out(members):
     swarm.run(steps=1000, seconds=5000)
     assert swarm.training.ending == "finished" and swarm.training.setbacks == 0
     assert left_out(swarm) == sorted(swarm.training.queue.first_left_out) == swarm.failing
-    assert len(swarm.counted) == 295 and not swarm.training.queue.delays
+    assert len(swarm.counted) == 295 and not swarm.training.queue.failures
 
 
 def test_a_batch_that_fails_once_counts_later():

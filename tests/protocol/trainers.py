@@ -62,8 +62,19 @@ class Member:
     def changed(self):
         self._is_dirty = True
 
-    def missing(self, job):
-        return [at for at, batch in enumerate(job.batches) if batch in self.swarm.missing]
+    @property
+    def loader(self):
+        return self
+
+    def load(self, work, scope, then):
+        self._lacking = [at for at, batch in enumerate(work.job.batches) if batch in self.swarm.missing]
+        if not self._lacking:
+            then()
+
+    def missing(self, scope):
+        return self._lacking
+
+    is_unobtainable = missing
 
     @property
     def leader(self):
@@ -125,8 +136,6 @@ class Member:
         match job:
             case jobs.TimeBatch():
                 return self.batch_seconds, self.batch_seconds
-            case jobs.ComputeUpdate() if self.missing(job.job):
-                return None
             case jobs.ComputeUpdate():
                 failing = [at for at, batch in enumerate(job.job.batches) if batch in self.swarm.failing]
                 result = (

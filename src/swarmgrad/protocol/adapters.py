@@ -6,7 +6,8 @@ from typing import Any
 
 from msgspec import msgpack
 
-from swarmgrad.protocol.interfaces import Gradient, Ledger, Training, Wire
+from swarmgrad.protocol.data import demand
+from swarmgrad.protocol.interfaces import Ledger, Training, Wire
 from swarmgrad.protocol.net.routes import Star
 from swarmgrad.protocol.quorums import tolerated
 from swarmgrad.protocol.rules import admission, clock, ledger, roll, snapshots
@@ -119,9 +120,6 @@ class _Ledger:
         known = view.state.admission
         return len(known.used), len(known.withdrawn), known.void_below, known.expired
 
-    def has_first_revision(self, view: View) -> bool:
-        return False
-
 
 @lru_cache(maxsize=4)
 def _star(
@@ -139,8 +137,6 @@ def routes_of(view: View) -> Star:
 
 
 class _Training:
-    """This peer streams no dataset yet, so it names no gradients or shards to the loader."""
-
     def routes(self, view: View) -> Star:
         return routes_of(view)
 
@@ -159,26 +155,8 @@ class _Training:
     def step_gradients(self, view: View) -> int:
         return STEP_GRADIENTS
 
-    def batches_wanted(self, view: View) -> int:
-        return view.rules.workload.job_batches
-
-    def occasion(self, view: View, me: PeerId, peer: PeerId, digest: bytes) -> bytes:
-        return b""
-
-    def gradient_of(self, job: object) -> Gradient | None:
-        return None
-
-    def due_gradients(self, view: View) -> Sequence[Gradient]:
-        return ()
-
-    def gradients_behind_bans(self, view: View) -> Sequence[Gradient]:
-        return ()
-
-    def shards_dealt(self, view: View, peer: PeerId) -> Sequence[int]:
-        return ()
-
-    def proposes_data(self, view: View) -> bool:
-        return False
+    def is_due(self, view: View, peer: PeerId, name: bytes) -> bool:
+        return demand.is_due(view, peer, name)
 
 
 @lru_cache(maxsize=16)

@@ -293,9 +293,6 @@ class Ledger(Protocol[V]):
     def invitations_spent(self, view: V) -> Hashable:
         """A value that changes whenever an invitation is used, is withdrawn or expires."""
 
-    def has_first_revision(self, view: V) -> bool:
-        """Whether members may still run a release that knows only revision 1 of format 6."""
-
 
 class Routes(Protocol):
     """Which members keep links, and who relays between two that have none. `net.routes.Star` is one way."""
@@ -318,20 +315,6 @@ class Routes(Protocol):
         """The peers to which `relay`, which may be the origin itself, passes a broadcast."""
 
 
-class Gradient(Protocol):
-    """A piece of training, as far as that decides which data it reads."""
-
-    @property
-    def peer(self) -> PeerId:
-        """The member who was dealt its batches, and so is likely to hold them."""
-
-    @property
-    def step(self) -> int: ...
-
-    @property
-    def batch_seeds(self) -> Sequence[bytes]: ...
-
-
 class Training(Protocol[V]):
     """What a format's way of stepping needs of links and data. This is policy, and no block depends on it."""
 
@@ -352,26 +335,8 @@ class Training(Protocol[V]):
     def step_gradients(self, view: V) -> int:
         """A step takes about as long as one member's upload of so many gradients."""
 
-    def batches_wanted(self, view: V) -> int:
-        """The most batches that a member may need in one step."""
-
-    def occasion(self, view: V, me: PeerId, peer: PeerId, digest: bytes) -> bytes:
-        """A peer gets only a few copies of a blob for each occasion. The usual occasion is empty."""
-
-    def gradient_of(self, job: object) -> Gradient | None:
-        """What a job for the host computes from a dataset, if anything."""
-
-    def due_gradients(self, view: V) -> Iterable[Gradient]:
-        """Those of all members in the present step."""
-
-    def gradients_behind_bans(self, view: V) -> Iterable[Gradient]:
-        """Those for which the last block has banned a member."""
-
-    def shards_dealt(self, view: V, peer: PeerId) -> Sequence[int]:
-        """The numbers of the dataset's shards that this member is about to read, soonest first."""
-
-    def proposes_data(self, view: V) -> bool:
-        """Whether an amendment with new data is pending."""
+    def is_due(self, view: V, peer: PeerId, name: bytes) -> bool:
+        """Whether a job of this member's needs the batch now, or is about to."""
 
 
 class Wire(NamedTuple):

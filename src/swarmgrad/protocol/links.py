@@ -21,9 +21,15 @@ STALL_SECONDS = 2 * MIN_TICK_SECONDS
 
 
 class Links:
-    def __init__(self, ctx: Context, puncher: Puncher, neighbours: Callable[[], frozenset[PeerId]]) -> None:
-        """`neighbours` gives the members to which training needs links."""
-        self._ctx, self._puncher, self._neighbours = ctx, puncher, neighbours
+    def __init__(
+        self,
+        ctx: Context,
+        puncher: Puncher,
+        neighbours: Callable[[], frozenset[PeerId]],
+        holders: Callable[[], set[PeerId]],
+    ) -> None:
+        """`neighbours` gives the members to which training needs links, and `holders` those with my data."""
+        self._ctx, self._puncher, self._neighbours, self._holders = ctx, puncher, neighbours, holders
         self.addresses = Addresses(ctx)
         self._request = Connect(frozenset(), [], searching=False)
         self._hosts: set[PeerId] = set()
@@ -40,7 +46,7 @@ class Links:
 
     def update(self) -> None:
         ctx, view, routes = self._ctx, self._ctx.view, routes_of(self._ctx.view)
-        wanted, partners = set(stand_ins(ctx, routes)), set[PeerId]()
+        wanted, partners = {*stand_ins(ctx, routes), *self._holders()}, set[PeerId]()
         if ctx.seated:
             neighbours = self._neighbours()
             hidden = frozenset() if ctx.me in view.dialable else neighbours - view.dialable

@@ -6,6 +6,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.data.loader import Loader
 from swarmgrad.protocol.links import Links
 from swarmgrad.protocol.net.courier import Courier
 from swarmgrad.protocol.net.fetch import Fetcher
@@ -41,7 +42,8 @@ class Network:
         self._courier = Courier(ctx, self.router)
         ctx.relay = self._courier.send
         self.puncher = Puncher(ctx, self._courier, on_profile, lambda: self.links.update())
-        self.links: Links = Links(ctx, self.puncher, neighbours)
+        self.loader = Loader(ctx, self.fetcher, lambda: self.links.update())
+        self.links: Links = Links(ctx, self.puncher, neighbours, self.loader.links)
         self._replies = Quota(REPLIES_PER_BEAT)
         self._rejects = Quota(REJECTS_PER_BEAT)
         self.ignored: set[PeerId] = set()
@@ -87,6 +89,7 @@ class Network:
         self.reachability.link_down(peer)
         self.puncher.link_changed(peer)
         self.fetcher.refused(peer)
+        self.loader.custody.review()
 
     def on_message(self, sender: PeerId, message: Record, blob: Blob | None) -> None:
         ctx = self._ctx
@@ -130,6 +133,7 @@ class Network:
         self.fetcher.sweep()
         self.router.refill()
         self._courier.on_commit()
+        ctx.attempt(self.loader.review)
         self.links.update()
         self.guests.on_commit()
 

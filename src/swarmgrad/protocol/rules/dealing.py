@@ -33,6 +33,15 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
     )
 
 
+def foresee(draft: Draft, tries: int) -> list[Work]:
+    """The jobs of the next tries, if each makes a step and the crews stay. This spoils the draft."""
+    training, works = draft.state.training, list[Work]()
+    for _ in range(tries):
+        training.step += 1
+        works += _new_works(draft, list(training.current.crews) if training.current else [])
+    return works
+
+
 def _trials(draft: Draft, crews: list[Crew]) -> list[Work]:
     """A crew that could not agree on a root hands its job to another crew, whose root settles it."""
     state, trials, available = draft.state, list[Work](), crews[::-1]

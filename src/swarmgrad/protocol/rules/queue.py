@@ -8,46 +8,66 @@ from collections.abc import Collection, Sequence
 
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.events import LeftOut
-from swarmgrad.protocol.rules.state import Delay, Training
+from swarmgrad.protocol.rules.state import Training
 from swarmgrad.protocol.types.run import Rules
 
 FAILURES_TO_GIVE_UP = 3
-POSTPONING, MOST_POSTPONINGS = 4, 6
-"""A batch waits for one step, and so many times as long at each further postponement, up to a limit."""
+POSTPONING, MOST_POSTPONINGS = 4, 4
+"""A retry waits so many times as many steps after each one that was in vain, up to a limit."""
+MOST_POSTPONED = 1 << 16
+"""The state has room for so many. With that much of the data missing, the run waits for it."""
 NAMED_LEFT_OUT = 1024
 """The state names so many of the batches that were given up. Blocks name all of them."""
 
 
 def backlog_limit(rules: Rules) -> int:
-    """While so many batches are postponed, no new ones are dealt. So an outage cannot grow the state."""
+    """Once so many batches have been postponed with no step between, no new ones are dealt until one comes.
+
+    So an outage of all the data cannot grow the state, while a gap in it holds up no other batch.
+    """
     return 4 * rules.workload.step_batches + 64
 
 
 def take(draft: Draft, count: int) -> list[int]:
-    """Up to so many batches: the returned ones, then those that are due again, then new ones."""
+    """Up to so many batches: the returned ones, then postponed ones if a retry is due, then new ones."""
     training = draft.state.training
     queue, total = training.queue, draft.rules.workload.total_batches
-    due = [batch for batch in queue.postponed if queue.delays[batch].due <= training.step]
-    queue.postponed = [batch for batch in queue.postponed if queue.delays[batch].due > training.step]
-    waiting = queue.returned + due
-    taken, queue.returned = waiting[:count], waiting[count:]
-    if len(queue.postponed) < backlog_limit(draft.rules):
+    taken, queue.returned = queue.returned[:count], queue.returned[count:]
+    is_outage = min(len(queue.postponed), queue.next - queue.next_at_step) >= backlog_limit(draft.rules)
+    if training.step >= queue.retry_step:
+        taken += _retry(training, count - len(taken))
+    if not is_outage and len(queue.postponed) < MOST_POSTPONED:
         new = range(queue.next, total or queue.next + count)[: count - len(taken)]
         taken += new
         queue.next += len(new)
-    if not taken:
-        # No step can come without these, so they would wait in vain.
-        taken, queue.postponed = queue.postponed[:count], queue.postponed[count:]
+    # If there are no others, no step can come without the postponed, so they would wait in vain.
+    return taken or _retry(training, count)
+
+
+def _retry(training: Training, count: int) -> list[int]:
+    queue = training.queue
+    taken, queue.postponed = queue.postponed[:count], queue.postponed[count:]
+    if taken:
+        queue.retried, queue.retries = tuple(taken), min(queue.retries + 1, MOST_POSTPONINGS)
+        queue.retry_step = training.step + POSTPONING**queue.retries
     return taken
+
+
+def _settle(training: Training, batches: Collection[int]) -> None:
+    """These leave the queue. If a retry has got rid of a batch, the next one is due at once."""
+    queue = training.queue
+    for batch in queue.failures.keys() & batches:
+        del queue.failures[batch]
+    if not set(queue.retried).isdisjoint(batches):
+        queue.retried, queue.retries, queue.retry_step = (), 0, training.step
 
 
 def count(training: Training, batches: Collection[int]) -> None:
     queue = training.queue
     training.counted += len(batches)
     queue.counted += len(batches)
-    queue.failed_since_step = 0
-    for batch in queue.delays.keys() & batches:
-        del queue.delays[batch]
+    queue.failed_since_step, queue.next_at_step = 0, queue.next
+    _settle(training, batches)
 
 
 def give_back(training: Training, batches: Sequence[int]) -> None:
@@ -57,16 +77,14 @@ def give_back(training: Training, batches: Sequence[int]) -> None:
 def postpone(draft: Draft, batch: int, *, failed: bool) -> None:
     """A missing batch is never given up, since an outage or a hostile source could be the cause."""
     training, queue = draft.state.training, draft.state.training.queue
-    times, failures, _ = queue.delays.pop(batch, Delay())
     if failed:
-        failures += 1
-        if failures == 1:
-            queue.failed_since_step += 1
-    if failures < FAILURES_TO_GIVE_UP:
-        due = training.step + POSTPONING ** min(times, MOST_POSTPONINGS)
-        queue.delays[batch] = Delay(times + 1, failures, due)
+        queue.failed_since_step += batch not in queue.failures
+        queue.failures[batch] = queue.failures.get(batch, 0) + 1
+    if queue.failures.get(batch, 0) < FAILURES_TO_GIVE_UP:
         queue.postponed.append(batch)
+        queue.retry_step = max(queue.retry_step, training.step + 1)
         return
+    _settle(training, [batch])
     queue.left_out += 1
     if len(queue.first_left_out) < NAMED_LEFT_OUT:
         queue.first_left_out.append(batch)

@@ -180,23 +180,23 @@ class Try(Part, kw_only=True):
     closing: Closing | None = None
 
 
-class Delay(NamedTuple):
-    """What has gone wrong with a batch that has not counted yet."""
-
-    times: int = 0
-    failures: int = 0
-    """How many of those times the task raised an error."""
-    due: int = 0
-    """The step from which it is dealt again."""
-
-
 class Queue(Part, kw_only=True):
     """The batches, by their positions in the run's order. New data begins a new queue."""
 
     next: int = 0
     returned: list[int] = []
     postponed: list[int] = []
-    delays: dict[int, Delay] = {}
+    """Those that were missing or have failed, in the order in which they are tried again."""
+    failures: dict[int, int] = {}
+    """How often the task has raised an error on each of them."""
+    retried: tuple[int, ...] = ()
+    """Those that were last tried again."""
+    retries: int = 0
+    """How often in a row that was in vain."""
+    retry_step: int = 0
+    """The step from which they are tried again."""
+    next_at_step: int = 0
+    """What `next` was after the last step."""
     counted: int = 0
     left_out: int = 0
     first_left_out: list[int] = []

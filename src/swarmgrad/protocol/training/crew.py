@@ -20,11 +20,14 @@ class CrewJob:
         self._stage, self._place, self._on_computed = stage, place, on_computed
         self.shares = ShareCollector(stage.ctx, stage.view.domain, stage.attempt, self._work.name)
         self._began: float | None = None
-        """When I began to compute. It is None again once I have recorded how long that took."""
+        """When my model was ready. It is None again once I have recorded how long that took."""
         self._is_overdue = False
         self._mine: UpdateShare | None = None
         self._certificate: Tally | None = None
         """It is set once it is my turn to send my crew's certificate to the leader."""
+        self._awaited = {"model", "batches"}
+        if stage.attempt.phase == "jobs":
+            stage.host.loader.load(self._work, self._stage.scope, lambda: self._has("batches"))
 
     @property
     def _work(self) -> Work:
@@ -32,8 +35,14 @@ class CrewJob:
 
     def start(self) -> None:
         """Call this once my model is at the try's step."""
+        self._began = self._stage.ctx.now
+        self._has("model")
+
+    def _has(self, what: str) -> None:
         stage, work = self._stage, self._work
-        self._began = stage.ctx.now
+        self._awaited.remove(what)
+        if self._awaited or self._mine:
+            return
         job = ComputeUpdate(work.job, work.name, stage.attempt.columns, stage.computes_twice, self._is_wanted)
         stage.scope.run(job, self._computed)
 
@@ -71,8 +80,10 @@ class CrewJob:
 
     def on_deadline(self) -> None:
         self._is_overdue = True
-        if self._mine is None and (places := self._stage.host.missing(self._work.job)):
-            self._began = None  # A batch that nobody serves says nothing about my machine.
+        loader = self._stage.host.loader
+        if self._mine is None and (places := loader.missing(self._stage.scope)):
+            if loader.is_unobtainable(self._stage.scope):
+                self._began = None  # A batch that nobody serves says nothing about my machine or my line.
             self._sign(Result("missing", bitmap.pack(places)))
 
     def on_plan(self) -> None:

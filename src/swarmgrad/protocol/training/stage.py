@@ -8,12 +8,21 @@ from typing import Protocol
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.effects import expiry
-from swarmgrad.protocol.rules.state import Try
+from swarmgrad.protocol.rules.state import Try, Work
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.training.messages import Input, Message, Part, Proof
 from swarmgrad.protocol.training.timing import Timing
-from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.run import PeerId
+
+
+class Batches(Protocol):
+    """Where a job's data comes from. `data.loader.Loader` explains the methods."""
+
+    def load(self, work: Work, scope: Scope, then: Callable[[], None]) -> None: ...
+
+    def missing(self, scope: Scope) -> Sequence[int]: ...
+
+    def is_unobtainable(self, scope: Scope) -> bool: ...
 
 
 class TrainingHost(Protocol):
@@ -22,8 +31,8 @@ class TrainingHost(Protocol):
     def changed(self) -> None:
         """My entries, my petitions or my stated time may have changed."""
 
-    def missing(self, job: UpdateJob) -> Sequence[int]:
-        """The places of the job's batches that have not arrived yet."""
+    @property
+    def loader(self) -> Batches: ...
 
     @property
     def leader(self) -> PeerId:
