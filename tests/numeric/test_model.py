@@ -176,12 +176,12 @@ def test_a_supposed_flag_can_count_on_in_both_directions(stride):
 
 
 def follow(start, target, momentum, steps):
-    """Buffers that each batch moves towards `target`, through three roundings at the default precision."""
+    """Buffers that each batch moves towards `target`, through two roundings at four bits."""
     codec, model = Codec(len(start), 1, Precision(4, 4, 4)), Model(SPECS[0], 0, start.copy())
     for step in range(steps):
         seed = b"%d" % step
-        tile = codec.tile(0, codec.encode(momentum * (model.parameters - target), seed), 1e30, seed)
-        model.apply(codec, [codec.slice(0, [tile.data], [1], 1e30, seed).data], 1e30)
+        inputs = codec.encode(momentum * (model.parameters - target), seed)
+        model.apply(codec, [codec.slice(0, inputs, [1], 1e30, seed)], 1e30)
         yield model.parameters
 
 

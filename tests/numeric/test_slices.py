@@ -1,4 +1,4 @@
-"""The arithmetic of a step of format 7: inputs under one root, slices, and the radii that bound them."""
+"""The arithmetic of a step: inputs under one root, slices, and the radii that bound them."""
 
 import numpy as np
 import pytest

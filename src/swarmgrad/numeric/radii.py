@@ -1,4 +1,4 @@
-"""The radii that bound each step of format 7, and how they follow the slices.
+"""The radii that bound each step, and how they follow the slices.
 
 Each piece of the vector has a radius, so the number of columns may change from step to step. Every peer
 measures the committed slices itself, so no signer can state a radius. A radius leaves room for the longest
