@@ -1,3 +1,4 @@
+import dataclasses
 import json
 import os
 import random
@@ -11,18 +12,18 @@ import pytest
 from msgspec.structs import replace
 from safetensors import safe_open
 from safetensors.numpy import save_file
-from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.rules.state import State
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.node.compute.history import SNAPSHOT
 from swarmgrad.node.events import EventLog, recent_events
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.bans import recompute
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.inspect.retrial import Ban, retry
 from swarmgrad.node.inspect.verification import verify
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.types.blocks import Finding, decode_block
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import decode_commit
 from swarmgrad.protocol.types.records import encode
 
@@ -31,9 +32,9 @@ STEPS = 70
 
 @pytest.fixture(scope="module")
 def original(shared_collective):
-    """An honest peer's folder, from a run with a ban for each kind of trial."""
+    """An honest peer's folder, from a run with a ban for a wrong gradient and one for a wrong sum."""
     folder = shared_collective.folder / "swarm"
-    attacks = [word for name in ("sign-flip", "cry-wolf") for word in ("--attack", f"{name}:1")]
+    attacks = [word for name in ("sign-flip", "bad-slice") for word in ("--attack", f"{name}:1")]
     options = ["--task", "synthetic", "--floats", 600, "--peers", 14, "--steps", STEPS, "--dir", folder]
     shared_collective.succeed("local", *options, *attacks)
     report = msgspec.json.decode((folder / "report.json").read_bytes())
@@ -76,8 +77,7 @@ def test_a_sound_home_is_recomputed_in_full_and_left_untouched(original, cli):
     before = {path: path.read_bytes() for path in original.rglob("*") if path.is_file()}
     report = verify(Home(original))
     assert report.replayed == list(range(1, STEPS + 1)) and report.checkpoints == [32, 64]
-    findings = {ban.news.reason: ban.finding for ban in report.bans}
-    assert findings == {"wrong gradient": Finding.GUILTY, "false accusation": Finding.INNOCENT}
+    assert [ban.obstacle for ban in report.bans] == ["", ""]
     assert "Not recomputed" not in cli("verify", original)
     assert before == {path: path.read_bytes() for path in original.rglob("*") if path.is_file()}
 
@@ -120,14 +120,14 @@ def test_a_changed_record_is_a_fault(home, cli, table):
     assert "damaged" in cli("verify", home, fails=True)
 
 
-@pytest.mark.parametrize("forgery", ["state hash", "audit", "certificate"])
+@pytest.mark.parametrize("forgery", ["seal", "entries", "certificate"])
 def test_a_forged_record_with_a_right_checksum_is_a_fault(home, cli, forgery):
     with closing(Store(home)) as store:
         commit, other = map(decode_commit, store.records(store.height() - 5, 2))
         block = decode_block(commit.block)
         forged = {
-            "state hash": replace(commit, block=encode(replace(block, state_hash=bytes(32)))),
-            "audit": replace(commit, audit=None if commit.audit else other.certificate),
+            "seal": replace(commit, block=encode(replace(block, seal=replace(block.seal, state=bytes(32))))),
+            "entries": replace(commit, block=encode(replace(block, entries=block.entries[1:]))),
             "certificate": replace(commit, certificate=other.certificate),
         }
         store.append(block.height, encode(forged[forgery]))
@@ -137,7 +137,7 @@ def test_a_forged_record_with_a_right_checksum_is_a_fault(home, cli, forgery):
 def test_a_forged_snapshot_is_a_fault(home, cli):
     with closing(Store(home)) as store:
         state = msgspec.msgpack.decode(store.get(SNAPSHOT), type=State)
-        state.membership.banned.clear()
+        state.roll.banned.clear()
         store.put(SNAPSHOT, encode(state))
     assert "snapshot" in cli("verify", home, fails=True)
 
@@ -244,42 +244,32 @@ def test_a_checkpoint_taken_over_two_steps_needs_the_second_ones_aggregate(colle
     assert "step 8 is missing" in cli("verify", home, fails=True)
 
 
-def test_a_ban_for_an_exact_gradient_is_proved_from_the_ledger_and_the_parameters(home, cli):
-    assert not list(home.glob("packs/evidence.*"))
-    assert cli("verify", home).count("recomputed the disputed gradient") == 2
+def test_each_kind_of_ban_is_proved_by_computing_its_job_again(home, cli):
+    said = cli("verify", home)
+    for subject in "gradient", "sum":
+        assert said.count(f"recomputed the {subject}, and the one that it signed is wrong") == 1
 
 
-def test_a_verdict_that_the_evidence_contradicts_is_a_fault(original):
-    opposite = {"wrong gradient": "false accusation", "false accusation": "wrong gradient"}
+def test_a_ban_for_the_result_that_this_machine_gets_is_a_fault(original):
     with closing(Reader(Home(original))) as reader:
         for ban in verify(Home(original)).bans:
-            unjust = Ban(replace(ban.news, reason=opposite[ban.news.reason]), ban.height, ban.state)
-            with pytest.raises(Invalid, match="does not support the ban"):
-                retry(unjust, reader, reader.view(), reader.history.model_at(ban.needs_step or 0))
+            found, model = ban.dispute.conviction, reader.history.model_at(ban.dispute.step)
+            swapped = found._replace(signed_root=found.certified_root, certified_root=found.signed_root)
+            ban.dispute = dataclasses.replace(ban.dispute, conviction=swapped)
+            with pytest.raises(Invalid, match="for a result that this machine gets too"):
+                recompute(ban, reader, model)
+            ban.dispute = dataclasses.replace(
+                ban.dispute, conviction=found._replace(certified_root=bytes(32))
+            )
+            recompute(ban, reader, model)
+            assert "a third result" in ban.obstacle
 
 
-@pytest.mark.parametrize(
-    ("attack", "reason", "grounds"),
-    [
-        ("bad-tile", "wrong tile", "recomputed the disputed work, which is wrong"),
-        ("bad-slice", "wrong slice", "recomputed the disputed work, which is wrong"),
-        ("two-versions", "two versions of one message", "checked both signatures"),
-    ],
-)
-def test_each_other_kind_of_ban_is_proved_again(collective, cli, attack, reason, grounds):
-    folder = collective.folder / "swarm"
-    options = ["--task", "synthetic", "--floats", 600, "--peers", 8, "--steps", 30, "--dir", folder]
-    collective.succeed("local", *options, "--archive", "--attack", f"{attack}:1")
-    home = Home(folder / "peers" / "0")
-    (ban,) = verify(home).bans
-    assert f"Peer 7 was banned in block {ban.height} ({reason}): {grounds}." in cli("verify", home.path)
-    if ban.news.case:
-        unjust = Ban(replace(ban.news, reason="false accusation"), ban.height, ban.state)
-        with closing(Reader(home)) as reader, pytest.raises(Invalid, match="does not support the ban"):
-            retry(unjust, reader, reader.view(), None)
-        assert_any_change_is_a_fault(home.path, cli, "evidence.*")
-        remove(home.path, "evidence")
-        assert "resting on the jury's certificate alone" in cli("verify", home.path)
+def test_a_ban_whose_model_is_pruned_rests_on_its_signature(home, cli):
+    with closing(Store(home)) as store:
+        store.delete_packs("aggregate", 65)
+        store.delete_packs("checkpoint", 64)
+    assert cli("verify", home).count("checked its signature, but did not recompute the result") == 2
 
 
 def exported(path):
@@ -297,14 +287,13 @@ def test_the_export_is_the_last_step(home, cli, tmp_path, name):
     assert {path.name for path in tmp_path.iterdir()} == {"home", name}
 
 
-def test_a_run_of_rounds_verifies_with_its_confirmations_and_a_liars_ban(collective):
-    """Three of seven train in a step, and the liar must be drawn twice."""
+def test_a_run_of_rounds_verifies_with_a_liars_ban(collective):
     scenario, home = collective.folder / "rounds.toml", collective.folder / "run" / "peers" / "0"
     scenario.write_text("[task]\nlocal_steps = 3\n")
     options = ("--dir", home.parents[1], "--peers", 7, "--task", "synthetic", "--floats", 2000, "--steps", 40)
     collective.succeed("local", *options, "--scenario", scenario, "--attack", "sign-flip:1")
     said = collective.succeed("verify", home)
-    assert "checks their committees have certified" in said and "Peer 6 was banned" in said
+    assert "Peer 6 was banned" in said and "recomputed the gradient" in said
 
 
 def test_local_steps_do_not_turn_an_export_into_a_folder(collective, cli, tmp_path):

@@ -1,4 +1,4 @@
-"""A simulated run with one ban of each kind, written out as a peer's folder."""
+"""A simulated run with three bans, written out as a peer's folder."""
 
 import json
 import socket
@@ -14,17 +14,12 @@ from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator import simulation as simulator
 from swarmgrad.node.compute.history import SNAPSHOT
 from swarmgrad.node.home import Home
+from swarmgrad.node.setup import founding
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.types.blocks import Equivocation
-from swarmgrad.protocol.types.messages import Submit
-from swarmgrad.protocol.types.signing import Domain
-from swarmgrad.protocol.types.statements import Input
 
 NAME = '<img src=x onerror="document.title=1">\x1b[2J\x9b"} 1\nforged 1\\ \u202e' + "wide" * 60
 ADDRESS = "<script>alert(1)</script>\x1b]0;x\x07\nPeer 0 was banned"
-ATTACKS = {17: "sign-flip", 18: "cry-wolf"}
-TWO_FACED = 19
+ATTACKS = {17: "sign-flip", 18: "sign-flip", 19: "bad-slice"}
 
 
 @dataclass
@@ -62,33 +57,18 @@ class Recording:
         return home
 
 
-def _equivocate(simulation):
-    host = simulation.hosts[0]
-    liar, height = simulation.hosts[TWO_FACED].identity, host.peer.ctx.view.height
-    versions = [
-        Input(height, 1, 0, 1, 8, bytes(32), bytes(16), bytes(32), b"", bytes([version]) * 32)
-        for version in (1, 2)
-    ]
-    signed = [Domain(simulation.run_id).sign(liar, TWO_FACED, bytes(8), version) for version in versions]
-    simulation.feed(host, fx.Received(1, Submit(Equivocation(*signed)), None))
-
-
 @pytest.fixture(scope="session")
 def recording():
     profiles = [Profile(0.01, dialable=number != 3) for number in range(20)]
     for number, attack in ATTACKS.items():
         profiles[number].parts = parts_for(attack, first_step=2, settings={}, allies=[number])
-    charter, address = simulator.Charter, simulator.Host.address.fget
+    charter, address = founding.Charter, simulator.Host.address.fget
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(
-            simulator, "Charter", lambda *given, **more: replace(charter(*given, **more), name=NAME)
-        )
+        patch.setattr(founding, "Charter", lambda *given, **more: replace(charter(*given, **more), name=NAME))
         hostile = property(lambda host: ADDRESS if host.number == 1 else address(host))
         patch.setattr(simulator.Host, "address", hostile)
         recording = Recording(simulation := Simulation(profiles, seed=1, steps=1000, true_id=True))
-    assert simulation.run_until(lambda: recording.state.membership.banned == set(ATTACKS), 120)
-    _equivocate(simulation)
-    assert simulation.run_until(lambda: TWO_FACED in recording.state.membership.banned, 60)
+    assert simulation.run_until(lambda: recording.state.roll.banned.keys() == set(ATTACKS), 300)
     last = max(40, recording.state.training.step + 2)
     assert simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) == last, 60)
     assert simulation.hosts[0].store.height() == recording.state.height

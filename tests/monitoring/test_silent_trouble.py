@@ -14,7 +14,7 @@ from swarmgrad.protocol.rules import ledger
 
 
 @pytest.mark.parametrize(
-    ("rule", "error"), [("accept", Invalid), ("sealed", TypeError)], ids=["a certified block", "its own work"]
+    ("rule", "error"), [("accept", Invalid), ("build", TypeError)], ids=["a certified block", "its own work"]
 )
 def test_status_names_the_error_that_keeps_a_peer_from_going_on(
     recording, tmp_path, monkeypatch, capsys, rule, error
