@@ -12,7 +12,6 @@ import pytest
 from msgspec.structs import replace
 from safetensors import safe_open
 from safetensors.numpy import save_file
-from swarmgrad.protocol.rules.state import State
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
@@ -23,6 +22,7 @@ from swarmgrad.node.inspect.bans import recompute
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.verification import verify
 from swarmgrad.node.storage.store import Store
+from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import decode_commit
 from swarmgrad.protocol.types.records import encode

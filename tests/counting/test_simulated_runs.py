@@ -17,7 +17,7 @@ from tests.counting.count import FOLDER, OPTIMIZER, Count
 
 @pytest.fixture
 def one_epoch(tmp_path, monkeypatch):
-    """Starts a swarm whose data lasts for so many full steps. Unless it is `by_steps`, it asks for an epoch."""
+    """Starts a swarm with data for so many full steps. Unless it is `by_steps`, it asks for an epoch."""
     monkeypatch.syspath_prepend(FOLDER)
     monkeypatch.setattr(simulation, "default_optimizer", lambda *_: OptimizerSpec(**OPTIMIZER))
 

@@ -45,7 +45,8 @@ def test_a_low_share_comes_with_a_remedy(home, settings, advice):
 
 def test_a_slow_member_is_told_once_why_it_only_votes_and_when_it_trains_again():
     swarm, narrator = WatchedSwarm(8, gradient=0.5), Narrator(output := io.StringIO(), Settings())
-    (slow := swarm.hosts[7]).profile.gradient_seconds, narrator.ctx = 6, slow.peer.ctx
+    slow = swarm.hosts[7]
+    slow.profile.gradient_seconds, narrator.ctx = 6, slow.peer.ctx
 
     def narrate(host, effect):
         if host is slow and getattr(effect, "event", "") == "applied":

@@ -9,12 +9,13 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.events import lasting_events
 from swarmgrad.node.home import Home
 from swarmgrad.protocol.rules import order
-from swarmgrad.protocol.rules.queue import FAILURES_TO_GIVE_UP
 from swarmgrad.protocol.rules.view import View
 
 LISTED_BATCHES, NAMED_BATCHES = 5, 100
 """How many numbers a sentence gives, and how many a `Usage` holds."""
 ERROR_CHARACTERS = 300
+GRACE_STEPS = 4
+"""Data that is late in so many last steps of a run by steps is only waiting, and is not left out."""
 
 
 class Usage(Struct, frozen=True, kw_only=True):
@@ -34,7 +35,7 @@ class Usage(Struct, frozen=True, kw_only=True):
     failed: int = 0
     """Those that were left out because the task raised an error or gave no finite gradient."""
     missing: int = 0
-    """Those that were left out because nobody sent their data, although crews asked again and again."""
+    """Those that were left out because nobody sent their data."""
     left_out_numbers: tuple[int, ...] = ()
     """The numbers in the dataset of the first failed and missing batches."""
     first_error: str = ""
@@ -93,11 +94,9 @@ def usage_of(view: View, homes: Iterable[Home] = (), last_step: int | None = Non
     training, queue, dataset = view.state.training, view.state.training.queue, view.run.task.dataset
     ended = bool(training.ending) or (last_step is not None and training.step >= last_step)
     # A run by steps can end while batches are postponed. Those get no further try.
-    delays = queue.delays if ended else {}
-    failing = [batch for batch, delay in delays.items() if delay.failures]
-    missing = [
-        batch for batch, delay in delays.items() if not delay.failures and delay.times >= FAILURES_TO_GIVE_UP
-    ]
+    failing = list(queue.failures) if ended else []
+    passed = queue.next - GRACE_STEPS * view.rules.workload.step_batches if ended else 0
+    missing = [batch for batch in queue.postponed if batch < passed and batch not in queue.failures]
     failed = [*queue.first_left_out, *failing]
     named = [*failed, *missing][:NAMED_BATCHES] if dataset else []
     return Usage(
@@ -106,7 +105,7 @@ def usage_of(view: View, homes: Iterable[Home] = (), last_step: int | None = Non
         epoch=dataset.batches if dataset else 0,
         used=queue.counted,
         wanted=view.rules.workload.total_batches,
-        waiting=len(queue.returned) + len(queue.postponed) - len(failing) - len(missing),
+        waiting=len({*queue.returned, *queue.postponed}.difference(failing, missing)),
         failed=queue.left_out + len(failing),
         missing=len(missing),
         left_out_numbers=tuple(sorted({order.batch_at(view.run, batch) for batch in named})),
