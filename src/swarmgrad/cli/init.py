@@ -18,7 +18,6 @@ from swarmgrad.errors import UserError
 from swarmgrad.node import marks
 from swarmgrad.node.amending.consent import as_accepted
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
@@ -27,7 +26,8 @@ from swarmgrad.node.setup.founding import Charter, check_statistics, found, sett
 from swarmgrad.node.setup.invitations import terms
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
 from swarmgrad.node.succession.changes import changed_roll, changed_settings, dropped_amendment
-from swarmgrad.node.succession.founding import copy_peer, found_successor
+from swarmgrad.node.succession.founding import copy_peer, found_successor, move_in
+from swarmgrad.node.succession.source import Current
 from swarmgrad.node.succession.swap import exclusive, vacant
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import member_of
@@ -95,25 +95,27 @@ def run(arguments: Namespace) -> None:
 
 
 def _continue(old: Home, home: Home, settings: Settings, arguments: Namespace) -> tuple[Run, Charter]:
-    with closing(Reader(old)) as reader:
-        view, taken = reader.despite_damage(reader.view), reader.saved_step()
-    if home != old:
-        copy_peer(old, home)
-    taken = taken if arguments.at_step is None else arguments.at_step
-    charter_after = cache(partial(_charter, arguments.file.absolute(), home, settings, view.run))
-    task = charter_after(taken).task  # A mistake in the file shows before the model is loaded.
-    accepted = as_accepted(old, settings, view.run, view.domain.run_id)
-    if task.has_data_of(view.run.task) and not task.has_data_of(accepted.task):
-        raise UserError(
-            "the successor would keep an amendment's data, which you have not accepted: "
-            "name other data under [task], or agree to it with `swarmgrad amend --accept`"
-        )
-    with stages() as tell:
-        founded, roll = found_successor(
-            old, home, charter_after, settings, arguments.without, arguments.at_step, tell
-        )
+    with closing(Current(old, old)) as source:
+        view = source.view
+        if home != old:
+            copy_peer(old, home)
+        taken = source.reader.saved_step() if arguments.at_step is None else arguments.at_step
+        charter_after = cache(partial(_charter, arguments.file.absolute(), home, settings, view.run))
+        task = charter_after(taken).task  # A mistake in the file shows before the model is loaded.
+        accepted = as_accepted(old, settings, view.run, view.domain.run_id)
+        if task.has_data_of(view.run.task) and not task.has_data_of(accepted.task):
+            raise UserError(
+                "the successor would keep an amendment's data, which you have not accepted: "
+                "name other data under [task], or agree to it with `swarmgrad amend --accept`"
+            )
+        with stages() as tell:
+            founded, first_checkpoint = found_successor(
+                source, charter_after, home.shards, settings, arguments.without, arguments.at_step, tell
+            )
+        own = source.origin(founded.start, founded.task, founded.seed)
+    move_in(old, home, founded, first_checkpoint, settings)
     say("Compared with the earlier run:")
-    changes = *changed_settings(accepted, founded), *changed_roll(founded, roll)
+    changes = *changed_settings(accepted, founded), *changed_roll(founded, source.members, own)
     for change in (*changes, *dropped_amendment(view, founded.start)):
         say(f"  {change}")
     return founded, charter_after(founded.start)

@@ -16,7 +16,7 @@ from swarmgrad.node.setup.invitations import Secret, new_secret
 from swarmgrad.node.storage.files import write_durably
 from swarmgrad.node.storage.mounts import require_local
 from swarmgrad.protocol.effects import Issued
-from swarmgrad.protocol.rules import admission
+from swarmgrad.protocol.rules import admission, roll
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.records import Digest
 
@@ -117,7 +117,7 @@ def withdraw_all(view: View, record: Register) -> None:
 
 
 def _room(view: View, record: Register) -> int:
-    return admission.room(view.rules, view.state) - len(unused(view, record))
+    return roll.room(view.rules, view.state) - len(unused(view, record))
 
 
 def check_unclaimed(view: View, record: Register, count: int) -> None:

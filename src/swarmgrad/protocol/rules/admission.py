@@ -17,11 +17,6 @@ PUBLIC_KEY = bytes(32)
 """It stands for an open run's sign-up key. Anybody may use that key, so it needs to sign nothing."""
 
 
-def room(rules: Rules, state: State) -> int:
-    """How many more members the run may admit."""
-    return rules.max_invitations - len(state.admission.used)
-
-
 def room_for_withdrawals(rules: Rules, state: State) -> int:
     return rules.max_invitations + SPARE_WITHDRAWALS - len(state.admission.withdrawn)
 
@@ -69,7 +64,7 @@ def _check_invitation(draft: Draft, invitation: Invitation) -> None:
     require(not _is_withdrawn(draft.state, invitation), "this invitation has been withdrawn")
     if not invitation.watching:
         require(invitation.key not in admission.used, "this invitation has been used")
-        require(room(draft.rules, draft.state) > 0, _is_full(draft.rules))
+        require(roll.room(draft.rules, draft.state) > 0, _is_full(draft.rules))
         require(delegation or invitation.issued > admission.expired, "this invitation has expired")
     granted = is_granted(invitation, draft.run.inviter, draft.domain, draft.verifier)
     require(granted, "this invitation is not valid")
@@ -82,7 +77,7 @@ def _is_withdrawn(state: State, granted: Invitation | Delegation) -> bool:
 def _uses_left(rules: Rules, state: State, delegation: Delegation) -> int:
     """A sign-up key never takes the room that the organizer's own invitations need."""
     used = state.admission.sign_ups.get(delegation.key, SignUps()).used
-    return min(room(rules, state) - state.admission.unused, delegation.uses - used)
+    return min(roll.room(rules, state) - state.admission.unused, delegation.uses - used)
 
 
 def admit(draft: Draft, application: Application) -> None:

@@ -54,7 +54,12 @@ def may_train(rules: Rules, state: State) -> bool:
 def has_gathered(rules: Rules, state: State) -> bool:
     """Whether enough members have joined for the first step."""
     voters, newcomers = len(state.seats.voters), roll.newcomers(state)
-    if len(roll.members(state)) < rules.min_peers or voters < seats.floor(rules, state.roll.census):
+    if voters < seats.floor(rules, state.roll.census):
+        return False
+    if state.training.step:
+        # A successor does not wait again for the first members, who have come and may have gone since.
+        return len(state.roll.members) >= rules.min_peers
+    if len(roll.members(state)) < rules.min_peers:
         return False
     if newcomers:
         return state.clock >= state.admission.admitted_at + LULL_SECONDS

@@ -44,12 +44,16 @@ def newcomers(state: State) -> frozenset[PeerId]:
     return members(state) - state.roll.census.members
 
 
+def room(rules: Rules, state: State) -> int:
+    """How many more members the organizer can ever admit."""
+    return max(0, rules.max_invitations - state.admission.earlier - len(state.admission.used))
+
+
 def expected(rules: Rules, state: State) -> int:
     """How many more members may come, by invitations, by today's sign-ups, or by the run file's plan."""
     admission = state.admission
     invited = admission.unused + sum(key.left_today for key in admission.sign_ups.values())
-    room = rules.max_invitations - len(admission.used)
-    return max(min(invited, room), admission.planned - len(state.roll.members))
+    return max(min(invited, room(rules, state)), admission.planned - len(state.roll.members))
 
 
 def planned_size(rules: Rules, state: State) -> int:

@@ -84,6 +84,8 @@ class Admission(Part, kw_only=True):
     admitted_at: int = 0
     planned: int = 0
     """The run file expects so many members. It is 0 once they are no longer waited for."""
+    earlier: int = 0
+    """How many invitations were used in the runs that this one continues."""
     sign_ups: dict[bytes, SignUps] = {}
 
 
