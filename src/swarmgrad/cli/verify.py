@@ -9,7 +9,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.bans import Ban
 from swarmgrad.node.inspect.holdings import check_earlier_steps
 from swarmgrad.node.inspect.verification import Report, verify
-from swarmgrad.node.migration.procedure import Checked, check_old_ledgers
+from swarmgrad.node.migration.procedure import Checked, check_old_ledgers, needs_migration, verify_unmigrated
 from swarmgrad.protocol.types.jobs import Plan
 from swarmgrad.protocol.types.run import FORMAT
 from swarmgrad.terminal import say
@@ -21,12 +21,15 @@ def configure(parser: ArgumentParser) -> None:
 
 def run(arguments: Namespace) -> None:
     home = Home(arguments.home)
-    report, earlier = verify(home), check_old_ledgers(home)
+    is_old = needs_migration(home)
+    report, earlier = verify_unmigrated(home) if is_old else verify(home), check_old_ledgers(home)
     earlier += [Checked(FORMAT, old.steps, old.blocks) for old in report.earlier]
     check_earlier_steps(home, [old.steps for old in earlier])
     say(f"Run {report.name!r} ({report.run_id.hex()[:12]})")
     ruled = len(report.ruled)
-    if ruled == report.blocks:
+    if is_old:
+        say("It has an earlier format, and `swarmgrad migrate` brings it forward.")
+    elif ruled == report.blocks:
         say(f"Checked the certificates and the rules of {ruled} blocks, with {report.steps} steps.")
         say("Checked that enough members have signed each gradient and each sum that those steps use.")
     else:
@@ -38,7 +41,7 @@ def run(arguments: Namespace) -> None:
         say(f"Recomputed the state hashes of steps {_ranges(report.replayed)}.")
     if report.checkpoints:
         say(f"Checked each checkpoint held, up to that of step {report.checkpoints[-1]}.")
-    if skipped := sorted(set(range(home.run().start + 1, report.steps + 1)) - set(report.replayed)):
+    if skipped := sorted(set(range(report.start + 1, report.steps + 1)) - set(report.replayed)):
         why = report.obstacle or "this peer never held or has pruned the data"
         say(f"Not recomputed, so resting on their certificates alone: steps {_ranges(skipped)} ({why}).")
     for ban in report.bans:

@@ -36,6 +36,7 @@ _UNEXCUSED = f"is missing, and no file {DATABASE}.pruned-* covers it"
 class Report:
     name: str
     run_id: bytes
+    start: int
     blocks: int = 0
     ruled: list[int] = field(default_factory=list)
     """The heights of the blocks that were checked by the rules."""
@@ -71,7 +72,11 @@ def _check_present(home: Home, tries: int = TRIES) -> Report:
 
 
 def verify(home: Home) -> Report:
-    report = _check_present(home)
+    return with_earlier_runs(home, _check_present(home))
+
+
+def with_earlier_runs(home: Home, report: Report) -> Report:
+    """Check the runs that the folder keeps, and add them to the report on its own run."""
     for folder in holdings.earlier_runs(home):
         try:
             report.files += _check_earlier(folder, home, report)
@@ -105,7 +110,7 @@ def _voted_after(store: Store) -> int:
 class _Verification:
     def __init__(self, reader: Reader, log: list[holdings.Milestone], rotated: range = range(0)) -> None:
         self._reader, self._log, self._run, self._store = reader, log, reader.run, reader.store
-        self.report = Report(reader.run.name, reader.run_id)
+        self.report = Report(reader.run.name, reader.run_id, reader.run.start)
         self._step_at = {0: reader.run.start}
         self._hashes = {reader.run.start: reader.run.calibration.initial_digest}
         self._manifests = {reader.run.start: reader.run.checkpoint}

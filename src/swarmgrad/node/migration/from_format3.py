@@ -20,7 +20,7 @@ from swarmgrad.node.formats.format3.folder import Folder, State
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.salvage import Course
 from swarmgrad.node.migration import hf_shards
-from swarmgrad.node.migration.old_runs import OldRun, carried, measure_first_loss
+from swarmgrad.node.migration.old_runs import OldRun, measure_first_loss, todays_run
 from swarmgrad.node.migration.single_steps import single_steps
 from swarmgrad.node.setup.founding import Charter, Inheritance, found, precision_for
 from swarmgrad.node.storage.shelf import Shelf
@@ -44,8 +44,8 @@ class Format3(OldRun):
 
     def __init__(self, home: Home, shards: Path) -> None:
         folder, self._shards = Folder(home.path), shards
-        self.task_spec, self.seed = carried(TaskSpec, folder.run.task | {"lenient": True}), folder.run.seed
-        super().__init__(home, folder, folder.run.rules, has_rounds=self.task_spec.has_rounds)
+        run = todays_run(folder.fields)
+        super().__init__(home, folder, replace(run, task=replace(run.task, lenient=True)))
 
     @cached_property
     def task(self) -> Task:
@@ -65,7 +65,7 @@ class Format3(OldRun):
             return map(self._converted, self.folder.states_from(self.task.initial, step))
 
         held, first_loss = self.folder.checkpoint_steps(), first_loss or self._first_loss()
-        return Course(task, self.seed, first_loss, 0, self.folder.run.steps, held, models_from)
+        return Course(task, self.run.seed, first_loss, 0, self.run.steps, held, models_from)
 
     def first_model(self, successor: Run) -> FirstModel | None:
         model = self.model_at(successor.start, successor.calibration.floats)
@@ -124,14 +124,13 @@ class Format3(OldRun):
             optimizer=with_brakes(charter.swarms_optimizer),
             precision=precision_for(charter.precision, task, successor.calibration),
             rules=replace(charter.rules, aggregation_digest=successor.rules.aggregation_digest),
-            inviter=self.folder.run.inviter,
+            inviter=self.run.inviter,
             origin=None,
         )
 
     def _charter(self, *, converts: bool = True) -> Charter:
-        run, task = self.folder.run, self.task_spec
+        run, task, optimizer = self.run, self.run.task, self.run.optimizer
         task = hf_shards.converted(task, self._shards) if task.name == "hf" and converts else task
-        optimizer = carried(OptimizerSpec, run.optimizer)
         charter = Charter(run.name, run.seed, run.steps, task, optimizer, rules=self.rules)
         if not task.has_rounds:
             return charter
@@ -143,7 +142,7 @@ class Format3(OldRun):
     def _measured(self, model: Model, first_loss: float) -> Run:
         def found_by(charter: Charter) -> Run:
             parameters, *moments = self._arrays(model, charter.task)
-            origin, inviter = self.origin(model.step, charter.task, self.seed), self.folder.run.inviter
+            origin, inviter = self.origin(model.step, charter.task, self.run.seed), self.run.inviter
             inheritance = Inheritance(origin, parameters, moments, inviter, by_each_member=True)
             return found(charter, self._shards, self.members, inheritance)[0]
 
@@ -161,7 +160,7 @@ class Format3(OldRun):
         return [parameters, np.zeros_like(moments) if self.has_rounds and not task.has_rounds else moments]
 
     def _converted(self, state: State, floats: int | None = None) -> Model:
-        optimizer, parameters = carried(OptimizerSpec, self.folder.run.optimizer), state.parameters
+        optimizer, parameters = self.run.optimizer, state.parameters
         whole = parameters if floats == len(parameters) else _with_every_buffer(parameters, self.task)
         model = Model(optimizer, len(state.moments), whole, state.step)
         model.arrays[1][:] = _as_distance(state, optimizer) if self.has_rounds else state.moments

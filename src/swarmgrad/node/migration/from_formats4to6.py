@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator
 from functools import cached_property
 from math import hypot, inf
 from pathlib import Path
-from typing import Any
 
 from msgspec.structs import asdict, astuple, replace
 
@@ -20,7 +19,7 @@ from swarmgrad.node.formats.format4 import folder as format4
 from swarmgrad.node.formats.format6 import folder as format6
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.salvage import Course
-from swarmgrad.node.migration.old_runs import FOLLOW, OldRun, carried, measure_first_loss
+from swarmgrad.node.migration.old_runs import FOLLOW, OldRun, measure_first_loss, todays_run
 from swarmgrad.node.migration.single_steps import single_steps
 from swarmgrad.node.setup.founding import precision_for
 from swarmgrad.node.storage.shelf import Shelf
@@ -31,7 +30,7 @@ from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.types.amendments import Amended, Edition
-from swarmgrad.protocol.types.run import FORMAT, Calibration, Origin, Rules, Run, TaskSpec, format_of
+from swarmgrad.protocol.types.run import FORMAT, Calibration, Run, format_of
 from swarmgrad.tasks import small_batches
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.founding.calibrate import calibrate, proven_batches, reference_point, references
@@ -39,26 +38,12 @@ from swarmgrad.tasks.rounds.rounds import default_outer
 from swarmgrad.tasks.survey import survey
 
 
-def _todays_run(fields: dict[str, Any]) -> Run:
-    """An old run file in today's types. Of its origin, it keeps only where the run and its data began."""
-    kinds: dict[str, Any] = {
-        "task": TaskSpec,
-        "rules": Rules,
-        "calibration": Calibration,
-        "precision": Precision,
-    }
-    parts = {name: carried(kind, fields[name]) for name, kind in kinds.items()}
-    if old := fields["origin"]:
-        parts["origin"] = Origin(old["run_id"], old["step"], data_since=old.get("data_since", 0))
-    return carried(Run, fields | parts)
-
-
 def _amended_run(folder: format4.Folder | format6.Folder) -> Run:
-    run = _todays_run(folder.fields)
+    run = todays_run(folder.fields)
     for version in folder.versions[1:] if isinstance(folder, format6.Folder) else ():
         assert version.edition
         run = Amended(
-            **asdict(_todays_run(version.fields)), before=run, edition=Edition(*astuple(version.edition))
+            **asdict(todays_run(version.fields)), before=run, edition=Edition(*astuple(version.edition))
         )
     return run
 
@@ -76,11 +61,9 @@ class Formats4To6(OldRun):
             else format4.Folder
         )
         folder = kind(home.path, self._initial)
-        self.run, self._shards, self._accepted = _amended_run(folder), shards, accepted
-        self.task_spec, self.seed, self.models = self.run.task, self.run.seed, folder.models
-        self.start = self.run.start
-        self._ends_rounds = self.run.task.has_rounds and self.run.task.arithmetic == "plain"
-        super().__init__(home, folder, folder.fields["rules"], has_rounds=self.run.task.has_rounds)
+        super().__init__(home, folder, _amended_run(folder))
+        self.models, self._shards, self._accepted = folder.models, shards, accepted
+        self._ends_rounds = self.has_rounds and self.run.task.arithmetic == "plain"
 
     @cached_property
     def task(self) -> Task:
@@ -144,16 +127,14 @@ class Formats4To6(OldRun):
 
     def changes(self, successor: Run) -> Iterator[str]:
         yield from self.end_of_rounds(successor)
-        accepted = self._accepted(self.run, self.folder.run_id)
+        accepted = self._accepted(self.run, self.run_id)
         own = self._settings(accepted, successor.start)
         yield from changed_settings(
             replace(own, calibration=replace(own.calibration, radius=self._radius())), successor
         )
 
     def unaccepted(self, successor: Run) -> list[str]:
-        return (
-            [] if self._accepted(self.run, self.folder.run_id) is self.run else list(self.changes(successor))
-        )
+        return [] if self._accepted(self.run, self.run_id) is self.run else list(self.changes(successor))
 
     def _settings(self, old: Run, step: int) -> Run:
         """A version of the old run, with the settings that it goes on with after this step."""

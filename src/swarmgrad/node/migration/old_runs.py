@@ -19,11 +19,19 @@ from swarmgrad.node.migration.origin import members_of, origin_from
 from swarmgrad.node.setup import workload
 from swarmgrad.node.succession.source import Source
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.types.run import Origin, Rules, Run, TaskSpec
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.protocol.types.run import Calibration, Origin, Rules, Run, TaskSpec
 from swarmgrad.tasks.base import Task, Vector
 
 FOLLOW = "follow a member who has migrated, with `swarmgrad join` and its line"
 OPEN_RUNS_MEMBERS = 100_000
+_PARTS: dict[str, type[Struct]] = {
+    "task": TaskSpec,
+    "calibration": Calibration,
+    "optimizer": OptimizerSpec,
+    "precision": Precision,
+    "rules": Rules,
+}
 S = TypeVar("S", bound=Struct)
 
 
@@ -34,21 +42,18 @@ class ModelIsBehind(UserError):
 class OldRun(Source):
     """Opening one checks every certificate of its ledger."""
 
-    start = 0
-    task_spec: TaskSpec
-    seed: int
-
-    def __init__(self, home: Home, folder: OldFolder, rules: Mapping[str, Any], *, has_rounds: bool) -> None:
-        """`rules` are those of the old run file."""
-        self.home, self.folder, self.steps, self.has_rounds = home, folder, folder.steps, has_rounds
+    def __init__(self, home: Home, folder: OldFolder, run: Run) -> None:
+        """`run` has the old settings in today's types, with their amendments."""
+        self.home, self.folder, self.run, self.run_id = home, folder, run, folder.run_id
+        self.start, self.steps, self.has_rounds = run.start, folder.steps, run.task.has_rounds
         self.saved = max(folder.steps, folder.damage.saved if folder.damage else 0, last_logged_step(home))
         roll = folder.roll()
         self.members = members_of(roll)
         # Each member gave a batch to a step, and the rates were chosen for that. Rounds had fewer trainers.
         trainers = len(roll.members) - len(roll.banned) - len(roll.former) + len(roll.waiting)
         trainers += 0 if folder.steps else roll.invited
-        batches = max(1, min(trainers, rules.get("trainers", trainers)) if has_rounds else trainers)
-        kept = carried(Rules, rules)
+        most = folder.fields["rules"].get("trainers", trainers) if self.has_rounds else trainers
+        batches, kept = max(1, min(trainers, most)), run.rules
         if kept.admission == "open":  # The cap did not hold for those who came without an invitation.
             kept = replace(kept, max_invitations=OPEN_RUNS_MEMBERS)
         self.rules = replace(
@@ -82,7 +87,7 @@ class OldRun(Source):
     def origin(self, step: int, task: TaskSpec, seed: int) -> Origin:
         """A migration changes no data, so the successor's task and seed do not matter."""
         given = self.folder.hand_on(step)
-        return origin_from(given, self.task_spec, self.seed, self.rules.workload.step_batches)
+        return origin_from(given, self.run.task, self.run.seed, self.rules.workload.step_batches)
 
     def unaccepted(self, successor: Run) -> list[str]:
         """What the successor keeps of amendments that the folder's owner has not agreed to."""
@@ -106,7 +111,15 @@ class OldRun(Source):
             )
 
 
-def carried(kind: type[S], fields: Mapping[str, Any]) -> S:
+def todays_run(fields: Mapping[str, Any]) -> Run:
+    """An old run file in today's types. Of its origin, it keeps only where the run and its data began."""
+    parts: dict[str, Any] = {name: _carried(kind, fields[name]) for name, kind in _PARTS.items()}
+    if old := fields.get("origin"):
+        parts["origin"] = Origin(old["run_id"], old["step"], data_since=old.get("data_since", 0))
+    return _carried(Run, {**fields, **parts})
+
+
+def _carried(kind: type[S], fields: Mapping[str, Any]) -> S:
     """The settings that still exist, with today's defaults for the others."""
     found: S = convert({key: fields[key] for key in kind.__struct_fields__ if key in fields}, kind)
     return found

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, suppress
 from functools import partial
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,6 +14,9 @@ from swarmgrad.node.formats.format3 import folder as format3
 from swarmgrad.node.formats.format4 import folder as format4
 from swarmgrad.node.formats.format6 import folder as format6
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.holdings import check_files
+from swarmgrad.node.inspect.offline import refuse_unfinished_swap
+from swarmgrad.node.inspect.verification import Report, with_earlier_runs
 from swarmgrad.node.migration.from_format3 import Format3
 from swarmgrad.node.migration.from_formats4to6 import Formats4To6
 from swarmgrad.node.migration.old_runs import FOLLOW, ModelIsBehind, OldRun
@@ -24,6 +28,7 @@ from swarmgrad.node.succession.lineage import held_runs
 from swarmgrad.node.succession.room import make_room
 from swarmgrad.node.succession.source import Current, Source
 from swarmgrad.node.succession.swap import exclusive, is_pending, swap
+from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import Run, format_of
 from swarmgrad.terminal import say
 
@@ -171,6 +176,29 @@ def check_old_ledgers(home: Home) -> list[Checked]:
         old.check_ledger()
         checked.append(Checked(old.format, old.steps, old.blocks))
     return sorted(checked)
+
+
+def verify_unmigrated(home: Home) -> Report:
+    """Check a folder whose own run has an earlier format, and recompute the steps that it holds."""
+    refuse_unfinished_swap(home)
+    with closing(open_old(home, home)) as old:
+        old.folder.check_ledger()
+        require(
+            old.saved == old.steps, f"the ledger ends at step {old.steps}, but had reached step {old.saved}"
+        )
+        report = Report(old.run.name, old.run_id, old.start, old.folder.blocks, steps=old.steps)
+        report.files = check_files(home, old.run)
+        course, reached = old.course(None, inf), -1
+        for checkpoint in course.checkpoints:
+            try:
+                steps = (
+                    [model.step for model in course.models_from(checkpoint)] if checkpoint > reached else []
+                )
+            except UserError as error:  # The task, which computes the first parameters, does not load here.
+                steps, report.obstacle = [], str(error)
+            report.replayed += steps[1:]
+            reached = max([reached, *steps])
+    return with_earlier_runs(home, report)
 
 
 def _old_ledgers(home: Home) -> Iterator[OldFolder]:
