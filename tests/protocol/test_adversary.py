@@ -161,6 +161,7 @@ def test_a_liar_that_leaves_and_returns_gets_no_seat_among_too_few():
     bench.commit(bench.announcement(liar, attendance="gone"))
     bench.commit(*(bench.announcement(member, attendance="away") for member in range(2, 6)))
     bench.commit()
+    bench.commit()
     assert bench.view.voters == {0, 1}
     bench.commit(bench.announcement(liar, batch_ms=1000))
     tick(bench, [0, 1, liar], 10)
@@ -191,6 +192,7 @@ def test_signers_that_have_lost_their_seats_do_not_vouch_for_a_step():
     bench.commit(*bench.certify_all())
     step = bench.step(holders=range(14))
     bench.commit(*(bench.announcement(member, attendance="away") for member in range(6)))
+    bench.commit()
     bench.commit()
     with pytest.raises(Invalid, match="less than a quorum"):
         bench.commit(step)

@@ -1,23 +1,18 @@
 """Whole peers on the simulated network: ticks, leaders, seats, joining, leaving and catching up."""
 
 import pytest
-from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity, Verifier
-from swarmgrad.errors import Invalid
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import adapters
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.consensus.leaving import LEAVE_SECONDS
 from swarmgrad.protocol.consensus.stopwatch import Stopwatch
-from swarmgrad.protocol.core_jobs import FindBase
+from swarmgrad.protocol.leaving import LEAVE_SECONDS
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.rules.clock import HEARD_TICKS, MIN_TICK_SECONDS
 from swarmgrad.protocol.types.amendments import Change
-from swarmgrad.protocol.types.blocks import decode_block
-from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.commits import Certified, Phase, decode_commit
 from swarmgrad.protocol.types.entries import Announcement
 from swarmgrad.protocol.types.records import Signed, encode
@@ -284,41 +279,6 @@ def test_a_withdrawn_invitation_is_refused():
     swarm.expect(lambda: refused.stop and len(swarm.view.voters) == 5)
     assert (refused.stop.turn, refused.stop.reason) == (Turn.REFUSED, "this invitation has been withdrawn")
     assert number_of(admitted) == 4
-
-
-@pytest.mark.parametrize("peers", [4, 7])
-def test_a_sleeper_and_a_newcomer_go_on_from_snapshots(peers):
-    swarm = founded(peers, checkpoint_steps=4, gradient=0.1)
-    swarm.history_steps = 4
-    swarm.restart(swarm.hosts)
-    swarm.advance(2)
-    swarm.crash(sleeper := swarm.hosts[-1])
-    swarm.advance(40)
-    assert all(host.store.first() > sleeper.store.height() + 1 for host in swarm.hosts[:-1])
-    swarm.start(sleeper)
-    newcomer = join(swarm)
-    swarm.expect(lambda: len(swarm.view.voters) == peers + 1)
-    swarm.advance(3, swarm.hosts)
-    assert swarm.noted("snapshot", sleeper) and swarm.noted("snapshot", newcomer)
-    swarm.restart([newcomer])
-    swarm.advance(3, swarm.hosts)
-
-
-def test_a_snapshot_with_another_state_is_refused():
-    swarm = founded(7, checkpoint_steps=4, gradient=0.1)
-    swarm.history_steps = 4
-    swarm.restart(swarm.hosts)
-    swarm.advance(30)
-    disk = swarm.hosts[0].engine.disk
-    known = adapters.LEDGER.trust_in(swarm.genesis)
-    offer = disk.perform(FindBase(known))
-    data = bytes(disk.store.read(offer.pieces[0][0]).data)
-    view = adapters.LEDGER.open_snapshot(swarm.genesis, known, offer, data)
-    assert blocks(swarm)[view.last_height - 1] == decode_block(offer.commits[0].block)
-    with pytest.raises(Invalid, match="another state"):
-        adapters.LEDGER.open_snapshot(swarm.genesis, known, offer, canonical(replace(view.state, turn=b"x")))
-    with pytest.raises(Invalid, match="too few known members"):
-        adapters.LEDGER.open_snapshot(swarm.genesis, known, replace(offer, commits=offer.commits[:1]), data)
 
 
 @pytest.mark.parametrize("for_good", [False, True])

@@ -30,6 +30,7 @@ def test_a_block_fixes_the_voters_of_the_block_after_next_and_the_try_goes_on():
     bench = Bench(20).begin()
     number = bench.current.number
     bench.commit(bench.announcement(3, attendance="away"), *bench.certify_all())
+    bench.commit()  # It shows who has voted since that notice.
     assert 3 in bench.view.voters and 3 not in bench.view.next_voters
     step = bench.step()
     bench.commit()

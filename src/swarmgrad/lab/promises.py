@@ -8,7 +8,7 @@ import msgspec
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.lab import invariants
 from swarmgrad.lab.simulator import Host, Simulation
-from swarmgrad.lab.simulator.disk import WAL_RECORD
+from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.core_jobs import SaveBase, SaveCommits, WalRecord
 from swarmgrad.protocol.peer import Peer

@@ -1,18 +1,17 @@
 """A simulated swarm under the eye of the promise checker, for scripted faults."""
 
 from collections.abc import Callable, Collection, Sequence
-from types import SimpleNamespace
 from typing import Any
 
+from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Rules, Simulation
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.simulator.simulation import ENDLESS
 from swarmgrad.protocol import adapters
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.consensus.leaving import LEAVE_SECONDS
+from swarmgrad.protocol.leaving import LEAVE_SECONDS
 from swarmgrad.protocol.lifecycle import Course
-from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.amendments import Change, Motion
 from swarmgrad.protocol.types.records import Signed, encode
@@ -24,7 +23,7 @@ class WatchedSwarm(Simulation):
         peers: int,
         *,
         hostile: Sequence[int] = (),
-        attack: str | type[Peer] = "",
+        attack: str = "",
         hidden: Collection[int] = (),
         delay: float = 0.005,
         gradient: float = Profile.gradient_seconds,
@@ -41,14 +40,7 @@ class WatchedSwarm(Simulation):
             for number in range(peers)
         ]
         for number in hostile:
-            if isinstance(attack, str):
-                from swarmgrad.lab.attacks import parts_for
-
-                profiles[number].parts = parts_for(attack, first_step=1, settings={}, allies=hostile)
-            else:
-                profiles[number].parts = SimpleNamespace(peer=attack)
-        if not options.keys() & {"task", "options"}:
-            options.setdefault("floats", 10_000)
+            profiles[number].parts = parts_for(attack, first_step=1, settings={}, allies=hostile)
         super().__init__(profiles, seed, steps=steps, rules=Rules(**rules or {}), **options)
         self.checker = Checker(self, frozenset(hostile))
         if invited:

@@ -15,7 +15,9 @@ from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.chain import Chain
 from swarmgrad.protocol.sync.freshness import Freshness
+from swarmgrad.protocol.sync.full_disk import FullDisk
 from swarmgrad.protocol.sync.memory import Memory
+from swarmgrad.protocol.sync.old_blocks import OldBlocks
 from swarmgrad.protocol.sync.recovery import Recovery
 from swarmgrad.protocol.sync.replica import Replica
 from swarmgrad.protocol.sync.rivals import Rivals
@@ -27,6 +29,9 @@ from swarmgrad.protocol.types.blocks import Block, decode_block
 from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.records import Record
 from swarmgrad.protocol.types.run import PeerId
+
+DOUBTS = 3
+"""After so many failed tries, or ticks without one, I compute my model again from its checkpoint."""
 
 
 class FollowerHost(Protocol):
@@ -80,7 +85,18 @@ class Follower:
         )
         last = memory.tail[-1] if memory.tail else None
         self.chain = Chain(ctx, last, self._on_block, self._on_saved, memory.gaps, self.commit)
+        self.full_disk = FullDisk(ctx, reconsider)
+        self._old_blocks, self._began_pruned = OldBlocks(ctx, self.replica.backfill.look_again), memory.pruned
         self.recovery.see(last)
+
+    def start(self) -> None:
+        self.chain.compare_with_invitation(self._host.reconsider)
+        if self._began_pruned:
+            self._old_blocks.begin()
+
+    def on_full_disk(self) -> None:
+        if not self.chain.mending:
+            self.full_disk.on_failure(self.poll.unsaved)
 
     @property
     def is_abreast(self) -> bool:
@@ -88,6 +104,12 @@ class Follower:
 
     @property
     def complaint(self) -> str:
+        ctx, anchor = self._ctx, self._ctx.options.anchor
+        if self.full_disk.is_stuck:
+            return "I cannot save anything. Make room on my disk"
+        is_short = self.recovery.barred and not (self.chain.anchored or self._snapshots.complaint)
+        if anchor and is_short and ctx.links:
+            return f"my invitation names block {anchor[0]:,}, and no peer has sent me the ledger that far"
         parts = self._snapshots, self.chain, self.recovery, self.replica
         return next((part.complaint for part in parts if part.complaint), "")
 
@@ -96,7 +118,7 @@ class Follower:
         return replace(
             self._host.round_status(),
             step_seconds=ctx.step_seconds,
-            saved_height=self.sync.saved_height,
+            saved_height=self.sync.saved_height if ctx.held_after is None else ctx.held_after,
             model_step=model.step if model else 0,
             revision=ctx.view.revision,
         )
@@ -119,6 +141,7 @@ class Follower:
 
     def _on_saved(self, view: LedgerView, commit: Commit) -> None:
         self.sync.saved(view.last_height, commit)
+        self.full_disk.saved(view)
         self.replica.saved(view)
         self._ctx.attempt(self._host.reconsider)
 
@@ -131,6 +154,7 @@ class Follower:
                 blocks = [decode_block(commit.block) for commit in base.commits]
                 self.chain.jump(base, partial(self.replica.begin_at, base.view, blocks))
                 self._host.on_view(None)
+            self._old_blocks.begin()
             self._sweep()
 
     def _sweep(self) -> None:
@@ -149,8 +173,9 @@ class Follower:
         match message:
             case sync.Status():
                 self._on_status(sender, message)
-            case sync.Commits() if not self._snapshots.takes(sender, message):
-                self._on_commits(sender, message)
+            case sync.Commits():
+                if not (self._snapshots.takes(sender, message) or self._old_blocks.takes(sender, message)):
+                    self._on_commits(sender, message)
             case sync.WantCommits(start) if ctx.serves(sender) and network.may_reply(sender):
                 if start <= self.sync.saved_height and self._may_read(sender, start):
                     self.sync.send_commits(sender, start)
@@ -166,7 +191,7 @@ class Follower:
 
     def _on_commits(self, sender: PeerId, page: sync.Commits) -> None:
         height, took_part = self._ctx.view.height, self._host.takes_part
-        if page.start > height:
+        if page.start > height or not self._ctx.life.takes_blocks:
             return
         self.sync.mender.offer(sender, page)
         if not (news := page.commits[height - page.start :]):
@@ -215,4 +240,15 @@ class Follower:
         self._snapshots.review(self.status, set(ctx.links), taking_part=takes_part and self.recovery.done)
         if not takes_part or self._network.links.is_stalled:
             self.sync.say("ask" if takes_part else "follow", ctx.some_links(1))
+        if self._is_model_in_doubt:
+            self.replica.rebuild()
         self.replica.advance()
+
+    @property
+    def _is_model_in_doubt(self) -> bool:
+        """If the run cannot outvote a model that has gone bad in memory, no hash shows whose it is."""
+        state, training = self._ctx.view.state, self._ctx.view.state.training
+        if not self.replica.current or (training.published and training.published[0] == training.step):
+            return False
+        is_idle = training.current is None and state.ticks[-DOUBTS:][0].height > training.stepped_at > 0
+        return is_idle or training.setbacks >= DOUBTS

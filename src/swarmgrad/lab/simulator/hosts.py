@@ -6,9 +6,11 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
-from typing import TYPE_CHECKING, TypeVarTuple
+from typing import TypeVarTuple
 
 from swarmgrad.lab.simulator.fakes import FakeIdentity, MemoryStore
+from swarmgrad.node.compute.engine import Engine
+from swarmgrad.node.shell import Parts
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.core_jobs import Queue
@@ -16,10 +18,6 @@ from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.rules import revisions
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.sync_messages import Trust
-
-if TYPE_CHECKING:
-    from swarmgrad.node.compute.engine import Engine
-    from swarmgrad.node.shell import Parts
 
 Action = Callable[[], object]
 Given = TypeVarTuple("Given")
@@ -52,7 +50,7 @@ class Profile:
     """To every amendment."""
     revision: int = revisions.KNOWN
     """The latest rules that its release knows."""
-    parts: "Parts | None" = None
+    parts: Parts = field(default_factory=Parts)
 
 
 @dataclass(eq=False, slots=True)
@@ -79,7 +77,7 @@ class Host:
     trust: Trust | None = None
     """What its invitation names, from its next start on."""
     peer: Peer | None = None
-    engine: "Engine | None" = None
+    engine: Engine | None = None
     shelf: Shelf | None = None
     wishes: fx.Wishes = field(default_factory=fx.Wishes)
     life: int = 0

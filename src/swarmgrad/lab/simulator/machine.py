@@ -4,7 +4,10 @@ from collections.abc import Sequence
 from typing import Any
 
 from swarmgrad.crypto.hashing import Blob, derive, digest
-from swarmgrad.lab.simulator.disk import Disk
+from swarmgrad.node.compute.history import History
+from swarmgrad.node.compute.librarian import Librarian
+from swarmgrad.node.storage.overflow import Overflow
+from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol import core_jobs
 from swarmgrad.protocol.core_jobs import ModelState
@@ -39,14 +42,17 @@ def run_of(
 
 
 class Machine:
-    def __init__(self, disk: Disk, genesis: View) -> None:
-        self.disk, self._genesis, self.run = disk, genesis, genesis.run
+    """It prunes nothing, and only a real engine can be made to compute wrongly."""
+
+    def __init__(self, store: Store, genesis: View) -> None:
+        self._store, self._genesis, self.run = store, genesis, genesis.run
+        self._librarian = Librarian(Overflow(store), History(store, self.run, lambda: None))
         self.model: ModelState | None = None
 
     def perform(self, job: core_jobs.Job[Any]) -> Any:
         match job:
             case core_jobs.Restore():
-                blob = self.disk.store.read(job.manifest) if job.step else FIRST_CHECKPOINT
+                blob = self._store.read(job.manifest) if job.step else FIRST_CHECKPOINT
                 return self._arrive(job.step, bytes(blob.data)) if blob else [job.manifest]
             case core_jobs.Apply():
                 return self._apply(job.work)
@@ -65,17 +71,15 @@ class Machine:
             case training.ComputeSlice():
                 name = digest(job.name + b"".join(blob.digest for blob in job.inputs))
                 return self._part(name, job.plan.columns)
-        return self.disk.perform(job)
+            case core_jobs.Tidy():
+                return None
+        return self._librarian.perform(job)
 
     def _part(self, name: bytes, columns: int) -> Blob:
         return Blob.of(name.ljust(self._genesis.codec(columns).size("slice"), b"\0"))
 
     def _apply(self, work: StepRecord) -> ModelState | None:
-        if (
-            not self.model
-            or self.model.step + 1 != work.number
-            or not all(map(self.disk.store.has, work.roots))
-        ):
+        if not self.model or self.model.step + 1 != work.number or not all(map(self._store.has, work.roots)):
             return None
         weights = work.batches, work.divisor, work.progress
         return self._arrive(work.number, derive("step", self.model.state_hash, *work.roots, *weights))
@@ -83,6 +87,6 @@ class Machine:
     def _arrive(self, step: int, state_hash: bytes) -> ModelState:
         checkpoint = Blob.of(state_hash) if steps.checkpoint_is_due(self._genesis.run, step) else None
         if checkpoint:
-            self.disk.store.write_pack("checkpoint", step, [checkpoint])
+            self._store.write_pack("checkpoint", step, [checkpoint])
         self.model = ModelState(step, state_hash, checkpoint.digest if checkpoint else None)
         return self.model

@@ -1,18 +1,22 @@
 """What a leader has been sent for its next block, and whether that block should wait for the next tick."""
 
 from collections import Counter
+from functools import cached_property
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import petitions
 from swarmgrad.protocol.consensus.tally import Tally as Signatures
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.petitions import Petition
-from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules import ledger, seats
+from swarmgrad.protocol.rules.events import Change
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.entries import Announcement, Draw, Entry, Presence, Sum, Tally
 from swarmgrad.protocol.types.records import Forged
 from swarmgrad.protocol.types.run import PeerId
 
+HURRIED_BLOCKS = 8
+"""News of seats hurries only so many blocks after a tick, since members can come and go at will."""
 MESSAGES_PER_SENDER = 6
 """An honest member signs its presence, two deadlines, a step and a hash at most."""
 
@@ -95,6 +99,17 @@ class Pool:
             self._entries, key=lambda entry: not isinstance(entry, Tally | Draw | Petition)
         )
 
+    @cached_property
+    def _are_seats_changing(self) -> bool:
+        return seats.are_changing(self._view.rules, self._view.state)
+
+    @property
+    def _changes_seats(self) -> bool:
+        state = self._view.state
+        if state.height >= state.ticks[-1].height + HURRIED_BLOCKS:
+            return False
+        return any(isinstance(event, Change) for event in self._draft.events) or self._are_seats_changing
+
     @property
     def is_urgent(self) -> bool:
         """Anything else waits for a tick. Otherwise attackers could use up the leaders' turns at will."""
@@ -103,6 +118,8 @@ class Pool:
         if call and (call.closing or len(call.draws) == len(call.drawers)):
             return True
         if after.training.published != before.training.published:
+            return True
+        if self._changes_seats:
             return True
         if current and before.training.current:
             return current.closing is not None or current.phase != before.training.current.phase

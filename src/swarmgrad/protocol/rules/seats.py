@@ -1,12 +1,13 @@
 """Who votes. Each block chooses the voters of the block after next, and no step is disturbed by that."""
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from swarmgrad.protocol.quorums import fewest_voters, quorum
 from swarmgrad.protocol.rules import clock, roll
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.state import Census, Seats, State
-from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.types.run import PeerId, Rules
 
 
 def floor(rules: Rules, census: Census) -> int:
@@ -35,17 +36,59 @@ def _censuses(rules: Rules, state: State) -> Iterator[Census]:
 
 
 def _seats_for(rules: Rules, state: State, census: Census) -> Seats | None:
-    eligible = census.members.difference(state.roll.banned)
-    here = frozenset(member for member in eligible if roll.is_here(state, member))
-    # While the run has two members, no step may rest on one key and one disk.
-    count = max(floor(rules, census), min(2, len(eligible - state.roll.former)), len(here))
-    # Seats are never handed to members that may just have died, so these must have been heard of late.
-    answering = sum(clock.is_heard(state, member, ticks=1) for member in here)
-    if count > len(eligible) or answering < quorum(count):
+    if (choice := _choose(rules, state, census)) is None:
         return None
-    seated, listed = state.next_seats.voters, state.roll
+    chosen, seated, listed = choice.staying | choice.kept, state.next_seats.voters, state.roll
     spares = sorted(
-        eligible - here,
+        census.members.difference(listed.banned, chosen),
         key=lambda member: (member in listed.former, -listed.heard[member], member not in seated, member),
     )
-    return Seats(here.union(spares[: count - len(here)]), roll.hostile(rules, census))
+    return Seats(chosen.union(spares[: max(0, choice.count - len(chosen))]), roll.hostile(rules, census))
+
+
+class _Choice(NamedTuple):
+    count: int
+    staying: frozenset[PeerId]
+    kept: frozenset[PeerId]
+    """The leavers that keep their seats for now."""
+
+
+def _choose(rules: Rules, state: State, census: Census) -> _Choice | None:
+    """Members that have lately fallen silent lose their seats early if that lets a leaver go."""
+    eligible = census.members.difference(state.roll.banned)
+    here = frozenset(member for member in eligible if roll.is_here(state, member))
+    answering = frozenset(member for member in here if clock.is_heard(state, member, ticks=1))
+    # While the run has two members, no step may rest on one key and one disk.
+    least = max(floor(rules, census), min(2, len(eligible - state.roll.former)))
+    leavers = [voter for voter in state.next_seats.voters & eligible if _is_leaving(state, voter)]
+    choices = []
+    for staying in (here, answering) if leavers else (here,):
+        count = max(least, len(staying))
+        # Seats are never handed to members that may just have died, so these must have been heard of late.
+        if count <= len(eligible) and len(answering) >= quorum(count):
+            choices.append(_Choice(count, staying, _needed(state, leavers, answering, quorum(count))))
+    return min(choices, key=lambda choice: len(choice.kept), default=None)
+
+
+def _is_leaving(state: State, member: PeerId) -> bool:
+    return state.roll.profiles[member].attendance != "here" and clock.is_heard(state, member, ticks=1)
+
+
+def _needed(state: State, leavers: list[PeerId], others: frozenset[PeerId], count: int) -> frozenset[PeerId]:
+    """A leaver keeps its seat until so many others have signed something since its notice.
+
+    Otherwise it could take the quorum with it, because a member that has just crashed still counts as here.
+    """
+    if not leavers:
+        return frozenset()
+    listed, heights = state.roll, {tick.clock: tick.height for tick in state.ticks}
+    signed = sorted(max(listed.voted[member], heights.get(listed.heard[member], 0)) for member in others)
+    return frozenset(leaver for leaver in leavers if listed.announced[leaver] > signed[-count])
+
+
+def are_changing(rules: Rules, state: State) -> bool:
+    """Whether the next blocks will hand seats over, or may then let a leaver go."""
+    if not state.last_voters == state.seats.voters == state.next_seats.voters:
+        return state.height > 0
+    choice = _choose(rules, state, state.roll.census)
+    return choice is not None and bool(choice.kept)
