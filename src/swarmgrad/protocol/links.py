@@ -8,7 +8,7 @@ from swarmgrad.protocol.effects import Connect
 from swarmgrad.protocol.net.addresses import Addresses
 from swarmgrad.protocol.net.punching import Puncher
 from swarmgrad.protocol.net.routing import stand_ins
-from swarmgrad.protocol.rules import course
+from swarmgrad.protocol.rules import course, stalls
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.sync.status_poll import StatusPoll
 from swarmgrad.protocol.types.net_messages import Whereabouts
@@ -34,6 +34,8 @@ class Links:
         self._request = Connect(frozenset(), [], searching=False)
         self._hosts: set[PeerId] = set()
         self._reason = ""
+        self._step = -1, 0.0
+        """The last step, and when I saw it."""
 
     @property
     def wanted(self) -> frozenset[PeerId]:
@@ -79,17 +81,29 @@ class Links:
         self._hosts.update(others[: HOSTS - len(self._hosts)])
         return self._hosts
 
-    def watch(self, complaint: str, poll: StatusPoll) -> None:
-        """Call this on each heartbeat, with any other reason why I cannot go on."""
+    def watch(self, complaint: str, poll: StatusPoll, silent: frozenset[PeerId]) -> None:
+        """Call this on each heartbeat, with any other reason why I cannot go on, and who has not voted."""
         ctx, view = self._ctx, self._ctx.view
         sought = set(view.voters - ctx.links - {ctx.me}) if self.is_stalled and ctx.seated else set()
         missing = poll.look_for(sought)
-        reason = (complaint or "the voters have made no block for unusually long") if self.is_stalled else ""
+        reason = ""
+        if self._step[0] != view.step or view.paused:
+            self._step = view.step, ctx.now
         if (reached := len(view.voters) - len(missing)) < view.quorum:
             reason = (
                 f"{reached} of the {len(view.voters)} voters are reachable, and {view.quorum} are needed; "
                 f"missing: {name_peers(missing)}"
             )
+        elif self.is_stalled and complaint:
+            reason = complaint
+        elif self.is_stalled:
+            missing |= silent
+            reason = "too few voters vote for a block" + (
+                f"; missing: {name_peers(missing)}" if missing else ""
+            )
+        elif view.state.training.last_step and ctx.now > self._step[1] + STALL_SECONDS:
+            cause = stalls.cause(view)
+            reason, missing = cause.reason, set(cause.missing)
         if reason != self._reason:
             self._reason = reason
             ctx.note(

@@ -6,8 +6,9 @@ from math import inf
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import NOBODY
-from swarmgrad.protocol.effects import Wishes
+from swarmgrad.protocol.effects import Issued, Wishes
 from swarmgrad.protocol.rules import amending, ledger
+from swarmgrad.protocol.rules.state import Admission
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.entries import (
@@ -29,6 +30,18 @@ KNOCK_SECONDS = 1.0
 MAX_CARRIED = 64
 
 
+def news_of(issued: Issued, known: Admission) -> InvitationNews | None:
+    """What the ledger lacks of the organizer's own record."""
+    numbers, void = dict(issued.numbers), max(issued.void_below - 1, known.void_below - 1, known.expired)
+    # Each withdrawn key lowers the count of the unused, so none is listed that is void by its number.
+    unlisted = issued.withdrawn - known.withdrawn - known.used
+    withdrawn = sorted(key for key in unlisted if numbers.get(key, issued.count) > void)[:MAX_WITHDRAWALS]
+    revoked = sorted(issued.revoked - known.withdrawn)[:MAX_WITHDRAWALS]
+    if not (withdrawn or revoked or issued.count > known.issued or issued.void_below > known.void_below):
+        return None
+    return InvitationNews(issued.count, tuple(withdrawn), issued.void_below, tuple(revoked))
+
+
 class Attendance:
     def __init__(self, ctx: Context, batch_ms: Callable[[], int]) -> None:
         """`batch_ms` gives the time that I state for a batch, or 0 if I cannot train."""
@@ -36,6 +49,8 @@ class Attendance:
         self._carried: dict[tuple[PeerId, type], Request] = {}
         self._knock_at = -inf
         self.wishes = Wishes()
+        self.feasible = b""
+        """The name of the pending amendment, once I have seen that any new data of it can be had."""
 
     @property
     def profile(self) -> Profile:
@@ -51,7 +66,7 @@ class Attendance:
             team=options.team,
             revision=options.revision,
             version=options.version,
-            consent=wishes.agrees,
+            consent=wishes.agrees if wishes.agrees == self.feasible else b"",
             resume=state.amendments.paused_at if seconds else wishes.lifts,
             punches=own.offering,
             nonce=ctx.nonce if own.needs_entry else state.roll.profiles[ctx.me].nonce,
@@ -59,9 +74,11 @@ class Attendance:
 
     @property
     def _shuns_work(self) -> bool:
-        """Whether an amendment that my owner has not accepted is in effect, or soon will be."""
-        record = self._ctx.view.state.amendments
-        decided = record.proposed if record.pending and record.pending.passed else record.enacted
+        """Whether an amendment that my owner has not accepted is in effect, or will be in the next try."""
+        view, record = self._ctx.view, self._ctx.view.state.amendments
+        pending, decided = record.pending, record.enacted
+        if pending and pending.passed and pending.at is not None and pending.at <= view.step + 1:
+            decided = record.proposed
         return any(number <= decided for number in self.wishes.shuns)
 
     def learn(self) -> None:
@@ -83,7 +100,7 @@ class Attendance:
                 ctx.membership.address, view.last_height
             )
             return [application] if application else []
-        return [entry for entry in (self._announcement(), self._invitations(), self._amendment()) if entry]
+        return [entry for entry in (self._announcement(), self.invitations(), self._amendment()) if entry]
 
     def _announcement(self) -> Announcement | None:
         """A member that has expired or has missed a job must announce itself again, even without news."""
@@ -96,17 +113,10 @@ class Attendance:
         signature = ctx.options.identity.sign(view.domain.announcement(ctx.me, view.last_height, profile))
         return Announcement(ctx.me, view.last_height, profile, signature)
 
-    def _invitations(self) -> Invitations | None:
-        """What the ledger lacks of the organizer's own record."""
-        ctx, issued, known = self._ctx, self._ctx.membership.issued, self._ctx.view.state.admission
-        numbers, void = dict(issued.numbers), max(issued.void_below - 1, known.void_below - 1, known.expired)
-        # Each withdrawn key lowers the count of the unused, so none is listed that is void by its number.
-        unlisted = issued.withdrawn - known.withdrawn - known.used
-        withdrawn = sorted(key for key in unlisted if numbers.get(key, issued.count) > void)[:MAX_WITHDRAWALS]
-        revoked = sorted(issued.revoked - known.withdrawn)[:MAX_WITHDRAWALS]
-        if not (withdrawn or revoked or issued.count > known.issued or issued.void_below > known.void_below):
+    def invitations(self) -> Invitations | None:
+        ctx = self._ctx
+        if (news := news_of(ctx.membership.issued, ctx.view.state.admission)) is None:
             return None
-        news = InvitationNews(issued.count, tuple(withdrawn), issued.void_below, tuple(revoked))
         return Invitations(news, ctx.options.identity.sign(ctx.view.domain.invitation_news(news)))
 
     def _amendment(self) -> Amendment | None:

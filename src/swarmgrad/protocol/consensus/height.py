@@ -68,6 +68,12 @@ class Height:
     def leader(self) -> PeerId:
         return self._view.leader(self.agreement.round)
 
+    @property
+    def silent(self) -> frozenset[PeerId]:
+        """The voters that have sent me no vote. In a stall each voter has its turn to be sent them all."""
+        heard = self._voter.heard
+        return self._view.voters - heard - {self._ctx.me} if len(heard) > 1 else frozenset()
+
     @cached_property
     def _leading(self) -> Leader:
         """It copies the state, so only a peer that leads or is sent entries has one."""

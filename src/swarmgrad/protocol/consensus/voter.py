@@ -14,6 +14,7 @@ from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Block, decode_block
 from swarmgrad.protocol.types.commits import Certified, Phase, Vote
 from swarmgrad.protocol.types.records import Signed, Statement
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.signing import NO_SUBJECT
 
 
@@ -34,6 +35,8 @@ class Voter:
         self._stopwatch, self._on_change = stopwatch, on_change
         self._tallies: dict[tuple[int, Phase], Tally] = {}
         self._last_vote: Vote | None = None
+        self.heard: set[PeerId] = set()
+        """The voters whose votes I have counted at this height."""
         self.decode_block, self.extend = decode_block, ledger.apply
         self.agreement: Agreement[Block, View] = Agreement(
             ctx.view, ctx.options.identity, self, record, doubt
@@ -82,6 +85,7 @@ class Voter:
             return
         if (tally := self._tally(vote)).wants(signed.signer):
             view.check_signed(signed)
+            self.heard.add(signed.signer)
             if certificate := tally.add(signed.signer, vote.signature):
                 agreement.on_certified(
                     Certified(view.height, vote.phase, vote.subject, certificate, None, self._ctx.me)

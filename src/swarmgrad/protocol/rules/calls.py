@@ -71,7 +71,7 @@ def _best_ring(draft: Draft, free: dict[PeerId, int], least: int, hostile: int) 
         crew = max(least, odds.need_of(size, hostile, allowance)(slack)) + slack
         return pace.rate(max(1, size // crew), draft.rules.workload.step_batches, pace_ms)
 
-    pace_ms = pace.choose(free.values(), hostile, state.training.setbacks, rate_of)
+    pace_ms = pace.choose(free.values(), hostile, state.training.setbacks, rate_of, least)
     pool = [member for member, ms in free.items() if ms <= pace_ms]
     pool.sort(key=partial(leaders.rank, state.rings.seed))
     rate = rate_of(len(pool), pace_ms)

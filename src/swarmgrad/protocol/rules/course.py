@@ -3,7 +3,7 @@
 from swarmgrad.protocol.rules import amending, calls, dealing, queue, roll, seats, tries, workers
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.state import Census, State
-from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.types.run import Rules, Run
 
 LULL_SECONDS = 60
 """Once nobody has joined for so long, unused invitations no longer hold up the first step."""
@@ -35,8 +35,15 @@ def advance(draft: Draft) -> None:
 
 
 def _is_finished(draft: Draft) -> bool:
-    by_batches = draft.rules.workload.total_batches
-    return queue.is_used_up(draft) if by_batches else draft.state.training.step >= draft.run.steps
+    if draft.rules.workload.total_batches:
+        return queue.is_used_up(draft)
+    return draft.state.training.step >= draft.run.steps and not draft.rules.open_ended
+
+
+def is_stopped(run: Run, step: int, stop_at: int) -> bool:
+    """Whether a peer that was told to `stop_at` a step trains no further, although the ledger would go on."""
+    has_own_end = run.rules.open_ended or stop_at not in (0, run.founded.steps)
+    return has_own_end and step >= run.last_step(stop_at)
 
 
 def is_complete(state: State) -> bool:

@@ -19,15 +19,19 @@ def longest(times_ms: Collection[int], hostile: int, setbacks: int) -> int:
 
 
 def choose(
-    times_ms: Collection[int], hostile: int, setbacks: int, rate_of: Callable[[int, int], Fraction]
+    times_ms: Collection[int],
+    hostile: int,
+    setbacks: int,
+    rate_of: Callable[[int, int], Fraction],
+    least: int = 1,
 ) -> int:
     """The stated time that gives the best rate. There must be more times than hostile members.
 
-    `rate_of` gives the rate of a ring with so many members at some pace.
+    `rate_of` gives the rate of a ring with so many members at some pace. A crew has at `least` so many.
     """
     times = sorted(times_ms)
     # A member that would miss the deadline is admitted only if there is no crew without it.
-    allowed = times[: max(hostile + 1, bisect_right(times, longest(times, hostile, setbacks)))]
+    allowed = times[: max(hostile + 1, least, bisect_right(times, longest(times, hostile, setbacks)))]
     # Attackers cannot become most of the ring by claiming the quickest machines.
     candidates = set(allowed[min(2 * hostile, len(allowed) - 1) :])
     return max(candidates, key=lambda pace: (rate_of(bisect_right(times, pace), pace), pace))

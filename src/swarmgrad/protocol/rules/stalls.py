@@ -28,7 +28,7 @@ def cause(view: View) -> Stall:
     if training.current is None:
         return _lack_of_crews(view)
     if training.setbacks >= SETBACKS and training.previous:
-        reason, missing = _failure(training.previous)
+        reason, missing = _failure(view, training.previous)
         return Stall(f"the last {training.setbacks} tries at a step have failed: {reason}", missing)
     return Stall()
 
@@ -59,13 +59,19 @@ def _lack_of_crews(view: View) -> Stall:
     return _waiting_for(f"a crew needs {needed} members who can train, and {len(free)} can", lacking)
 
 
-def _failure(attempt: Try) -> Stall:
+def _failure(view: View, attempt: Try) -> Stall:
     if attempt.plan and attempt.plan.updates:
         return Stall("the members could not exchange their results in time")
     for work in attempt.works:
-        if len(work.claims) > 1:
+        if sum(claim.result.kind != "missing" for claim in work.claims) > 1:
             who = name_peers(tallies.has_signed(work))
             return Stall(f"{who} get different results for the same batches, so one machine may be faulty")
     if silent := {member for work in attempt.works for member in work.missed - tallies.has_signed(work)}:
         return _waiting_for("no crew finished its batches in time", silent)
-    return Stall("the crews could not get the data of their batches, or lacked the memory for them")
+    lacking = [claim for work in attempt.works for claim in work.claims if claim.result.kind == "missing"]
+    if any(claim.result.value for claim in lacking):
+        away = [source for source in view.rules.sources if not roll.is_here(view.state, source)]
+        return _waiting_for("the crews could not get the data of their batches", away)
+    if short := {member for claim in lacking for member in claim.signers}:
+        return _waiting_for("some members lacked the memory for their batches", short)
+    return Stall("the task has failed on the crews' batches")

@@ -29,7 +29,7 @@ def _able(state: State) -> set[PeerId]:
 def benched(rules: Rules, state: State) -> list[PeerId]:
     """The bench has room for all the hostile, but always leaves more honest members free than hostile."""
     able, scores, hostile = _able(state), state.workers.scores, roll.hostile(rules, state.roll.census)
-    room = max(0, min(hostile, len(able) - (2 * hostile + 1)))
+    room = max(0, min(hostile, len(able) - max(2 * hostile + 1, rules.least_signers)))
     unreliable = (member for member in able if scores.get(member, 0) >= BENCH_SCORE)
     return sorted(unreliable, key=lambda member: (scores[member], member), reverse=True)[:room]
 
@@ -40,7 +40,7 @@ def free(rules: Rules, state: State) -> dict[PeerId, int]:
 
 
 def least_signers(rules: Rules, state: State) -> int:
-    """The run's setting, unless fewer members want to train at all.
+    """The run's setting, unless fewer honest members may want to train.
 
     A member that has just missed a job still counts, or its only mate would go on without any check.
     """
@@ -50,7 +50,7 @@ def least_signers(rules: Rules, state: State) -> int:
         for member in listed.census.members
         if listed.profiles[member].batch_ms or not listed.announced[member]
     )
-    return max(1, min(rules.least_signers, willing))
+    return max(1, min(rules.least_signers, willing - roll.hostile(rules, listed.census)))
 
 
 def add_to_scores(state: State, members: Iterable[PeerId], change: int) -> None:

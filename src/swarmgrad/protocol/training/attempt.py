@@ -18,12 +18,12 @@ from swarmgrad.protocol.types.run import PeerId
 
 class Attempt:
     def __init__(self, stage: Stage, uplink: Uplink) -> None:
+        stage.mark("opened")
         self.stage, self._exchange = stage, Exchange(stage, uplink)
         places = (at for at, work in enumerate(stage.attempt.works) if stage.ctx.me in work.crew)
         place = next(places, None)
         self._job = None if place is None else CrewJob(stage, place, self._exchange.on_computed)
         self._model: Model | None = None
-        self._opened_at = stage.ctx.now
         self._phase, self._phase_began, self._overdue_phase = "", stage.ctx.now, ""
 
     def on_block(self, view: View, attempt: Try) -> None:
@@ -42,9 +42,10 @@ class Attempt:
         """My model is at the try's step."""
         stage = self.stage
         if self._model is None:
-            stage.timing.record_lateness(stage.ctx.now - self._opened_at, stage.attempt)
+            stage.timing.record_lateness(stage.ctx.now - stage.marks["opened"], stage.attempt)
             if self._job and self._phase == "jobs":
                 self._job.start()
+        stage.mark("model")
         self._model = model
         self._exchange.on_model()
 
@@ -58,8 +59,9 @@ class Attempt:
     def end(self, *, has_stepped: bool) -> None:
         stage = self.stage
         stage.scope.close()
+        stage.mark("committed")
         if self._model is None:
-            stage.timing.record_lateness(stage.ctx.now - self._opened_at, stage.attempt)
+            stage.timing.record_lateness(stage.ctx.now - stage.marks["opened"], stage.attempt)
         if self._phase == "jobs" and self._job:
             self._job.on_plan()
         elif has_stepped:

@@ -52,12 +52,14 @@ class Columns:
         if column in self._started or column in self.proofs or not all(part in stage.held for part in parts):
             return
         self._started.add(column)
+        stage.mark("inputs")
         inputs, began = [stage.held[part][1] for part in parts], stage.ctx.now
 
         def computed(outcome: Blob | Unsteady | None) -> None:
             if isinstance(outcome, Unsteady):
                 stage.on_unsteady(outcome.reason)
             elif outcome is not None:
+                stage.mark("slice")
                 stage.timing.pace.record("slice", stage.ctx.now - began)
                 signature = self._collector(column).sign(Result("root", outcome.digest))
                 self._mine[column] = SliceShare(stage.number, column, outcome.digest, signature), outcome

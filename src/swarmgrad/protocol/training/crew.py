@@ -40,6 +40,7 @@ class CrewJob:
 
     def _has(self, what: str) -> None:
         stage, work = self._stage, self._work
+        stage.mark(what)
         self._awaited.remove(what)
         if self._awaited or self._mine:
             return
@@ -56,6 +57,7 @@ class CrewJob:
         self._began = None
         match outcome:
             case Computed():
+                stage.mark("computed")
                 self._sign(Result("root", outcome.root))
                 self._on_computed(self._place, outcome)
                 stage.ctx.reach(Milestone.COMPUTED, job.step + 1, batches=len(job.batches))

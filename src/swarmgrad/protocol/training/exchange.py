@@ -114,6 +114,7 @@ class Exchange:
         self._compute()
 
     def _begin(self, plan: Plan) -> None:
+        self._stage.mark("planned")
         self.columns, self._planned_at = (
             columns.Columns(self._stage, plan, self._keep_slice),
             self._stage.ctx.now,
@@ -181,9 +182,11 @@ class Exchange:
         self.offers.announce([part])
         self._slices += 1
         if self._slices == stage.attempt.columns and (planned := self.columns):
+            stage.mark("whole")
             blobs = [stage.held[Part(column)][1] for column in range(self._slices)]
 
             def saved(_: None) -> None:
+                stage.mark("stored")
                 self.stored = tuple(planned.proofs[column].slice for column in range(len(blobs)))
                 stage.host.changed()
 

@@ -53,6 +53,11 @@ class Stage:
     on_unsteady: Callable[[str], None]
     held: dict[Part, tuple[Input | Proof, Blob]] = field(default_factory=dict)
     """The parts that I have, each with the message that goes with it."""
+    marks: dict[str, float] = field(default_factory=dict)
+    """When I first reached each phase of the try, for the log."""
+
+    def mark(self, phase: str) -> None:
+        self.marks.setdefault(phase, self.ctx.now)
 
     @property
     def number(self) -> int:

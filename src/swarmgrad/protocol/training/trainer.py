@@ -6,7 +6,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import ModelState
 from swarmgrad.protocol.petitions import UNSIGNED, Petition
-from swarmgrad.protocol.rules import evidence, steps
+from swarmgrad.protocol.rules import course, evidence, steps
 from swarmgrad.protocol.rules.state import Try
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.training import neighbours
@@ -33,6 +33,8 @@ class Trainer:
         self._timing, self._uplink = Timing(view.codec(1).size("input")), Uplink()
         self._attempt: Attempt | None = None
         self._last_shares: list[ShareCollector] = []
+        self._stepped: Stage | None = None
+        """The try that has made the last step, until I have applied that."""
         self._model: Model | None = None
         self._early: dict[PeerId, deque[Message]] = {}
         self._call = self._overdue_call = 0
@@ -56,10 +58,10 @@ class Trainer:
         if model and model.step == training.step:
             checkpoint = model.checkpoint if steps.checkpoint_is_due(view.run, model.step) else None
             self._model = Model(model.step, model.state_hash, checkpoint)
-        is_stopped = (
-            0 < ctx.options.stop_at <= training.step and ctx.options.stop_at != view.run.founded.steps
-        )
+        is_stopped = course.is_stopped(view.run, training.step, ctx.options.stop_at)
         self._follow_try(None if is_stopped else training.current)
+        if self._model and self._stepped:
+            self._note_phases(self._stepped)
         if (call := view.state.rings.call) and call.height != self._call:
             height = self._call = call.height
             ctx.forever.after(self._timing.for_call, lambda: self._on_call_deadline(height))
@@ -72,7 +74,8 @@ class Trainer:
     def _follow_try(self, current: Try | None) -> None:
         ctx, view = self._ctx, self._view
         if (old := self._attempt) and not (current and current.number == old.stage.number):
-            old.end(has_stepped=view.step > old.stage.view.step)
+            old.end(has_stepped=(has_stepped := view.step > old.stage.view.step))
+            self._stepped = old.stage if has_stepped else None
             self._attempt, self._last_shares = None, old.collectors()
         if current is None:
             return
@@ -88,6 +91,13 @@ class Trainer:
         for sender, messages in early.items():
             for message in messages:
                 ctx.attempt(self.on_message, sender, message, None)
+
+    def _note_phases(self, stage: Stage) -> None:
+        """The seconds from the opening of a step's try until I reached each of its phases."""
+        stage.mark("applied")
+        self._stepped, opened = None, stage.marks["opened"]
+        seconds = {phase: round(at - opened, 3) for phase, at in stage.marks.items() if phase != "opened"}
+        self._ctx.note("phases", step=stage.view.step + 1, **seconds)
 
     def _on_timed(self, seconds: float | None) -> None:
         if seconds is not None:

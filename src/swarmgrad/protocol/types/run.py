@@ -247,6 +247,8 @@ class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     """The robust rule: a built-in one, or `module:function`."""
     aggregation_digest: bytes = b""
     """Of such a function's source. Founding fills it in."""
+    open_ended: bool = False
+    """A lab's run. Its peers stop at the last step, but its ledger never ends, so it can go on later."""
     checkpoint_steps: Positive = 32
     mesh_peers: Positive = 100
     """Up to this size every pair of peers is linked. Larger swarms link through relays."""

@@ -53,9 +53,6 @@ class Domain:
     def amendment(self, height: int, motion: Motion) -> bytes:
         return derive("amendment", self.run_id, height, encode(motion))
 
-    def presence(self, height: int) -> bytes:
-        return derive("presence", self.run_id, height)
-
     def application(self, member: Member, height: int, nonce: bytes) -> bytes:
         return derive(
             "application", self.run_id, member.key, member.bls_key, member.address.encode(), height, nonce
