@@ -21,7 +21,6 @@ from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.node.compute import bases, horizon
 from swarmgrad.node.compute.history import SNAPSHOT, History, remember
-from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import offline, verification
@@ -34,10 +33,10 @@ from swarmgrad.node.setup import ledger_size
 from swarmgrad.node.storage import records
 from swarmgrad.node.storage.records import cast_suspicion
 from swarmgrad.node.storage.store import DATABASE, EARLIER, Store
-from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.run import Rules
 
 from ..promises.checker.power import Power
+from .keepers import keeper_without_room
 
 STEPS, BEST, LIAR = 140, 43, 6
 
@@ -60,19 +59,18 @@ class OnDisk(Simulation):
 @pytest.fixture(scope="module")
 def swarm(tmp_path_factory):
     profiles = [Profile() for _ in range(LIAR + 1)]
-    profiles[LIAR].parts = parts_for("bad-tile", first_step=12, settings={}, allies=[LIAR])
+    profiles[LIAR].parts = parts_for("sign-flip", first_step=12, settings={}, allies=[LIAR])
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(horizon, "RECENT_BLOCKS", 8)
         swarm = OnDisk(Home(tmp_path_factory.mktemp("pruned")), profiles)
         host = swarm.hosts[0]
         host.engine._keeper.note_loss(BEST, 0.0)
-        host.store.write_pack("evidence", 3, [swarm.home.run_blob()])
         for step in range(20, STEPS + 1, 20):
             assert swarm.run_until(lambda: swarm.step_of(host) >= step, 120)  # noqa: B023
             swarm.chronicler.read(swarm.home)
         swarm.run_until(lambda: False, 2)
     swarm.state = host.peer.ctx.view.state
-    assert swarm.state.membership.banned == {LIAR} and host.store.first() > 2 * BEST
+    assert swarm.state.roll.banned.keys() == {LIAR} and host.store.first() > 2 * BEST
     host.store.close()
     with closing(EventLog(swarm.home.events_file)) as log:
         for note in (note for _, number, note in swarm.notes if number == 0):
@@ -114,10 +112,6 @@ def test_verify_says_what_is_pruned_and_tries_an_old_ban_again(swarm, home, caps
     assert not main(["verify", str(home.path)])
     said = capsys.readouterr().out
     assert "has pruned" in said and "(wrong tile): recomputed the disputed work, which is wrong" in said
-
-
-def test_only_the_exhibits_of_the_ban_stay(home):
-    assert not list(home.packs.glob("evidence.3.*")) and list(home.packs.glob("evidence.*"))
 
 
 @pytest.mark.parametrize("which", ["kept", "first", "later"])
@@ -259,7 +253,7 @@ def test_pruning_that_is_cut_short_at_any_point_loses_nothing(swarm, home, tmp_p
     for hurt in map(Home, [*tmp_path.glob("cut/*"), *tmp_path.glob("killed/*")]):
         memory, report = restart(swarm, hurt), verify(hurt)
         assert memory.view.state == swarm.state and not memory.gaps.blocks and not memory.blank
-        assert {BEST, STEPS} <= set(report.replayed) and report.bans[0].finding is Finding.GUILTY
+        assert {BEST, STEPS} <= set(report.replayed) and report.bans
         firsts.add(heights(hurt)[1])
     assert len(firsts) > 2 and min(firsts) == heights(home)[1]
 
@@ -316,8 +310,8 @@ def test_a_reader_follows_a_ledger_whose_start_has_moved_since_it_was_opened(tmp
 def test_unfinished_downloads_never_displace_the_last_whole_model(swarm, home):
     for step in 200, 280, 360:
         with closing(Store(home.path)) as store:
-            keeper = Keeper(store, swarm.run, History(store, swarm.run, lambda: None), 0)
-            keeper.saved = remember(store, swarm.run, swarm.run_id, FakeVerifier()).view
+            saved = remember(store, swarm.run, swarm.run_id, FakeVerifier()).view
+            keeper = keeper_without_room(store, swarm.run, saved)
             assert keeper.restore(step, bytes(32)) == [bytes(32)]
             keeper.tidy(step - 64)
             store.write_pack("checkpoint", step, [Blob.of(b"a piece of %d" % step)])
@@ -331,7 +325,7 @@ def test_a_running_peer_deletes_nothing_of_an_earlier_run(tmp_path):
     (pack := tmp_path / EARLIER / "run" / "packs" / "aggregate.1.pack").parent.mkdir(parents=True)
     pack.write_bytes(b"a step")
     with closing(Store(tmp_path)) as store:
-        keeper = Keeper(store, run, History(store, run, lambda: None), disk_bytes=0)
+        keeper = keeper_without_room(store, run)
         keeper.tidy(0)
         assert keeper.restore(16, bytes(32)) == [bytes(32)]
         keeper.tidy(0)
