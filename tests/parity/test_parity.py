@@ -73,9 +73,8 @@ def optimizers_of(model, run):
     betas = spec.momentum, spec.beta2
     found = [torch.optim.AdamW(weights.values(), 0, betas, spec.epsilon, spec.weight_decay)]
     if spec.name == "muon":
-        found += [
-            torch.optim.Muon(matrices, 0, spec.weight_decay, spec.momentum, adjust_lr_fn="match_rms_adamw")
-        ]
+        settings = {"weight_decay": spec.weight_decay, "momentum": spec.momentum}
+        found.append(torch.optim.Muon(matrices, adjust_lr_fn="match_rms_adamw", **settings))
     return found
 
 
