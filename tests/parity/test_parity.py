@@ -142,7 +142,5 @@ def test_three_crews_end_where_one_process_does(name, settings, monkeypatch, tmp
 
     way, gap = distance(build(problem, run)), distance(train_alone(problem, run, batches))
     halved = distance(train_alone(problem, run, [seeds[::2] for seeds in batches]))
-    print(
-        f"PARITY {run.optimizer.name}: {gap / way:.2%} of the way, and {halved / way:.2%} with half of the batches"
-    )
+    print(f"PARITY {name}: {gap / way:.2%} of the way, and {halved / way:.2%} with half the batches")
     assert gap < 0.05 * way and gap < halved / 3
