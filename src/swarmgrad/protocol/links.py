@@ -1,6 +1,7 @@
 """Which links this peer keeps, and what it tells its volunteer when the ledger stands still."""
 
 from collections.abc import Callable
+from heapq import nsmallest
 
 from swarmgrad.protocol.adapters import routes_of
 from swarmgrad.protocol.context import Context
@@ -8,8 +9,9 @@ from swarmgrad.protocol.effects import Connect
 from swarmgrad.protocol.net.addresses import Addresses
 from swarmgrad.protocol.net.punching import Puncher
 from swarmgrad.protocol.net.routing import stand_ins
-from swarmgrad.protocol.rules import course, stalls
+from swarmgrad.protocol.rules import stalls
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
+from swarmgrad.protocol.sync.recovery import cause_in_lost_disks
 from swarmgrad.protocol.sync.status_poll import StatusPoll
 from swarmgrad.protocol.types.net_messages import Whereabouts
 from swarmgrad.protocol.types.records import Signed
@@ -17,7 +19,9 @@ from swarmgrad.protocol.types.run import PeerId, name_peers
 
 HOSTS = 12
 """The members that I dial at random while I have no seat, or while my ledger may be old."""
-STALL_SECONDS = 2 * MIN_TICK_SECONDS
+CALLERS = 3
+"""The voters that keep dialling an absent organizer."""
+STALL_SECONDS, PAUSE_SECONDS = 2 * MIN_TICK_SECONDS, 2
 
 
 class Links:
@@ -33,7 +37,8 @@ class Links:
         self.addresses = Addresses(ctx)
         self._request = Connect(frozenset(), [], searching=False)
         self._hosts: set[PeerId] = set()
-        self._reason = ""
+        self._reason, self._is_lost = "", False
+        """Why the run is paused, and whether other links might end that."""
         self._step = -1, 0.0
         """The last step, and when I saw it."""
 
@@ -44,7 +49,7 @@ class Links:
     @property
     def is_stalled(self) -> bool:
         ctx = self._ctx
-        return ctx.now > ctx.committed_at + STALL_SECONDS and not course.is_complete(ctx.view.state)
+        return ctx.now > ctx.committed_at + STALL_SECONDS and not ctx.has_ended
 
     def update(self) -> None:
         ctx, view, routes = self._ctx, self._ctx.view, routes_of(self._ctx.view)
@@ -55,16 +60,28 @@ class Links:
             partners = (routes.partners(ctx.me) | hidden) - view.membership.away
             wanted |= routes.links(ctx.me) | neighbours | partners
         wanted |= self._puncher.want(partners, stalled=self.is_stalled)
-        is_searching = not ctx.seated or self.is_stalled or view.dialable.isdisjoint({ctx.me, *ctx.links})
+        is_searching = not ctx.seated or self._is_lost or view.dialable.isdisjoint({ctx.me, *ctx.links})
         if is_searching:
             wanted |= self._choose_hosts()
+        if ctx.me in nsmallest(CALLERS, view.voters):
+            # An organizer that has lost its ledger has no invitation, and so knows nobody to call.
+            absent = view.dialable & view.membership.away
+            wanted |= {peer for peer in absent if view.state.roll.members[peer].key == view.run.inviter}
         wanted -= {ctx.me, *view.membership.banned}
         self.addresses.sweep()
         members = [self.addresses.member(peer) for peer in sorted(wanted)]
-        if (request := Connect(frozenset(wanted), members, is_searching)) != self._request:
+        request = Connect(frozenset(wanted), members, is_searching, self._returned(wanted))
+        if request != self._request:
             ctx.down &= wanted
             self._request = request
             ctx.effects.append(request)
+
+    def _returned(self, peers: set[PeerId]) -> frozenset[bytes]:
+        """The keys of those who have lately said that they are ready, and are not linked."""
+        view, roll = self._ctx.view, self._ctx.view.state.roll
+        unlinked, since = peers & view.dialable - self._ctx.links, view.state.ticks[-2:][0].height
+        ready = unlinked.intersection(view.state.workers.ready)
+        return frozenset(roll.members[peer].key for peer in ready if roll.announced[peer] > since)
 
     def on_whereabouts(self, sender: PeerId, signed: Signed, notice: Whereabouts) -> None:
         """It is passed on even if the ledger is not stalled, since the next block may need this link."""
@@ -85,32 +102,44 @@ class Links:
         """Call this on each heartbeat, with any other reason why I cannot go on, and who has not voted."""
         ctx, view = self._ctx, self._ctx.view
         sought = set(view.voters - ctx.links - {ctx.me}) if self.is_stalled and ctx.seated else set()
-        missing = poll.look_for(sought)
-        reason = ""
+        missing, reason = poll.look_for(sought), ""
+        # Before I take part, or without any link, I need not wait for a tick to know that something is wrong.
+        is_out = not (ctx.life.resumed and ctx.links) and ctx.now > ctx.committed_at + PAUSE_SECONDS
         if self._step[0] != view.step or view.paused:
             self._step = view.step, ctx.now
-        if (reached := len(view.voters) - len(missing)) < view.quorum:
-            reason = (
-                f"{reached} of the {len(view.voters)} voters are reachable, and {view.quorum} are needed; "
-                f"missing: {name_peers(missing)}"
-            )
-        elif self.is_stalled and complaint:
-            reason = complaint
-        elif self.is_stalled:
-            missing |= silent
-            reason = "too few voters vote for a block" + (
-                f"; missing: {name_peers(missing)}" if missing else ""
-            )
-        elif view.state.training.last_step and ctx.now > self._step[1] + STALL_SECONDS:
+        if self.is_stalled or (is_out and not ctx.has_ended):
+            missing |= ctx.down & view.voters & view.dialable if not sought else set()
+            reason = self._cause(complaint, poll, missing)
+        self._is_lost = bool(reason) or self.is_stalled
+        if self.is_stalled and not reason:
+            missing |= silent if ctx.seated else view.voters - ctx.links
+            reason = "too few voters vote for a block" if ctx.seated else "the voters make no block"
+            reason += f"; missing: {name_peers(missing)}" if missing else ""
+        elif not reason and view.state.training.last_step and ctx.now > self._step[1] + STALL_SECONDS:
             cause = stalls.cause(view)
             reason, missing = cause.reason, set(cause.missing)
         if reason != self._reason:
-            self._reason = reason
-            ctx.note(
-                "paused" if reason else "unpaused",
-                reason=reason,
-                links=len(ctx.links),
-                missing=sorted(missing),
-            )
-        if self.is_stalled or not ctx.seated:
+            self._reason, absent = reason, sorted(missing) if reason else []
+            ctx.note("paused" if reason else "unpaused", reason=reason, links=len(ctx.links), missing=absent)
+        if self._is_lost or not ctx.seated:
             self.update()
+
+    def _cause(self, complaint: str, poll: StatusPoll, missing: set[PeerId]) -> str:
+        ctx, view = self._ctx, self._ctx.view
+        if (reached := len(view.voters) - len(missing)) < view.quorum:
+            reason = f"{reached} of my {len(view.voters)} voters are reachable, and {view.quorum} are needed"
+            reason += f"; missing: {name_peers(missing)}"
+            is_hidden = missing - view.dialable and view.dialable.isdisjoint({ctx.me, *ctx.links})
+            if is_hidden and (relays := view.dialable - view.membership.banned):
+                reason += f". Nobody who can be dialled is here to relay, such as {name_peers(relays)}"
+            return reason
+        if complaint or not self.is_stalled:
+            return complaint
+        if (blank := poll.blank - missing) and len(view.voters - missing - blank) < view.quorum:
+            return cause_in_lost_disks(view, blank, missing)
+        if unsaved := poll.unsaved & view.voters - {ctx.me}:
+            return (
+                f"the last block has not been saved by {name_peers(unsaved)}. "
+                "Its disk is most likely full, so ask its owner to make room"
+            )
+        return ""

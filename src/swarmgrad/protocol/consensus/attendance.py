@@ -7,7 +7,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import NOBODY
 from swarmgrad.protocol.effects import Issued, Wishes
-from swarmgrad.protocol.rules import amending, ledger
+from swarmgrad.protocol.rules import amending, clock, ledger
 from swarmgrad.protocol.rules.state import Admission
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.commits import Commit
@@ -69,7 +69,7 @@ class Attendance:
             consent=wishes.agrees if wishes.agrees == self.feasible else b"",
             resume=state.amendments.paused_at if seconds else wishes.lifts,
             punches=own.offering,
-            nonce=ctx.nonce if own.needs_entry else state.roll.profiles[ctx.me].nonce,
+            nonce=ctx.nonce if own.needs_entry or own.for_good else state.roll.profiles[ctx.me].nonce,
         )
 
     @property
@@ -95,10 +95,11 @@ class Attendance:
     def _own(self) -> list[Request]:
         ctx, view = self._ctx, self._ctx.view
         if ctx.me == NOBODY:
-            wants_to_join = view.last_height and not ctx.membership.leaving
-            application = wants_to_join and ctx.membership.application(
-                ctx.membership.address, view.last_height
-            )
+            own = ctx.membership
+            # If a leader may still hold my application, only joining first lets me leave for good at once.
+            is_pending = own.for_good and own.asked_at > 0 and clock.is_recent(view.state, own.asked_at)
+            wants_to_join = view.last_height and (is_pending or not own.leaving)
+            application = wants_to_join and own.application(own.address, view.last_height)
             return [application] if application else []
         return [entry for entry in (self._announcement(), self.invitations(), self._amendment()) if entry]
 
@@ -132,7 +133,7 @@ class Attendance:
         ctx, state = self._ctx, self._ctx.view.state
         if ctx.me == NOBODY or (last and bitmap.contains(last.certificate.signers, ctx.me)):
             return False
-        return state.roll.heard[ctx.me] < state.clock and not ctx.membership.leaving
+        return state.roll.heard[ctx.me] < state.clock and (ctx.seated or not ctx.membership.leaving)
 
     def _objection(self, entry: Request) -> str:
         try:
@@ -151,6 +152,13 @@ class Attendance:
             self._carried[key] = entry
         return is_taken
 
+    def _note_request(self) -> None:
+        """The log tells a later start about it. Once a tick will do, since applications age by ticks."""
+        ctx, own = self._ctx, self._ctx.membership
+        if own.asked_at < max(1, ctx.view.state.ticks[-1].height):
+            ctx.note("asking", height=ctx.view.last_height)
+        own.asked_at = ctx.view.last_height
+
     def knock(self) -> None:
         """While I have no route to the leader, I ask a few neighbours to carry my entries."""
         ctx, view = self._ctx, self._ctx.view
@@ -159,6 +167,8 @@ class Attendance:
         self._knock_at, entries = ctx.now + KNOCK_SECONDS, self._own()
         if ctx.me == NOBODY and entries and (refusal := self._objection(entries[0])):
             return ctx.refused(refusal)
+        if ctx.me == NOBODY and entries and not ctx.membership.leaving:
+            self._note_request()
         if self.owes_presence(None):
             signature = ctx.options.identity.bls_sign(view.domain.heard(view.state.clock))
             entries.append(Presence(view.state.clock, Sum(bitmap.pack([ctx.me]), signature)))
