@@ -12,7 +12,14 @@ from swarmgrad.node.compute import failures, updates
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules.order import seeds
 from swarmgrad.protocol.sync import stripes
-from swarmgrad.protocol.training.jobs import ComputeSlice, ComputeUpdate, OpenInput, TaskFailed, Unsteady
+from swarmgrad.protocol.training.jobs import (
+    ComputeSlice,
+    ComputeUpdate,
+    OpenInput,
+    TaskFailed,
+    Unable,
+    Unsteady,
+)
 from swarmgrad.protocol.types.jobs import Plan, Update, UpdateJob
 
 BATCHES = 1000, 1001, 1002
@@ -81,7 +88,7 @@ def test_a_lack_of_memory_blames_no_batch(monkeypatch):
 
     monkeypatch.setattr(failures, "MEMORY_WAITS", (0,))
     spoil(engine := engine_at(1), exhausted)
-    assert compute(engine) is None
+    assert isinstance(compute(engine), Unable)
 
 
 def test_a_machine_that_does_not_repeat_itself_finds_out_when_it_computes_twice():
@@ -117,3 +124,28 @@ def test_the_radii_of_every_step_come_back_from_the_checkpoints(monkeypatch, pie
         history.advance(model, work)
     assert history.checkpoint_steps() == [0, 16, 32]
     assert history.model_at(40).radii.to_bytes() == model.radii.to_bytes() == engine.model.radii.to_bytes()
+
+
+def test_peers_that_may_not_compute_still_vouch_for_the_steps_that_they_store():
+    swarm = WatchedSwarm(4, options={"floats": 300})
+    swarm.advance(2)
+    for host in swarm.hosts[2:]:
+        host.engine._update_once = lambda *_: Unsteady("a faulty chip")
+    swarm.advance(10, swarm.hosts)
+    assert sum(note.event == "unfit" for *_, note in swarm.notes) == 2
+
+
+def test_a_peer_whose_memory_is_full_leaves_the_crews_until_it_can_compute_again(monkeypatch):
+    def exhausted(*_, **__):
+        raise MemoryError
+
+    monkeypatch.setattr(failures, "MEMORY_WAITS", ())
+    swarm = WatchedSwarm(2, options={"floats": 300})
+    swarm.advance(2)
+    engine = (full := swarm.hosts[1]).engine
+    with monkeypatch.context() as patch:
+        patch.setattr(engine, "_on_sound_data", exhausted)
+        swarm.advance(10, swarm.hosts)
+    swarm.wait(10)
+    swarm.expect(lambda: swarm.contributed(full))
+    assert not swarm.view.state.workers.notices

@@ -53,6 +53,7 @@ _SENTENCES = {
     "disk": "The disk is in trouble: {reason}.",
     "batch_failed": "The task has failed on a batch of step {step}: {reason}.",
     "left_out": "The run has left out a batch, since the task keeps failing on it.",
+    "skipped": "This peer trains no more until it can compute again: {reason}.",
     "unfit": "This peer only votes from now on: {reason}.",
     "resumed": "Taking part from step {step}.",
     "banned": "{who} was banned at step {step}, for a wrong result while it was suspended.",

@@ -144,7 +144,8 @@ class _Training:
         return _neighbours(view, peer)
 
     def slice_sizes(self, view: View, columns: int) -> range:
-        return range(view.codec(columns).size("slice") + 1)
+        size = view.codec(columns).size("slice")
+        return range(size, size + 1)
 
     def is_laggard(self, view: View, peer: PeerId) -> bool:
         return view.state.workers.scores.get(peer, 0) > 1

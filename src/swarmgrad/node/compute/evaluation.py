@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable
 from math import inf, nan
 
-from swarmgrad.errors import UserError
 from swarmgrad.node.compute.divergence import PATIENCE_STEPS, Watch, blown_up, is_finite, require_success
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.workers import Workers
@@ -102,7 +101,5 @@ class Evaluator:
 
     def require_success(self, last_step: int | None) -> None:
         """For when the peer has served the others, who need the final model however it has turned out."""
-        if self._engine.refusal:
-            raise UserError(self._engine.refusal)
         if self._loss is not None and self.step == last_step:
             require_success(self._engine.run, self.step, self._loss)

@@ -20,8 +20,6 @@ class Failure(NamedTuple):
     reason: str
     by_machine: bool = False
     """It says nothing about the batch."""
-    refused: bool = False
-    """The batch is sound, but the task cannot compute it so that others could repeat it."""
 
 
 def attempt(compute: Computation) -> Vector | Failure:
@@ -36,13 +34,13 @@ def attempt(compute: Computation) -> Vector | Failure:
     return result
 
 
-def places_at_fault(batches: Sequence[Computation]) -> list[int] | None:
-    """Of batches that fail together: those that fail alone, or else all. None if the machine failed."""
+def places_at_fault(batches: Sequence[Computation]) -> list[int] | Failure:
+    """Of batches that fail together: those that fail alone, or else all. Or the machine's failure."""
     places = []
     for place, compute in enumerate(batches if len(batches) > 1 else ()):
         if isinstance(result := attempt(compute), Failure):
             if result.by_machine:
-                return None
+                return result
             places.append(place)
     return places or list(range(len(batches)))
 
@@ -64,7 +62,7 @@ def _once(compute: Computation) -> Vector | Failure:
         raise
     except (HiddenState, Inexact) as error:
         # Only this batch may take such a path through the task, so the run goes on without it.
-        return Failure(str(error), refused=True)
+        return Failure(str(error))
     except (UserError, DiskError):
         raise
     except Exception as error:

@@ -38,16 +38,17 @@ class Attempt:
                 self._job.on_plan()
         self._exchange.on_block()
 
-    def on_model(self, model: Model) -> None:
-        """My model is at the try's step."""
+    def on_model(self, model: Model, *, computes: bool) -> None:
+        """My model is at the try's step. A peer that `computes` nothing still vouches for what it stores."""
         stage = self.stage
         if self._model is None:
             stage.timing.record_lateness(stage.ctx.now - stage.marks["opened"], stage.attempt)
-            if self._job and self._phase == "jobs":
+            if computes and self._job and self._phase == "jobs":
                 self._job.start()
         stage.mark("model")
         self._model = model
-        self._exchange.on_model()
+        if computes:
+            self._exchange.on_model()
 
     def _on_deadline(self, phase: str) -> None:
         if phase == self._phase:

@@ -57,7 +57,7 @@ class Columns:
 
         def computed(outcome: Blob | Unsteady | None) -> None:
             if isinstance(outcome, Unsteady):
-                stage.on_unsteady(outcome.reason)
+                stage.on_trouble(outcome)
             elif outcome is not None:
                 stage.mark("slice")
                 stage.timing.pace.record("slice", stage.ctx.now - began)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from swarmgrad.protocol.effects import Milestone
 from swarmgrad.protocol.rules import tallies
 from swarmgrad.protocol.rules.state import Work
-from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate, TaskFailed, Unsteady
+from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate, Outcome, TaskFailed, Unable, Unsteady
 from swarmgrad.protocol.training.messages import UpdateShare
 from swarmgrad.protocol.training.shares import ShareCollector
 from swarmgrad.protocol.training.stage import Stage
@@ -50,7 +50,7 @@ class CrewJob:
     def _is_wanted(self) -> bool:
         return self._stage.scope.open and self._stage.attempt.phase == "jobs"
 
-    def _computed(self, outcome: Computed | TaskFailed | Unsteady | None) -> None:
+    def _computed(self, outcome: Outcome) -> None:
         stage, job = self._stage, self._work.job
         if isinstance(outcome, Computed):
             self._record_time()
@@ -66,7 +66,10 @@ class CrewJob:
                 stage.ctx.note("batch_failed", step=job.step + 1, batches=batches, reason=outcome.reason)
                 self._sign(Result("failed", bitmap.pack(outcome.places)))
             case Unsteady():
-                stage.on_unsteady(outcome.reason)
+                stage.on_trouble(outcome)
+            case Unable():
+                stage.on_trouble(outcome)
+                self._sign(Result("missing", b""))
             case None if self._is_wanted():
                 self._sign(Result("missing", b""))
 

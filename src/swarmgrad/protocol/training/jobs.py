@@ -31,8 +31,18 @@ class Unsteady:
 
 
 @dataclass(frozen=True)
-class ComputeUpdate(Job[Computed | TaskFailed | Unsteady | None]):
-    """None if the job's parameters are not here, if memory ran out, or if it is no longer `wanted`."""
+class Unable:
+    """This machine cannot compute just now, as when its memory is full. That says nothing about a batch."""
+
+    reason: str
+
+
+Outcome = Computed | TaskFailed | Unsteady | Unable | None
+
+
+@dataclass(frozen=True)
+class ComputeUpdate(Job[Outcome]):
+    """None if the job's parameters are not here, or if it is no longer `wanted`."""
 
     queue = Queue.MODEL
     job: UpdateJob
@@ -43,8 +53,8 @@ class ComputeUpdate(Job[Computed | TaskFailed | Unsteady | None]):
     wanted: Callable[[], bool]
 
 
-class TimeBatch(Job[float | None]):
-    """The seconds that this machine needs for one batch. None if it cannot train."""
+class TimeBatch(Job[float | Unable | None]):
+    """The seconds that this machine needs for one batch. None if it has no model."""
 
     queue = Queue.MODEL
 
@@ -67,7 +77,7 @@ class OpenInput(Job[bool | None]):
 class ComputeSlice(Job[Blob | Unsteady | None]):
     """Clip and add up one column of a plan. The blob's digest is the slice's root.
 
-    None if the model is not at the plan's step, since the centre and the radii belong to the model.
+    None if the model is not at the plan's step, since the radii belong to the model.
     """
 
     queue = Queue.MATH

@@ -10,6 +10,7 @@ from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.effects import expiry
 from swarmgrad.protocol.rules.state import Try, Work
 from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.training.jobs import Unable, Unsteady
 from swarmgrad.protocol.training.messages import Input, Message, Part, Proof
 from swarmgrad.protocol.training.timing import Timing
 from swarmgrad.protocol.types.run import PeerId
@@ -50,7 +51,7 @@ class Stage:
     attempt: Try
     """Both are as of the latest block."""
     neighbours: frozenset[PeerId]
-    on_unsteady: Callable[[str], None]
+    on_trouble: Callable[[Unsteady | Unable], None]
     held: dict[Part, tuple[Input | Proof, Blob]] = field(default_factory=dict)
     """The parts that I have, each with the message that goes with it."""
     marks: dict[str, float] = field(default_factory=dict)

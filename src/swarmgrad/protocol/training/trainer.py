@@ -11,7 +11,7 @@ from swarmgrad.protocol.rules.state import Try
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.training import neighbours
 from swarmgrad.protocol.training.attempt import Attempt
-from swarmgrad.protocol.training.jobs import TimeBatch
+from swarmgrad.protocol.training.jobs import TimeBatch, Unable, Unsteady
 from swarmgrad.protocol.training.messages import Message
 from swarmgrad.protocol.training.shares import ShareCollector
 from swarmgrad.protocol.training.stage import Stage, TrainingHost
@@ -25,6 +25,8 @@ EARLY_MESSAGES = 8
 
 RETIMING_STEPS = 4
 """A member outside the crews times a batch so often, since it may have been slow only for a while."""
+UNABLE_SECONDS = 5.0
+"""A machine that cannot compute leaves the crews, and tries a batch this often."""
 
 
 class Trainer:
@@ -38,12 +40,12 @@ class Trainer:
         self._model: Model | None = None
         self._early: dict[PeerId, deque[Message]] = {}
         self._call = self._overdue_call = 0
-        self._timing_step, self._is_unsteady = 0, False
+        self._timing_step, self._is_unsteady, self._is_unable = 0, False, False
 
     @property
     def batch_ms(self) -> int:
         """What my profile should state. It is 0 while I cannot train."""
-        return 0 if self._is_unsteady else self._timing.batch_ms
+        return 0 if self._is_unsteady or self._is_unable else self._timing.batch_ms
 
     @property
     def neighbours(self) -> frozenset[PeerId]:
@@ -68,7 +70,8 @@ class Trainer:
         is_idle = self._attempt is None or ctx.me not in self._attempt.stage.crew_of
         if self._model and (is_idle or not self.batch_ms) and training.step >= self._timing_step:
             self._timing_step = training.step + RETIMING_STEPS
-            ctx.forever.run(TimeBatch(), self._on_timed)
+            if not (self._is_unsteady or self._is_unable):
+                ctx.forever.run(TimeBatch(), self._on_timed)
         self._host.changed()
 
     def _follow_try(self, current: Try | None) -> None:
@@ -82,11 +85,11 @@ class Trainer:
         if self._attempt is None:
             linked = neighbours.of(ctx.me, current, view.voters | view.next_voters, view.state.rings.seed)
             scope = ctx.forever.child()
-            stage = Stage(ctx, self._host, self._timing, scope, view, current, linked, self._on_unsteady)
+            stage = Stage(ctx, self._host, self._timing, scope, view, current, linked, self._on_trouble)
             self._attempt = Attempt(stage, self._uplink)
         self._attempt.on_block(view, current)
-        if self._model and not self._is_unsteady:
-            self._attempt.on_model(self._model)
+        if self._model:
+            self._attempt.on_model(self._model, computes=not self._is_unsteady)
         early, self._early = self._early, {}
         for sender, messages in early.items():
             for message in messages:
@@ -99,15 +102,32 @@ class Trainer:
         seconds = {phase: round(at - opened, 3) for phase, at in stage.marks.items() if phase != "opened"}
         self._ctx.note("phases", step=stage.view.step + 1, **seconds)
 
-    def _on_timed(self, seconds: float | None) -> None:
-        if seconds is not None:
+    def _on_timed(self, seconds: float | Unable | None) -> None:
+        if isinstance(seconds, Unable):
+            self._on_trouble(seconds)
+        elif seconds is not None:
             self._timing.record_batch(seconds)
             self._host.changed()
 
-    def _on_unsteady(self, reason: str) -> None:
-        self._is_unsteady = True
-        self._ctx.note("unfit", reason=reason)
+    def _on_trouble(self, trouble: Unsteady | Unable) -> None:
+        if isinstance(trouble, Unsteady):
+            self._is_unsteady = True
+            self._ctx.note("unfit", reason=trouble.reason)
+        elif not self._is_unable:
+            self._is_unable = True
+            self._ctx.note("skipped", step=self._view.step + 1, reason=trouble.reason)
+            self._ctx.forever.after(UNABLE_SECONDS, self._try_again)
         self._host.changed()
+
+    def _try_again(self) -> None:
+        def timed(seconds: float | Unable | None) -> None:
+            if isinstance(seconds, int | float):
+                self._is_unable = False
+                self._on_timed(seconds)
+            else:
+                self._ctx.forever.after(UNABLE_SECONDS, self._try_again)
+
+        self._ctx.forever.run(TimeBatch(), timed)
 
     def _on_call_deadline(self, height: int) -> None:
         self._overdue_call = height
