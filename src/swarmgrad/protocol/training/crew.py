@@ -42,7 +42,7 @@ class CrewJob:
         stage, work = self._stage, self._work
         stage.mark(what)
         self._awaited.remove(what)
-        if self._awaited or self._mine:
+        if self._awaited:
             return
         job = ComputeUpdate(work.job, work.name, stage.attempt.columns, stage.computes_twice, self._is_wanted)
         stage.scope.run(job, self._computed)
@@ -112,10 +112,13 @@ class CrewJob:
             self._stage.send([peer], self._mine)
 
     def entries(self) -> list[Tally]:
+        if self._certificate and not self._work.certified:
+            return [self._certificate]
+        return [*self._own_share(), *self._rival_shares()]
+
+    def _own_share(self) -> list[Tally]:
         """After the deadline the ledger must show my share, or I would get a miss. Later it earns credit."""
         work, mine, me = self._work, self._mine, self._stage.ctx.me
-        if self._certificate and not work.certified:
-            return [self._certificate]
         if (
             not mine
             or not (self._is_overdue or work.certified)
@@ -126,3 +129,12 @@ class CrewJob:
         if total and me in total.signed.signers:
             return [total]
         return [Tally(self._stage.number, work.name, mine.result, Shares((me,), mine.signature))]
+
+    def _rival_shares(self) -> list[Tally]:
+        """A liar may show its root only to its mates. The ledger holds a trial only if it has both roots."""
+        work, mine = self._work, self._mine
+        if not (mine and mine.result.kind == "root" and self._is_overdue) or work.certified:
+            return []
+        known = tallies.has_signed(work)
+        rivals = self.shares.other_roots(mine.result.value)
+        return [tally for tally in rivals if not known.issuperset(tally.signed.signers)]

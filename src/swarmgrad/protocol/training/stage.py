@@ -13,6 +13,7 @@ from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.training.jobs import Unable, Unsteady
 from swarmgrad.protocol.training.messages import Input, Message, Part, Proof
 from swarmgrad.protocol.training.timing import Timing
+from swarmgrad.protocol.types.records import Record
 from swarmgrad.protocol.types.run import PeerId
 
 
@@ -31,6 +32,9 @@ class TrainingHost(Protocol):
 
     def changed(self) -> None:
         """My entries, my petitions or my stated time may have changed."""
+
+    def receive(self, sender: PeerId, message: Record, blob: Blob | None) -> None:
+        """Take a message as if it had just come, so that its sender answers for it."""
 
     @property
     def loader(self) -> Batches: ...

@@ -93,7 +93,7 @@ class Trainer:
         early, self._early = self._early, {}
         for sender, messages in early.items():
             for message in messages:
-                ctx.attempt(self.on_message, sender, message, None)
+                self._host.receive(sender, message, None)
 
     def _note_phases(self, stage: Stage) -> None:
         """The seconds from the opening of a step's try until I reached each of its phases."""
