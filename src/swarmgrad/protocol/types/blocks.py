@@ -132,6 +132,10 @@ class Block(Record, frozen=True):
         return model.state_hash if (model := self.model) else None
 
     @property
+    def radii(self) -> bytes:
+        return model.radii if (model := self.model) else b""
+
+    @property
     def checkpoint(self) -> bytes | None:
         return model.checkpoint if (model := self.model) else None
 

@@ -119,6 +119,8 @@ class Model(Record, frozen=True):
     state_hash: Digest
     checkpoint: Digest | None
     """The digest of the checkpoint's manifest, if one is due at this step."""
+    radii: Digest = bytes(32)
+    """The digest of the radii that bound the next step."""
 
 
 class Step(Record, tag="step", frozen=True):

@@ -13,6 +13,8 @@ class UpdateJob(Record, frozen=True):
     """The number of the last amendment that has taken effect."""
     batches: tuple[int, ...]
     """Their positions in the run's order of batches."""
+    lag: int = 0
+    """How many batches the optimizer's schedule is behind that of `step` full steps. A round follows it."""
 
     def name(self, run_id: bytes) -> bytes:
         return derive("update job", run_id, encode(self))
