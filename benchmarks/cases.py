@@ -16,6 +16,8 @@ STRICT_EVERY = 7
 STEPS_AWAY = 4
 """How long a peer that was killed or lost its power stays down."""
 NIGHT_SHARE = 1 / 3
+TURNOVER = 0.02
+"""The share of a collective's honest members that goes to sleep each minute."""
 
 Range = tuple[float, float]
 
@@ -35,9 +37,6 @@ class Case:
     gradient_seconds: Range = (0, 0)
     """Of a whole round, if there are `local_steps`."""
     local_steps: int = 1
-    trainers: int = 32
-    few_train: str = ""
-    """With "true" or "false", it overrules the product's choice for single steps."""
     nat: float = 0
     punch_odds: float = 0.95
     """Of a peer behind NAT, unless it is one of the strict. A third of the pairs behind NAT then fail."""
@@ -62,14 +61,10 @@ class Case:
         return self.peers - int(self.hostile * self.peers)
 
     def scenario(self) -> str:
-        """The TOML text, for `swarmgrad local --scenario`. a9ad0b6 reads it if `punch_odds` is 0."""
+        """The TOML text, for `swarmgrad local --scenario`."""
         tables = [table("peer", number=number, **traits) for number, traits in enumerate(self._traits())]
         if self.local_steps > 1:
-            tables.insert(
-                0, f"[task]\nlocal_steps = {self.local_steps}\n[rules]\ntrainers = {self.trainers}\n"
-            )
-        elif self.few_train:
-            tables.insert(0, f"[rules]\nfew_train = {self.few_train}\n")
+            tables.insert(0, f"[task]\nlocal_steps = {self.local_steps}\n")
         if attackers := self.peers - self.honest:
             tables.append(table("attack", name=self.attack, count=attackers, first_step=FIRST_ATTACKED_STEP))
         churned = self._some("churn", self.churn)
@@ -128,7 +123,7 @@ CASES = {
     "far-attacked": replace(_FAR, attack="mixed", hostile=0.15, stragglers=0.1, churn=0.05, blackout=0.02),
     "collective": Case(
         peers=1800, floats=4_000_000, steps=100, gradient_seconds=(0.15, 0.25), nat=0.85, attack="mixed",
-        hostile=0.15, dusk_seconds=720, day_seconds=600, cores_per_peer=0.18,
+        hostile=0.15, dusk_seconds=720, day_seconds=60 / TURNOVER, cores_per_peer=0.18,
     ),
     "small": Case(peers=200, floats=10_000, mbit=(0, 0), delay_ms=(100, 100)),
 }  # fmt: skip

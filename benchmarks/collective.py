@@ -24,7 +24,7 @@ from swarmgrad.node.events import Event, parse_events
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 
-ATTACKS = "purge", "lurk", "sign-flip", "purge", "lurk", "swarmgrad.lab.attacks.trials:Coup"
+ATTACKS = "purge", "lurk", "sign-flip", "purge", "lurk", "cry-wolf"
 DIALABLE_SHARE = 0.15
 RUN = """\
 name = "collective"
@@ -95,7 +95,7 @@ class Collective:
 
     def say(self, what: str) -> None:
         with closing(Reader(Home(self.home(0)))) as reader:
-            voters = len(reader.view().grid.voters)
+            voters = len(reader.view().voters)
         print(
             f"{time.monotonic() - self._start:5.0f} s, step {self.step}, {voters} voters: {what}", flush=True
         )
