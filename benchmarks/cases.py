@@ -52,8 +52,6 @@ class Case:
     """Within so long, each honest peer goes to sleep once, half of them without notice."""
     dusk_seconds: float = 0
     """That day begins so long after the first attack."""
-    cores_per_peer: float = 4
-    """In the simulator. With 0, work and headers take no time."""
     seed: int = 0
 
     @property
@@ -112,9 +110,7 @@ class Case:
         return peers
 
 
-_FAR = Case(
-    peers=1000, steps=30, mbit=(0, 0), delay_ms=(40, 40), gradient_seconds=(1.5, 2.5), cores_per_peer=0.128
-)
+_FAR = Case(peers=1000, steps=30, mbit=(0, 0), delay_ms=(40, 40), gradient_seconds=(1.5, 2.5))
 CASES = {
     "home": Case(),
     "home-nat": Case(nat=0.85),
@@ -123,7 +119,7 @@ CASES = {
     "far-attacked": replace(_FAR, attack="mixed", hostile=0.15, stragglers=0.1, churn=0.05, blackout=0.02),
     "collective": Case(
         peers=1800, floats=4_000_000, steps=100, gradient_seconds=(0.15, 0.25), nat=0.85, attack="mixed",
-        hostile=0.15, dusk_seconds=720, day_seconds=60 / TURNOVER, cores_per_peer=0.18,
+        hostile=0.15, dusk_seconds=720, day_seconds=60 / TURNOVER,
     ),
     "small": Case(peers=200, floats=10_000, mbit=(0, 0), delay_ms=(100, 100)),
 }  # fmt: skip

@@ -27,7 +27,7 @@ from pathlib import Path
 import msgspec
 from cases import CASES, Case
 from launching import local, report_of, synthetic
-from simulating import simulate
+from simulating import precision_of, simulate
 
 from swarmgrad.cli import local as local_command
 from swarmgrad.lab.internet import Line, internet
@@ -37,7 +37,6 @@ from swarmgrad.lab.local.scenario import Scenario, Traits
 from swarmgrad.lab.local.sites import Houses
 from swarmgrad.node.setup import workload
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.types.run import Rules
 
 FEWEST_ROUND_TRIPS = 3
@@ -56,7 +55,7 @@ def roofline_seconds(case: Case, honest: list[Traits]) -> float:
     aggregate. Bytes and round trips can overlap.
     """
     crews = workload.crews(Rules(), case.peers, case.peers)
-    bits = 8 * Codec(case.floats, 1, Precision()).size("input") * (1 - 1 / crews)
+    bits = 8 * Codec(case.floats, 1, precision_of(plan_of(case))).size("input") * (1 - 1 / crews)
     rate = statistics.fmean(1e6 * (peer.upload_mbit or float("inf")) for peer in honest)
     computing = statistics.fmean(case.gradient_seconds) * (
         1 if case.local_steps > 1 else ceil(case.peers / crews)
@@ -117,7 +116,7 @@ def measure(options: argparse.Namespace, case: Case) -> Report:
     if options.command == "show":
         return json.loads(options.report.read_bytes())
     if options.command == "simulate":
-        return simulate(plan_of(case), case.peers * case.cores_per_peer)[0]
+        return simulate(plan_of(case))[0]
     with tempfile.TemporaryDirectory() as scratch:
         folder = options.dir or Path(scratch, "run")
         size = synthetic(case.peers, case.floats, case.steps)
