@@ -104,6 +104,8 @@ class Purge(Censor):
     up its job, so that allies get to close the try and choose who has missed it.
     """
 
+    hurries: ClassVar[bool] = False
+
     def hears(self, received: Received) -> bool:
         view, signed = self.ctx.view, signed_in(received.message)
         if not (signed and isinstance(statement_in(signed), Vote)):

@@ -165,9 +165,6 @@ class Launcher:
                 self._progress.say(f"peer {number} has paused: {event['reason']}")
         elif name == "failed" and event.get("type") == Diverged.__name__:
             self.divergence = self.divergence or Diverged(event["reason"])
-        elif name == "unfit" and event["refused"]:
-            self.crashes.append(f"peer {number} has refused a batch: {event['reason']}")
-            self._progress.say(self.crashes[-1])
         elif name in ("unpaused", "started"):
             self._pauses.pop(number, None)
 

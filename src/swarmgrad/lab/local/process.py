@@ -92,9 +92,13 @@ def _slowed(make: Callable[..., Engine], traits: Traits) -> Callable[..., Engine
             linger(len(seeds))
             return result
 
-        def slow_batch(parameters: Vector) -> float | None:
+        def slow_batch(parameters: Vector) -> object:
             seconds = time_batch(parameters)
-            return seconds and max(seconds, traits.gradient_seconds) * traits.slowdown
+            return (
+                max(seconds, traits.gradient_seconds) * traits.slowdown
+                if isinstance(seconds, float)
+                else seconds
+            )
 
         vars(engine).update(gradient=gradient, time_batch=slow_batch)
         return engine

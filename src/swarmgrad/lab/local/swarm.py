@@ -215,7 +215,7 @@ def _charter(plan: Plan, given: argparse.Namespace, shards: Path) -> Charter:
     if not given.steps and (batches := script_steps(task)):
         workload = structs.replace(workload, total_batches=batches)
         steps = steps_for(workload)
-    rules = structs.replace(rules, workload=workload)
+    rules = structs.replace(rules, workload=workload, open_ended=not workload.total_batches)
     optimizer = overridden(default_optimizer(task, steps, scenario.optimizer), own, scenario.optimizer)
     outer = default_outer(optimizer, task.local_steps, steps, script=bool(task.script_optimizer))
     return Charter(
