@@ -30,6 +30,9 @@ RUN = """\
 name = "collective"
 steps = {steps}
 
+[expect]
+peers = {peers}
+
 [task]
 name = "text"
 width = 16
@@ -103,7 +106,7 @@ class Collective:
 
 def grow(swarm: Collective, folder: Path, peers: int, steps: int) -> list[int]:
     """Returns the numbers of the honest volunteers' folders."""
-    (folder / "run.toml").write_text(RUN.format(steps=steps))
+    (folder / "run.toml").write_text(RUN.format(steps=steps, peers=peers))
     swarm.command("init", folder / "run.toml", "--home", swarm.home(0), "--address", free_address())
     invitations = ["", *swarm.command("invite", "--home", swarm.home(0), "--count", peers - 1).split()]
     swarm.start(0)

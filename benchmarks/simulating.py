@@ -79,7 +79,8 @@ def _log(simulation: Simulation, trace: Trace, chronicler: Chronicler, host: Hos
             effect.fields | UNMEASURED | counters | {"event": effect.event, "time": simulation.now},
         )
     elif isinstance(effect, Perform) and isinstance(job := effect.job, SaveCommits):
-        if (news := job.view.height - chronicler.view.height) > 0:
+        news = job.view.height - chronicler.view.height
+        if news > 0:
             chronicler.follow(job.commits[-news:])
 
 
