@@ -397,7 +397,12 @@ def write(name):
             with tarfile.open(path, "w:xz") as archive:
                 for each in "run", *Path().glob("*.py"):
                     archive.add(each, filter=without_machine)
-        said = {home: answers(Path(home), name.startswith(("script", "chat"))) for home in homes}
+        said = {
+            home: answers(
+                Path(home), name.startswith(("script", "chat", "revision_1")) and "migrated" not in home
+            )
+            for home in homes
+        }
         lines = (
             f' "{home}": {{\n' + ",\n".join(f'  "{k}": {json.dumps(v)}' for k, v in each.items()) + "\n }"
             for home, each in said.items()
