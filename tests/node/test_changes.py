@@ -47,6 +47,7 @@ SHOWN = {
     "rules.": """
         slack least_signers admission sign_ups_per_day min_peers planned_peers max_invitations hostile_percent
         expiry_days aggregation aggregation_digest checkpoint_steps mesh_peers sources max_left_out
+        open_ended
     """,
     "rules.workload.": "step_batches job_batches total_batches",
     "origin.": "radii",

@@ -24,7 +24,9 @@ from swarmgrad.protocol.rules import order, roll
 from swarmgrad.tasks.founding.calibrate import self_test
 
 HERE = Path(__file__).parent
-RUNS = [(path.stem, home) for path in sorted(HERE.glob("folders/*.json")) for home in json.loads(path.read_text())]
+RUNS = [
+    (path.stem, home) for path in sorted(HERE.glob("folders/*.json")) for home in json.loads(path.read_text())
+]
 RUNS += [("revision_1", home) for home in json.loads((HERE / "revision_1.json").read_text())]
 TRAINING = """
     admitted amended_data_late amended_rate banned few paused pruned rounds script script_rounds streamed
@@ -50,7 +52,9 @@ def check_members(view, said):
 
 
 @pytest.mark.parametrize(("name", "folder"), RUNS)
-def test_a_folder_verifies_and_exports_the_same_before_and_after_its_migration(name, folder, unpack, tmp_path):
+def test_a_folder_verifies_and_exports_the_same_before_and_after_its_migration(
+    name, folder, unpack, tmp_path
+):
     home, file = Home(tmp_path / folder), tmp_path / "now.safetensors"
     said, key = unpack(name)[home.path], home.key_file.read_bytes()
     assert main(["verify", str(home.path)]) == 0
@@ -74,11 +78,15 @@ def test_a_folder_verifies_and_exports_the_same_before_and_after_its_migration(n
         assert run.task == old.run.task and run.optimizer == old.run.optimizer
         check_members(view, said)
         if run.task.arithmetic != "plain":  # Such a task's references depend on the processor.
-            self_test(reader.task, None if run.start_is_prunable else model.parameters, run.calibration, run.seed)
+            self_test(
+                reader.task, None if run.start_is_prunable else model.parameters, run.calibration, run.seed
+            )
 
 
 @pytest.mark.parametrize("name", ["streamed", "amended_data", "successor", "upgraded", "rounds", "chat"])
-def test_a_migrated_run_finishes_the_old_epoch_with_exactly_the_batches_that_it_had_left(name, unpack, capsys):
+def test_a_migrated_run_finishes_the_old_epoch_with_exactly_the_batches_that_it_had_left(
+    name, unpack, capsys
+):
     (path, said), *_ = unpack(name).items()
     migrate(home := Home(path))
     run, stored = home.run(), said["last_stored_state"]
@@ -91,7 +99,9 @@ def test_a_migrated_run_finishes_the_old_epoch_with_exactly_the_batches_that_it_
     assert (again in capsys.readouterr().out) == (stored["step"] + 1 < said["step"])
 
 
-def test_the_steps_of_every_earlier_run_are_exported_with_the_hashes_that_were_logged(unpack, tmp_path, capsys):
+def test_the_steps_of_every_earlier_run_are_exported_with_the_hashes_that_were_logged(
+    unpack, tmp_path, capsys
+):
     (home,) = unpack("successor")
     logged = map(json.loads, (home / "events.jsonl").read_text().splitlines())
     hashes = {event["step"]: event["state_hash"] for event in logged if event["event"] == "applied"}

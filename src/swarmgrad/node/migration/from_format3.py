@@ -56,7 +56,7 @@ class Format3(OldRun):
         state = self.folder.latest(lambda: self.task.initial(), step)
         return self._converted(state, floats) if state and state.step == step else None
 
-    def latest_model(self) -> Model | None:
+    def _latest(self) -> Model | None:
         state = self.folder.latest(lambda: self.task.initial())
         return self._converted(state) if state else None
 
@@ -72,10 +72,7 @@ class Format3(OldRun):
         return FirstModel(self._arrays(model, successor.task)) if model else None
 
     def successor(self, at_step: int | None = None) -> tuple[Run, list[Blob]]:
-        latest = self.latest_model()
-        self.check_reached(latest.step if latest else None)
-        assert latest
-        first_loss = self._first_loss()
+        latest, first_loss = self.last_saved_model(), self._first_loss()
         model = self.course(self.task, first_loss).to_found_on(latest, at_step)
         run = self._measured(model, first_loss)
         parameters, *moments = self._arrays(model, run.task)

@@ -79,7 +79,7 @@ class Formats4To6(OldRun):
         model = self.models.latest(step) if step <= self.steps else None
         return model if model and model.step == step else None
 
-    def latest_model(self) -> Model | None:
+    def _latest(self) -> Model | None:
         return self.models.latest(self.steps)
 
     def course(self, task: Task | None, first_loss: float | None = None) -> Course[Model]:
@@ -92,9 +92,7 @@ class Formats4To6(OldRun):
         return FirstModel(self._arrays(model)) if (model := self.model_at(successor.start)) else None
 
     def successor(self, at_step: int | None = None) -> tuple[Run, list[Blob]]:
-        latest, first_loss = self.latest_model(), self.run.calibration.initial_loss
-        self.check_reached(latest.step if latest else None)
-        assert latest
+        latest, first_loss = self.last_saved_model(), self.run.calibration.initial_loss
         if first_loss == inf:
             first = None if self.run.start else self.model_at(0)
             first_loss = measure_first_loss(self.task, first.parameters if first else None)

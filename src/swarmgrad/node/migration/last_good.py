@@ -3,18 +3,31 @@
 from contextlib import closing, suppress
 
 from swarmgrad.errors import Diverged, UserError
-from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader, refuse_unfinished_swap
 from swarmgrad.node.inspect.salvage import course_of
-from swarmgrad.node.migration.procedure import open_source
+from swarmgrad.node.migration.old_runs import OldRun
+from swarmgrad.node.migration.procedure import needs_migration, open_old, open_source
 from swarmgrad.node.succession.lineage import held_ancestors, lineage_of
 from swarmgrad.numeric.model import Model
 from swarmgrad.tasks.base import Task
 
 
-def last_good_model(reader: Reader, latest: Model, task: Task | None) -> tuple[bytes, Model]:
+Stored = Reader | OldRun
+"""A folder's own run, which may still have an earlier format."""
+
+
+def open_stored(home: Home) -> Stored:
+    """Each model is checked against its hash, so a damaged page of other blocks does no harm."""
+    refuse_unfinished_swap(home)
+    return open_old(home, home) if needs_migration(home) else Reader(home, every_page=False)
+
+
+def last_good_model(reader: Stored, latest: Model, task: Task | None) -> tuple[bytes, Model]:
     """With the id of its run, which is an earlier one if the folder's own holds no good step."""
     try:
-        return reader.run_id, course_of(reader, task).last_good(latest)
+        course = reader.course(task) if isinstance(reader, OldRun) else course_of(reader, task)
+        return reader.run_id, course.last_good(latest)
     except Diverged:
         for folder in held_ancestors(reader.home):
             with suppress(UserError), closing(open_source(folder, reader.home)) as source:
@@ -22,7 +35,7 @@ def last_good_model(reader: Reader, latest: Model, task: Task | None) -> tuple[b
         raise
 
 
-def model_of_step(reader: Reader, step: int) -> tuple[bytes, Model]:
+def model_of_step(reader: Stored, step: int) -> tuple[bytes, Model]:
     """With the id of its run. A step that a successor has left out is not this run's."""
     kept = lineage_of(reader.home)
     for folder in held_ancestors(reader.home) if step < reader.run.start else ():
@@ -30,4 +43,6 @@ def model_of_step(reader: Reader, step: int) -> tuple[bytes, Model]:
             with closing(open_source(folder, reader.home)) as source:
                 if model := source.model_at(step):
                     return run_id, model
-    return reader.run_id, reader.model_at(step)
+    if (model := reader.model_at(step)) is None:
+        raise UserError(f"{reader.home.path} lacks step {step}: only an archive keeps every step")
+    return reader.run_id, model

@@ -24,7 +24,10 @@ from swarmgrad.protocol.types.run import Calibration, Origin, Rules, Run, TaskSp
 from swarmgrad.tasks.base import Task, Vector
 
 FOLLOW = "follow a member who has migrated, with `swarmgrad join` and its line"
+CATCH_UP = f"{FOLLOW}, or first catch up with the earlier release"
 OPEN_RUNS_MEMBERS = 100_000
+LAB_RUN = "local"
+"""The name of every run of `swarmgrad local`, which can always be resumed with more steps."""
 _PARTS: dict[str, type[Struct]] = {
     "task": TaskSpec,
     "calibration": Calibration,
@@ -54,6 +57,7 @@ class OldRun(Source):
         trainers += 0 if folder.steps else roll.invited
         most = folder.fields["rules"].get("trainers", trainers) if self.has_rounds else trainers
         batches, kept = max(1, min(trainers, most)), run.rules
+        kept = replace(kept, open_ended=run.name == LAB_RUN)
         if kept.admission == "open":  # The cap did not hold for those who came without an invitation.
             kept = replace(kept, max_invitations=OPEN_RUNS_MEMBERS)
         self.rules = replace(
@@ -68,8 +72,13 @@ class OldRun(Source):
     def task(self) -> Task: ...
 
     @abstractmethod
-    def latest_model(self) -> Model | None:
+    def _latest(self) -> Model | None: ...
+
+    def latest_model(self) -> Model:
         """That of the last step which the stored files reach."""
+        if (model := self._latest()) is None:
+            raise ModelIsBehind(f"{self.home.path} holds no model: {CATCH_UP}")
+        return model
 
     @abstractmethod
     def course(self, task: Task | None, first_loss: float | None = None) -> Course[Model]: ...
@@ -101,14 +110,14 @@ class OldRun(Source):
         """A run that is damaged, or that has later steps than its successor, may need its older ones."""
         return not self.folder.damage and successor.start >= self.steps
 
-    def check_reached(self, held: int | None) -> None:
+    def last_saved_model(self) -> Model:
         """A successor that started from an earlier model would lose the later steps for good."""
-        if held != self.saved:
-            model = "holds no model" if held is None else f"holds the model only up to step {held:,}"
+        if (model := self.latest_model()).step != self.saved:
             raise ModelIsBehind(
-                f"{self.home.path} {model}, and has saved step {self.saved:,}: {FOLLOW}, "
-                "or first catch up with the earlier release"
+                f"{self.home.path} holds the model only up to step {model.step:,}, "
+                f"and has saved step {self.saved:,}: {CATCH_UP}"
             )
+        return model
 
 
 def todays_run(fields: Mapping[str, Any]) -> Run:
