@@ -21,14 +21,15 @@ from functools import partial
 from glob import glob
 from pathlib import Path
 
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training import confirmations, credit, gradients
+
 from swarmgrad.node.compute import bases
 from swarmgrad.node.compute.history import SNAPSHOT, commits
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import batches, roll
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import confirmations, credit, gradients
 
 HERE = Path(__file__).resolve().parent
 LEFT_OUT = "output.log", "pid", "trouble", "report.json", "marks", "__pycache__"

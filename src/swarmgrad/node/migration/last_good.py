@@ -12,7 +12,6 @@ from swarmgrad.node.succession.lineage import held_ancestors, lineage_of
 from swarmgrad.numeric.model import Model
 from swarmgrad.tasks.base import Task
 
-
 Stored = Reader | OldRun
 """A folder's own run, which may still have an earlier format."""
 
