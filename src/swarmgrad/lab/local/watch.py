@@ -106,7 +106,7 @@ class Trace:
     def _applied(self, number: int, event: Event) -> None:
         step, life = event["step"], self.lives[number][-1]
         known = self.steps.setdefault(
-            step, Step(event["time"], event["state_hash"], number, event["batches"])
+            step, Step(event["time"], event["state_hash"], number, event.get("batches", 0))
         )
         if known.state_hash != event["state_hash"]:
             self.violations.setdefault(
@@ -114,7 +114,8 @@ class Trace:
             )
         known.time = min(known.time, event["time"])
         self.last_step, self.applied[number] = max(self.last_step, step), max(self.applied[number], step)
-        if event["event"] == "applied":
+        # The steps from before a migration were logged with other figures.
+        if event["event"] == "applied" and "batches" in event:
             life.first_applied, life.last_applied = life.first_applied or event, event
             self.links.append(event["links"])
             self.memory_bytes = max(self.memory_bytes, event["peak_memory_bytes"])

@@ -107,6 +107,7 @@ def _as_founded(charter: Charter, run: Run, named: set[str]) -> Run:
         optimizer = replace(optimizer, short_momentum=run.optimizer.short_momentum)
     bits = (own or old for own, old in zip(astuple(charter.precision), astuple(run.precision), strict=True))
     rules = replace(charter.rules, sources=run.rules.sources, aggregation_digest=run.rules.aggregation_digest)
+    rules = replace(rules, open_ended=run.rules.open_ended)
     if run.origin:  # A migration ends the wait for the first peers.
         rules = replace(rules, min_peers=run.rules.min_peers, planned_peers=run.rules.planned_peers)
     settings = {"name": charter.name, "seed": charter.seed, "steps": charter.steps, "rules": rules}

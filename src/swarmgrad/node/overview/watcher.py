@@ -22,7 +22,7 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.usage import Usage, expected_steps, usage_of
 from swarmgrad.protocol.quorums import fewest_voters
-from swarmgrad.protocol.rules import admission, roll, stalls
+from swarmgrad.protocol.rules import roll, stalls
 from swarmgrad.protocol.types.run import PeerId, TaskSpec
 
 
@@ -205,7 +205,7 @@ class Watcher:
             hostile=view.hostile,
             fewest_voters=fewest_voters(view.hostile),
             dialable=len(view.dialable & view.voters - view.quiet),
-            invitations_left=max(0, admission.room(view.rules, view.state)),
+            invitations_left=roll.room(view.rules, view.state),
             peers=peers,
             teams=teams(peers),
             bans=list(chain.bans.found.values()),
