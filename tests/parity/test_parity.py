@@ -37,7 +37,7 @@ TOLERANCE, SEEDS = 0.02, 8
 CPU = torch.device("cpu")
 
 
-def simulated_swarm(name, monkeypatch, folder, peers=PEERS, **settings):
+def simulated_swarm(name, monkeypatch, folder, peers=PEERS, /, **settings):
     problem, usual = PROBLEMS[name], simulation.default_optimizer
     settings = {"learning_rate": problem.rate} | settings
     monkeypatch.setattr(simulation, "default_optimizer", lambda *given: replace(usual(*given), **settings))
