@@ -35,7 +35,6 @@ def test_files_are_mapped_up_to_their_limit_and_go_with_their_arrays(tmp_path):
     mapper = Mapper(tmp_path, 1000)
     first, second = mapper.zeros(200, np.float32), mapper.zeros(200, np.uint16)
     assert is_mapped(first) and not is_mapped(second) and not first.any() and not list(tmp_path.iterdir())
-    assert bytes(mapper.joined([b"ab", b"c"])) == b"abc" and bytes(mapper.joined([bytes(300)])) == bytes(300)
     gc.disable()
     try:
         cycle = [first]
@@ -62,7 +61,7 @@ def test_a_small_machine_gets_the_same_model_within_its_disk_and_restarts(collec
     assert f"{small.home}/#" in Path(f"/proc/{small.process.pid}/maps").read_text()
     small.process.kill()
     small.wait()
-    mapped = sum(capacity.mapped_bytes(Home(small.home).run(), Home(small.home).settings()))
+    mapped = capacity.mapped_bytes(Home(small.home).run(), Home(small.home).settings())
     assert mapped and mapped + file_bytes(small.home, "packs/*.pack") <= limit
     assert "No fault found" in collective.succeed("verify", small.home)
     small = collective.join("small", PYTHONPATH=str(short)).takes_part()

@@ -149,3 +149,12 @@ def test_a_peer_whose_memory_is_full_leaves_the_crews_until_it_can_compute_again
     swarm.wait(10)
     swarm.expect(lambda: swarm.contributed(full))
     assert not swarm.view.state.workers.notices
+
+
+def test_a_peer_whose_radii_have_changed_in_memory_finds_out_at_the_next_step():
+    swarm = WatchedSwarm(4, options={"floats": 300}, rules={"checkpoint_steps": 1000})
+    swarm.advance(3, swarm.hosts)
+    swarm.hosts[3].engine.model.radii.rare[0] = swarm.hosts[3].engine.model.radii.first / 1000
+    swarm.advance(4, swarm.hosts)
+    assert [number for _, number, note in swarm.notes if note.event == "diverged"] == [3]
+    swarm.expect(lambda: len({host.engine.model.radii.digest for host in swarm.hosts}) == 1)

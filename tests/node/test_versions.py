@@ -50,12 +50,6 @@ def test_two_buffers_take_turns_and_hold_the_last_two_steps(model_at):
     assert [x.tobytes() for x in versions.model.arrays] == [x.tobytes() for x in model_at(6).arrays]
 
 
-def test_a_peer_that_is_short_of_memory_keeps_one_buffer(model_at, tmp_path):
-    versions = versions_of(model := model_at(0), tmp_path, 4 * FLOATS)
-    buffer = model.parameters
-    assert versions.apply(1, ()) and model.parameters is buffer and not versions.held(0)
-
-
 @pytest.mark.parametrize("mapped_bytes", [0, 4 * FLOATS])
 def test_steps_leave_alone_what_a_waiting_task_reads(model_at, mapped_bytes, tmp_path):
     versions = versions_of(model_at(1), tmp_path, mapped_bytes)

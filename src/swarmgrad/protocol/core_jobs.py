@@ -49,6 +49,8 @@ class ModelState:
     step: int
     state_hash: bytes
     checkpoint: bytes | None
+    radii: bytes = bytes(32)
+    """The digest of the radii that bound the next step."""
     radius: float | None = field(default=None, compare=False)
     """For the log: that of the whole vector in this step, if the step has just been applied."""
 

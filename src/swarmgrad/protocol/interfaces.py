@@ -76,10 +76,13 @@ class Header(Protocol):
 
     @property
     def hashed_step(self) -> int:
-        """The step whose result `state_hash` and `checkpoint` describe, where the block has them."""
+        """The step whose result `state_hash`, `radii` and `checkpoint` describe, where the block has them."""
 
     @property
     def state_hash(self) -> bytes | None: ...
+
+    @property
+    def radii(self) -> bytes: ...
 
     @property
     def checkpoint(self) -> bytes | None: ...

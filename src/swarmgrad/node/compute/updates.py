@@ -36,9 +36,14 @@ def compute_update(
     run: Run, task: Task, parameters: Vector, job: UpdateJob, name: bytes, columns: int = 1
 ) -> PackedUpdate:
     """`task` must have the data of the job's step. The root is the same for any number of columns."""
-    step = job.step + 1
-    update = retune(task, run.at(step).task).mean(parameters, seeds(run, job), FULL_EFFORT, step)
+    task = retune(task, run.at(job.step + 1).task)
+    update = task.mean(parameters, seeds(run, job), FULL_EFFORT, scheduled_step(run, job))
     return packed(run, update, name, columns)
+
+
+def scheduled_step(run: Run, job: UpdateJob) -> int:
+    """The step whose rates a local round takes, counting from 1."""
+    return job.step + 1 - job.lag // run.at(job.step + 1).rules.workload.step_batches
 
 
 def packed(run: Run, update: Vector, name: bytes, columns: int) -> PackedUpdate:

@@ -28,10 +28,7 @@ class Version(NamedTuple):
 
 
 class Versions:
-    """Each step is written over the parameters of the step before the last, so keeping those takes no copy.
-
-    A peer that is so short of memory that it maps its model from files keeps only the model's own.
-    """
+    """Each step is written over the parameters of two steps before, so keeping the last takes no copy."""
 
     def __init__(self, model: BoundedModel, history: History) -> None:
         self.model, self._history, self._mapper = model, history, history.mapper
@@ -57,16 +54,9 @@ class Versions:
         model, last = self.model, self.current
         if (slices := self._history.slices_of(work, held)) is None:
             return False
-        codec = self._history.tune(model, work)
-        if self._mapper.limit and not self._is_lent:
-            state_hash = model.take_step(codec, slices)
-        else:
-            model.finish_step(prepared := model.prepare_step(codec, slices, self._free_buffer()))
-            state_hash = prepared.preview.state_hash
-        if self._mapper.limit:
-            model.settle()
-        else:
-            self._previous = last
+        prepared = model.prepare_step(self._history.tune(model, work), slices, self._free_buffer())
+        model.finish_step(prepared)
+        state_hash, self._previous = prepared.preview.state_hash, last
         self.current = Version(model.step, state_hash, model.parameters, model.checksum, model.radii)
         return True
 

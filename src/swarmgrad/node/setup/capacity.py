@@ -29,8 +29,8 @@ from swarmgrad.tasks.founding.calibrate import CONTROL_BATCHES
 
 FOUNDING_BYTES = 20
 """For each float, as are the next five. journal/memory.md has the measurements."""
-VERSIONS_BYTES = 8
-"""The next parameters, and the last ones for a trial."""
+VERSIONS_BYTES = 4
+"""The parameters of the step before, for a trial."""
 GRADIENT_BYTES = 4.3
 """A gradient or a round's distance, and its packed form. A small GPU leaves less than that on the host."""
 SUM_BYTES = 4
@@ -72,10 +72,9 @@ def _exchange_bytes(run: Run) -> int:
     return HELD_TRIES * (2 * _packed_bytes(run, "input") + _packed_bytes(run, "slice"))
 
 
-def mapped_bytes(run: Run, settings: Settings) -> tuple[int, int]:
-    """The files of a peer that is short of memory: for the state with a trial's version, and for blobs."""
-    floats = run.calibration.floats
-    return (_state_bytes(run) + 4 * floats, _exchange_bytes(run)) if settings.mapped else (0, 0)
+def mapped_bytes(run: Run, settings: Settings) -> int:
+    """The files in which a peer that is short of memory keeps its model."""
+    return _state_bytes(run) + VERSIONS_BYTES * run.calibration.floats if settings.mapped else 0
 
 
 def memory_needed(run: Run, settings: Settings) -> int:
@@ -108,7 +107,7 @@ def history_needed(run: Run, settings: Settings) -> int:
     lowest = run.start + 2 * interval - stripes.first_step(run, run.start + interval)
     aggregates = min(length, 2 * interval + 1 + lowest) * _packed_bytes(run, "slice")
     initial = 0 if run.task.portable_initial else _state_bytes(run) if run.start else 4 * floats
-    unprunable = initial + sum(mapped_bytes(run, settings))
+    unprunable = initial + mapped_bytes(run, settings)
     return unprunable + checkpoints * _state_bytes(run) + aggregates
 
 
@@ -186,7 +185,7 @@ def written_bytes(run: Run, settings: Settings) -> int:
     """In a step: its aggregate, data, the ledger, a part of a checkpoint, and mapped files."""
     history = _packed_bytes(run, "slice") + _state_bytes(run) // run.rules.checkpoint_steps
     data = run.task.batch_bytes * run.rules.workload.job_batches
-    mapped = _state_bytes(run) + _exchange_bytes(run) // HELD_TRIES if settings.mapped else 0
+    mapped = _state_bytes(run) if settings.mapped else 0
     # The kernel lets a changed page wait, so that quick steps share one write.
     mapped = ceil(mapped * min(1, (run.step_seconds or inf) / WRITEBACK_SECONDS))
     return history + data + mapped + ledger_size.written_bytes(run, expected_peers(run))

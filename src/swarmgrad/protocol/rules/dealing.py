@@ -1,7 +1,7 @@
 """How a try opens: the crews are cut from the ring, and each gets a job."""
 
 from swarmgrad.numeric.pieces import Shape
-from swarmgrad.protocol.rules import calls, queue, tallies
+from swarmgrad.protocol.rules import calls, queue, steps, tallies
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.ring import Crew
 from swarmgrad.protocol.rules.state import Try, Work
@@ -60,8 +60,10 @@ def _new_works(draft: Draft, crews: list[Crew]) -> list[Work]:
     """The batches are dealt as evenly as possible. If there are few, the last crews get no job."""
     training, workload = draft.state.training, draft.rules.workload
     batches = queue.take(draft, min(workload.step_batches, len(crews) * workload.job_batches))
-    works = []
+    lag, works = training.step * workload.step_batches - steps.progress(draft), []
     for first, crew in enumerate(crews[: len(batches)]):
-        job = UpdateJob(training.step, draft.state.amendments.enacted, tuple(batches[first :: len(crews)]))
+        job = UpdateJob(
+            training.step, draft.state.amendments.enacted, tuple(batches[first :: len(crews)]), lag
+        )
         works.append(Work(job, job.name(draft.domain.run_id), crew, is_trial=False))
     return works

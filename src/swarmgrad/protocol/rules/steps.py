@@ -14,6 +14,14 @@ def checkpoint_is_due(run: Run, step: int) -> bool:
     return step > run.start and (step - run.start) % run.rules.checkpoint_steps == 0
 
 
+def progress(draft: Draft) -> int:
+    """How far the optimizer's schedule has come, in batches. In a run by batches a short step counts less."""
+    training, workload = draft.state.training, draft.rules.workload
+    if workload.total_batches:
+        return draft.run.epochs_since * workload.step_batches + training.queue.counted
+    return training.step * workload.step_batches
+
+
 def enter(draft: Draft, step: Step) -> None:
     training, attempt, domain = draft.state.training, draft.state.training.current, draft.domain
     if not (attempt and attempt.plan and (attempt.number, attempt.phase) == (step.try_number, "exchange")):
@@ -33,12 +41,9 @@ def enter(draft: Draft, step: Step) -> None:
     for name, root in zip(names, roots, strict=True):
         evidence.settle(draft, attempt, name, root)
     attempt.phase = "stepped"
-    if draft.rules.workload.total_batches:
-        progress = draft.run.epochs_since * plan.divisor + training.queue.counted
-    else:
-        progress = training.step * plan.divisor
+    before = progress(draft)
     training.step += 1
-    training.last_step = StepRecord(training.step, roots, len(plan.batches), plan.divisor, progress)
+    training.last_step = StepRecord(training.step, roots, len(plan.batches), plan.divisor, before)
     queue.count(training, plan.batches)
     credit, counted = draft.state.workers.credit, {update.job for update in plan.updates}
     for work in attempt.works:

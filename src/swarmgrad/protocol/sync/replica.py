@@ -147,7 +147,7 @@ class Replica:
     def learn(self, block: Header) -> None:
         if block.state_hash:
             step = block.hashed_step
-            self._published[step] = ModelState(step, block.state_hash, block.checkpoint)
+            self._published[step] = ModelState(step, block.state_hash, block.checkpoint, block.radii)
         if work := block.work:
             self._works[block.step] = work
             self._aggregate_store.forget(lambda step, digests: step == block.step and digests != work.digests)

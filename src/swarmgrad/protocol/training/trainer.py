@@ -59,7 +59,7 @@ class Trainer:
         self._model = None
         if model and model.step == training.step:
             checkpoint = model.checkpoint if steps.checkpoint_is_due(view.run, model.step) else None
-            self._model = Model(model.step, model.state_hash, checkpoint)
+            self._model = Model(model.step, model.state_hash, checkpoint, model.radii)
         is_stopped = course.is_stopped(view.run, training.step, ctx.options.stop_at)
         self._follow_try(None if is_stopped else training.current)
         if self._model and self._stepped:
