@@ -19,6 +19,7 @@ SPECS = [
     for name, nesterov in (("adamw", False), ("sgd", False), ("sgd", True))
 ]
 SHORT = replace(SPECS[2], short_momentum=True)
+ADAM = replace(SPECS[0], name="adam")
 
 
 def normal(seed):
@@ -43,8 +44,9 @@ def torch():
 def moves(torch, spec, steps, slices_at):
     """How far torch's optimizer moves the weights, and how far ours does."""
     model, weights = Model(spec, FLOATS, normal(0)), torch.tensor(normal(0))
-    if spec.name == "adamw":
-        optimizer = torch.optim.AdamW([weights], betas=(spec.momentum, spec.beta2), eps=spec.epsilon)
+    if spec.name != "sgd":
+        kind = torch.optim.AdamW if spec.name == "adamw" else torch.optim.Adam
+        optimizer = kind([weights], betas=(spec.momentum, spec.beta2), eps=spec.epsilon)
     else:
         optimizer = torch.optim.SGD([weights], momentum=spec.momentum, nesterov=spec.nesterov)
     for step in range(steps):
@@ -57,7 +59,7 @@ def moves(torch, spec, steps, slices_at):
 
 
 @pytest.mark.parametrize(
-    ("spec", "tolerance"), [(SPECS[0], 4e-4), (SPECS[1], 1e-5), (SPECS[2], 1e-5), (SHORT, 4e-3)]
+    ("spec", "tolerance"), [(SPECS[0], 4e-4), (SPECS[1], 1e-5), (SPECS[2], 1e-5), (SHORT, 4e-3), (ADAM, 6e-4)]
 )
 def test_steps_agree_with_torch(torch, spec, tolerance):
     theirs, ours = moves(torch, spec, 15, slices)

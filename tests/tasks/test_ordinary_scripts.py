@@ -162,10 +162,10 @@ def test_a_script_may_tune_torch(founder, spec_of, line):
     assert founded(founder, spec_of(line)).task.arithmetic == "exact"
 
 
-def test_a_fixed_batch_size_is_refused_by_name(founder, spec_of):
+def test_a_task_that_fails_on_part_of_a_batch_is_refused_by_name(founder, spec_of):
     spec = spec_of("loader = DataLoader(torch.ones(32, 4), 16); loss = lambda x: model(x).view(16).sum()")
     with pytest.raises(UserError, match=r"part of a batch.* not from a constant"):
-        founded(founder, spec)
+        founded(founder, msgspec.structs.replace(spec, options=spec.options | {"whole_batches": False}))
 
 
 def test_a_database_that_writes_when_it_is_read_is_refused_with_advice_that_works(founder, spec_of, tmp_path):
@@ -178,7 +178,6 @@ def test_a_database_that_writes_when_it_is_read_is_refused_with_advice_that_work
     assert founded(founder, spec_of(line.replace("OPTION", "?immutable=1"), path))
 
 
-@pytest.mark.xfail(strict=True, raises=UserError, reason="a slow peer needs smaller batches")
 def test_a_script_may_count_on_its_batch_size(founder, spec_of):
     line = "loader = DataLoader(torch.ones(32, 4), 16); loss = lambda x: model(x).view(16).sum()"
     assert founded(founder, spec_of(line)).task.arithmetic == "exact"

@@ -228,8 +228,7 @@ def test_any_schedule_of_the_step_is_recorded_in_few_points(make):
 @pytest.mark.parametrize(
     ("kind", "options", "message"),
     [
-        ("RMSprop", {}, "RMSprop"),
-        ("Adam", {"weight_decay": 0.1}, "use AdamW"),
+        ("SGD", {"dampening": 0.5}, "dampening"),
         ("AdamW", {"amsgrad": True}, "amsg"),
     ],
 )

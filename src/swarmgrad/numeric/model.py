@@ -22,6 +22,9 @@ MEAN_BITS = np.uint32(0xFFFF0000)
 SMALLEST = 2.0**-100
 """Smaller values become zero, so that it does not matter whether a processor flushes subnormal numbers."""
 
+_RULES = {"sgd": 0, "adamw": 1, "muon": 1, "adam": 2}
+"""As native/kernels.h numbers them."""
+
 Spans = tuple[tuple[int, float, float], ...]
 Zeros = Callable[[int, type], NDArray[Any]]
 """Makes an array of zeros with this length and type."""
@@ -31,8 +34,8 @@ class Update(NamedTuple):
     """One step of the optimizer, as the kernels take it."""
 
     aggregate: Aggregate
-    settings: tuple[bool, bool, float, float, float, bytes, int]
-    """Whether it is AdamW, whether SGD looks ahead, momentum, beta2, epsilon, the gains, a stripe's size."""
+    settings: tuple[int, bool, float, float, float, bytes, int]
+    """The kernel's rule, whether SGD looks ahead, momentum, beta2, epsilon, the gains, a stripe's size."""
     spans: Spans
     """Where each stretch of the trained floats stops, with its rate and weight decay."""
     step: int
@@ -180,7 +183,7 @@ class Model:
             gains = braking_gains(codec, aggregate, self._velocity(), momentum(spec, self.step))
         if spec.clip_norm and (length := _kernels.length(aggregate, self.trainable)):
             gain, gains = min(1.0, most := spec.clip_norm / length), np.minimum(gains, most)
-        kind = spec.name != "sgd", spec.nesterov
+        kind = _RULES[spec.name], spec.nesterov
         settings = *kind, momentum(spec, self.step), spec.beta2, spec.epsilon, gains.tobytes(), STRIPE_FLOATS
         state = self.step + 1, self.trainable, self.parameters, self._moments
         spans = span_rates(spec, self.trainable, self.step)

@@ -107,7 +107,8 @@ class Span(Struct, frozen=True, array_like=True):
 class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """The rate rises over `warmup_steps`, then falls to `final_rate_share` of its peak at `decay_steps`."""
 
-    name: Literal["adamw", "sgd", "muon"] = "adamw"
+    name: Literal["adamw", "adam", "sgd", "muon"] = "adamw"
+    """Adam differs from AdamW only in its weight decay, which it adds to the clipped gradient."""
     learning_rate: Annotated[float, Meta(gt=0)] = 1e-3
     momentum: Fraction = 0.9
     beta2: Fraction = 0.95

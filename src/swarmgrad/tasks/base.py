@@ -147,6 +147,10 @@ class Task(ABC):
         """What a training script asks for, with its own length in `decay_steps`."""
         return None
 
+    def settle_batch_size(self) -> bool:
+        """Whether a training script needs whole batches, even from slow peers. If so, it now takes them."""
+        return False
+
     def batches_to_deal(self) -> int:
         """How many batches a training script takes in all its epochs, if each is to be used once."""
         return 0

@@ -149,7 +149,8 @@ static bool borrow_spans(Loan **loans, PyObject *listed, Update *update) {
 static bool borrow_moments(Loan **loans, PyObject *owner, Update *update) {
     Py_buffer *view = borrow(loans, owner, PyBUF_WRITABLE | PyBUF_C_CONTIGUOUS | PyBUF_FORMAT);
     if (!view) return false;
-    bool halved = !update->adamw && !strcmp(view->format, "H") && view->len == 2 * update->trainable;
+    bool halved = update->rule == RULE_SGD && !strcmp(view->format, "H") &&
+                  view->len == 2 * update->trainable;
     update->halves = halved ? view->buf : NULL;
     update->moments = NULL;
     return halved || borrow_floats(loans, owner, update->trainable, PyBUF_WRITABLE, &update->moments);
@@ -159,7 +160,7 @@ static bool borrow_moments(Loan **loans, PyObject *owner, Update *update) {
 static bool borrow_update(Loan **loans, PyObject *fields, Update *update) {
     long long stripe, step, trainable;
     PyObject *whole, *gains, *spans, *before, *moments, *after;
-    if (!PyArg_ParseTuple(fields, "O(ppdddSL)O!LLOOOp", &whole, &update->adamw, &update->nesterov,
+    if (!PyArg_ParseTuple(fields, "O(ipdddSL)O!LLOOOp", &whole, &update->rule, &update->nesterov,
                           &update->momentum, &update->beta2, &update->epsilon, &gains, &stripe, &PyTuple_Type,
                           &spans, &step, &trainable, &before, &moments, &after, &update->moves_moments) ||
         !borrow_aggregate(loans, whole, &update->aggregate)) {

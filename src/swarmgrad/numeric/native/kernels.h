@@ -153,10 +153,12 @@ typedef struct {
     double rate, weight_decay;
 } Span;
 
+enum { RULE_SGD, RULE_ADAMW, RULE_ADAM };
+
 /* One step of the optimizer. It may move the parameters, the moments or both. */
 typedef struct {
     Aggregate aggregate;
-    int adamw; /* Or else SGD. */
+    int rule;
     int nesterov;
     double momentum, beta2, epsilon;
     int64_t stripe;      /* The floats in one. */

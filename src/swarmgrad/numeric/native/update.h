@@ -96,7 +96,7 @@ static Rates rates_of(const Update *update, const Span *span) {
         .beta2 = (float)update->beta2,
         /* An epsilon that rounded to zero would divide by zero. */
         .epsilon = update->epsilon > 0x1p-60 ? (float)update->epsilon : 0x1p-60f,
-        .kept = (float)(1 - span->rate * span->weight_decay),
+        .kept = update->rule == RULE_ADAM ? 1 : (float)(1 - span->rate * span->weight_decay),
         .mean_gain = (float)(1 - update->momentum),
         .square_gain = (float)(1 - update->beta2),
         .corrected_rate = (float)(span->rate / (1 - power(update->momentum, update->step))),
@@ -178,7 +178,10 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, float
         for (int64_t at = 0, end; at < trained; at = end) {
             while (span->stop <= start + at) rates = rates_of(update, ++span);
             end = span->stop < start + trained ? span->stop - start : trained;
-            if (update->adamw) {
+            if (update->rule == RULE_ADAM) {
+                for (int64_t i = at; i < end; i++) values[i] += weights[i] * rates.weight_decay;
+            }
+            if (update->rule != RULE_SGD) {
                 adamw(rates, values + at, end - at, weights + at, update->moments + start + at,
                       draw(key, (uint64_t)run), moves_weights, moves_moments);
             } else if (update->halves) {

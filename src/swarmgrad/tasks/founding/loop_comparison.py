@@ -220,7 +220,7 @@ class _RunsOptimizer:
         self._optimizer = (
             torch.optim.SGD(groups, momentum=spec.momentum, nesterov=spec.nesterov)
             if spec.name == "sgd"
-            else torch.optim.AdamW(groups, eps=spec.epsilon)
+            else (torch.optim.Adam if spec.name == "adam" else torch.optim.AdamW)(groups, eps=spec.epsilon)
         )
 
     def repeat(self, step: Step, place: int) -> Iterator[tuple[str, Any]]:

@@ -36,11 +36,13 @@ from swarmgrad.tasks.custom.custom import script_has_loop
 from swarmgrad.tasks.custom.loops import loops_of, with_loop
 from swarmgrad.tasks.factory import TaskFactory
 from swarmgrad.tasks.founding.loop_calls import Calls
+from swarmgrad.tasks.founding.loop_lists import redirect
 from swarmgrad.tasks.founding.scratch import confine
 from swarmgrad.tasks.generators import seeded_generators
 from swarmgrad.tasks.pytorch.accuracy import EXACT, FLOAT64
 from swarmgrad.tasks.pytorch.dealing import batches_of, collate
 from swarmgrad.tasks.pytorch.half_precision import autocast_to_float32
+from swarmgrad.tasks.pytorch.ready_batches import as_loader
 from swarmgrad.tasks.pytorch.samplers import begin_any_epoch
 from swarmgrad.tasks.pytorch.script import Part, ScriptTask
 from swarmgrad.tasks.pytorch.torch_random import seeded
@@ -106,7 +108,8 @@ class Recorder:
     def __init__(self, given: dict[str, Any], spec: TaskSpec, out: IO[bytes]) -> None:
         """`given` holds the arguments that the script gave to `ScriptTask`."""
         self._given, self._out = given, out
-        self._loader, self._epochs = given["loader"], int(given["epochs"])
+        self._loader: Any = as_loader(given["loader"], "loader")
+        self._epochs = int(given["epochs"])
         self._steps_in_an_epoch = max(LEAST_STEPS_IN_AN_EPOCH, STEPS // self._epochs)
         self._whole_steps = max(1, len(self._loader) // int(given["accumulate"]))
         self._is_own_loop, self._began = True, time.monotonic()
@@ -234,13 +237,15 @@ class Recorder:
         iterate: Any = DataLoader.__iter__
 
         def batches(loader: DataLoader[Any]) -> Iterator[Any]:
-            if loader is self._loader:
+            if loader is self._given["loader"] or loader is self._loader:
                 return self._pass()
             (loader := copy(loader)).num_workers = 0
             seconds = OTHER_LOADERS_SECONDS / self._epochs if self._epoch < self._epochs else 0
             return _for_a_while(iterate(loader), seconds)
 
         DataLoader.__iter__ = batches  # type: ignore[method-assign, assignment]
+        if not isinstance(self._given["loader"], DataLoader):
+            redirect(self._given["loader"], self._pass)
         self._given["optimizer"].register_step_pre_hook(_call_closure)
         self._given["optimizer"].register_step_pre_hook(self._note_step)
         for weight in self._trained.values():

@@ -4,7 +4,7 @@ import math
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
-from typing import Any, NamedTuple, SupportsFloat
+from typing import Any, NamedTuple, SupportsFloat, cast
 
 import torch
 from msgspec.structs import replace
@@ -13,7 +13,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from torch.utils._python_dispatch import _disable_current_modes
 from torch.utils._pytree import tree_map
-from torch.utils.data import DataLoader, IterableDataset
+from torch.utils.data import DataLoader
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Inexact, UserError, is_machines_fault
@@ -27,6 +27,7 @@ from swarmgrad.tasks.pytorch.dealing import batches_of, collate, devices_of, rep
 from swarmgrad.tasks.pytorch.emptied import Emptied, without_steps
 from swarmgrad.tasks.pytorch.examples import values_in
 from swarmgrad.tasks.pytorch.padded_positions import keep_padded_positions
+from swarmgrad.tasks.pytorch.ready_batches import Batches, as_loader
 from swarmgrad.tasks.pytorch.samplers import (
     first_batch_is_fair,
     on_all_devices,
@@ -35,10 +36,10 @@ from swarmgrad.tasks.pytorch.samplers import (
     sampler_of,
     stored_draw,
 )
-from swarmgrad.tasks.pytorch.script_optimizer import describe
+from swarmgrad.tasks.pytorch.script_optimizer import describe, require_supported
 from swarmgrad.tasks.pytorch.script_schedule import check_planned_length, check_recorded_length
 from swarmgrad.tasks.pytorch.torch_random import seeded
-from swarmgrad.tasks.pytorch.torch_roles import missed_shares
+from swarmgrad.tasks.pytorch.torch_roles import fails_only_on_parts, missed_shares
 from swarmgrad.tasks.pytorch.torch_task import Batch, TorchTask
 from swarmgrad.tasks.sources import count
 
@@ -61,8 +62,8 @@ class ScriptTask(TorchTask[nn.Module]):
         setup: Setup,
         model: nn.Module,
         loss: Callable[[Any], Tensor],
-        loader: DataLoader[Any],
-        validation: DataLoader[Any],
+        loader: Batches,
+        validation: Batches,
         optimizer: Optimizer,
         scheduler: LRScheduler | None = None,
         *,
@@ -74,14 +75,21 @@ class ScriptTask(TorchTask[nn.Module]):
         metrics: Callable[[nn.Module], Mapping[str, SupportsFloat]] = lambda _: {},
     ) -> None:
         """`loss` gets what a loader yields, on the model's device, and returns the mean loss."""
-        for given in loader, validation:
-            sampler = sampler_of(given)
-            if not isinstance(given.dataset, IterableDataset) and not isinstance(sampler, Sized | None):
+        _check_callables(model, loss, metrics)
+        require_supported(optimizer, scheduler)
+        self._loader_kinds = [type(given) for given in (loader, validation) if isinstance(given, DataLoader)]
+        loader, validation = as_loader(loader, "loader"), as_loader(validation, "validation")
+        for name, given in ("loader", loader), ("validation", validation):
+            if not isinstance(sampler := sampler_of(given), Sized):
                 raise UserError(
                     f"{type(sampler).__name__} has no __len__: give it the length of one pass over the data"
                 )
-            if isinstance(given.dataset, IterableDataset) or given.batch_sampler is None or not len(given):
-                raise UserError("give loaders with a batch size, over map-style datasets that are not empty")
+            try:
+                length = len(given)
+            except TypeError as error:
+                raise UserError(f"ScriptTask's `{name}` has no length: give its data set __len__") from error
+            if not length:
+                raise UserError(f"ScriptTask's `{name}` is empty: give it at least one whole batch")
         for given in [validation] if first_batch_is_fair(loader) else [loader, validation]:
             refuse_if_huge(given, "lists an epoch to draw one")
         stepped = {weight for group in optimizer.param_groups for weight in group["params"]}
@@ -92,7 +100,7 @@ class ScriptTask(TorchTask[nn.Module]):
             weight.requires_grad_(False)
         if setup.revised:
             keep_padded_positions(model, lacked)
-        self._loss, self._loader, self._validation, self._metrics = loss, loader, validation, metrics
+        self._own_loss, self._loader, self._validation, self._metrics = loss, loader, validation, metrics
         self._optimizer, self._scheduler, self._stepped = optimizer, scheduler, frozenset(stepped)
         self._seed, self._dataset = setup.seed, setup.dataset
         self.epochs = _whole_number("epochs", epochs)
@@ -102,7 +110,7 @@ class ScriptTask(TorchTask[nn.Module]):
         self.schedule_by_epoch = schedule_by_epoch
         self._given: Sequence[Part] = ()
         """These take the place of the batches that a seed would choose."""
-        self._is_trial = False
+        self._is_trial, self._whole_batches = False, setup.whole_batches
         self._extras = {
             "clip_norm": 0.0 if clip_norm == math.inf else _number("clip_norm", clip_norm),
             "average_decay": _number("average_decay", average_decay),
@@ -114,7 +122,7 @@ class ScriptTask(TorchTask[nn.Module]):
         self._emptied = Emptied(optimizer, scheduler) if setup.strict else None
 
     def optimizer(self) -> OptimizerSpec:
-        for kind in type(self._loader), type(self._validation):
+        for kind in self._loader_kinds:
             if kind.__iter__ is not DataLoader.__iter__:
                 raise UserError(
                     f"a swarm would not run {kind.__name__}.__iter__: "
@@ -142,6 +150,12 @@ class ScriptTask(TorchTask[nn.Module]):
             if doubtful:
                 check_recorded_length(doubtful, spec)
         return replace(spec, **self._extras)
+
+    def settle_batch_size(self) -> bool:
+        if self._strict and not self._whole_batches:
+            with self._without_optimizer():
+                self._whole_batches = fails_only_on_parts(self._slots, self._trial_batch)
+        return self._whole_batches
 
     def batches_to_deal(self) -> int:
         if not self._strict or replaces_rows(self._loader):
@@ -200,6 +214,15 @@ class ScriptTask(TorchTask[nn.Module]):
             return b""  # A bad record.
         return fingerprint(x for each in examples for x in values_in(each)).encode()
 
+    def _loss(self, examples: Any) -> Tensor:
+        loss: object = self._own_loss(examples)
+        # Validation also takes a plain number, and a script of a stored run may yield its loss in parts.
+        if torch.is_grad_enabled() and self._strict and not (isinstance(loss, Tensor) and loss.numel() == 1):
+            found = f"a value of type {type(loss).__name__}"
+            found = f"a tensor of shape {tuple(loss.shape)}" if isinstance(loss, Tensor) else found
+            raise UserError(f"the script's `loss` returns {found}: return the batch's mean loss as a tensor")
+        return cast(Tensor, loss)
+
     def _loss_on_batch(self, model: nn.Module, batch: Batch) -> Tensor | Iterator[Tensor]:
         parts = self._parts(batch.seed)
         divisor = self.accumulate * (devices_of(self._loader) if self._strict and not self._given else 1)
@@ -254,7 +277,7 @@ class ScriptTask(TorchTask[nn.Module]):
 
     def _examples(self, indices: list[Any], batch: Batch) -> Any:
         # Batch normalization needs two examples.
-        size = max(2, batch.size(len(indices)))
+        size = len(indices) if self._whole_batches else max(2, batch.size(len(indices)))
         if self.revised and size < len(indices):
             group = math.gcd(size, len(indices))  # Rows that belong together, such as pairs, stay so.
             first = group * int(draw_integers("script rows", batch.seed, 1, len(indices) // group)[0])
@@ -273,12 +296,31 @@ class ScriptTask(TorchTask[nn.Module]):
     def _figures(self, model: nn.Module) -> Mapping[str, SupportsFloat]:
         """Peers measure at steps where the script never would, such as before a precision has a divisor."""
         try:
-            return self._metrics(model)
+            return {name: float(value) for name, value in self._metrics(model).items()}
         except UserError:
             raise
         except Exception as error:
             warnings.warn(f"the script's metrics are left out while they raise {error!r}", stacklevel=1)
             return {}
+
+
+def _check_callables(model: object, loss: object, metrics: object) -> None:
+    if not isinstance(model, nn.Module):
+        raise UserError(
+            f"ScriptTask's `model` is of type {type(model).__name__}: give one nn.Module. "
+            "An nn.ModuleDict can hold several"
+        )
+    is_criterion = getattr(loss, "__module__", "") in (nn.MSELoss.__module__, nn.functional.__name__)
+    if is_criterion or not callable(loss):
+        raise UserError(
+            "ScriptTask's `loss` must be a function of one batch, "
+            "such as lambda batch: criterion(model(batch[0]), batch[1])"
+        )
+    if not callable(metrics):
+        raise UserError(
+            "ScriptTask's `metrics` must be a function of the model, "
+            'such as lambda model: {"accuracy": evaluate(model)}'
+        )
 
 
 def _whole_number(name: str, value: Any) -> int:

@@ -1,6 +1,7 @@
 """Reads a PyTorch optimizer and its scheduler, and describes them as a run's optimizer."""
 
 import glob
+import inspect
 import math
 import sys
 import warnings
@@ -8,7 +9,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from statistics import fmean
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, Literal
 
 from torch import Tensor, nn, optim
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
@@ -23,6 +24,43 @@ MOST_EXTRA_DECAY = 0.02
 _UNSUPPORTED = "amsgrad", "maximize", "dampening"
 _SHARED = "betas", "eps", "momentum", "nesterov"
 _HELD_ONCE = SimpleNamespace(state={})
+_KINDS = optim.AdamW, optim.Adam, optim.SGD
+_SAME_RATE = "Adam, with the same rate and weight decay"
+_NEAREST = {
+    "Adamax": _SAME_RATE,
+    "NAdam": _SAME_RATE,
+    "RAdam": f"{_SAME_RATE}, and a scheduler that warms the rate up",
+    "SparseAdam": "Adam with the same rate, and embeddings without sparse=True",
+    "RMSprop": "Adam with the same rate, and with betas=(0.0, 0.99)",
+    "Adadelta": "Adam with lr=1e-3, since Adadelta's rate would be far too high for it",
+    "Adagrad": "Adam with lr=1e-3, and a scheduler that lowers the rate",
+    "ASGD": "SGD with the same rate, and give ScriptTask average_decay=0.999",
+}
+"""What to use in place of PyTorch's other optimizers."""
+
+
+def require_supported(optimizer: object, scheduler: Any) -> None:
+    """Refuses an optimizer or a scheduler of a kind that no run could follow."""
+    if not isinstance(optimizer, optim.Optimizer):
+        raise UserError(
+            f"ScriptTask's `optimizer` is of type {type(optimizer).__name__}: give one of PyTorch's AdamW, "
+            "Adam or SGD, with a group for each part of the model"
+        )
+    if (kind := type(optimizer)) not in _KINDS:
+        alike = (own.__name__ for own in _KINDS if issubclass(kind, own) or kind.__name__ == own.__name__)
+        nearest = next(alike, _NEAREST.get(kind.__name__, "AdamW, for which lr=1e-3 is a usual start"))
+        raise UserError(f"a swarm cannot run {kind.__name__}. The nearest that it can is PyTorch's {nearest}")
+    if scheduler is None:
+        return
+    if isinstance(scheduler, ReduceLROnPlateau):
+        raise UserError("a swarm's schedule is fixed in advance: replace ReduceLROnPlateau")
+    try:
+        inspect.signature(scheduler.step).bind()
+    except (AttributeError, TypeError):
+        raise UserError(
+            f"ScriptTask's `scheduler` is of type {type(scheduler).__name__}: give one whose step() needs no "
+            "argument. LambdaLR takes a function of the step, and ChainedScheduler joins several schedulers"
+        ) from None
 
 
 def describe(
@@ -39,7 +77,7 @@ def describe(
     PyTorch skips a weight that has no gradient, so those that all batches have `missed` do not decay.
     The scheduler may end up to `spare` steps early, and its last rates then stay.
     """
-    settings = _check(optimizer, scheduler)
+    settings = _check(optimizer)
     *rates, momenta = zip(*_record(optimizer, scheduler, steps, period, spare), strict=True)
     if not all(0 <= momentum < 1 for momentum in momenta):
         raise UserError("the script's momentum must be at least 0 and under 1 at every step")
@@ -50,7 +88,7 @@ def describe(
             f"the optimizer lists {repeated[0]!r} twice, so PyTorch steps it twice, and a swarm cannot: "
             "list each parameter once, also a tied one"
         )
-    groups = []
+    groups, name = [], _name_of(optimizer)
     for group, own in zip(optimizer.param_groups, rates, strict=True):
         peak = max(own)
         shares = _points([rate / (peak or 1) for rate in own])
@@ -58,7 +96,9 @@ def describe(
         for weight in filter(names.__contains__, group["params"]):
             decay = 0 if (share := missed.get(weight, 0)) == 1 else full
             by_decay[decay].append(names[weight])
-            if share * decay * fmean(own) * steps > MOST_EXTRA_DECAY * (1 - group.get("momentum", 0)):
+            extra = share * decay * fmean(own) * steps / (1 - group.get("momentum", 0))
+            # Adam weighs the decay against the gradient, so even a slight one can move a weight far.
+            if (share if decay and name == "adam" else extra) > MOST_EXTRA_DECAY:
                 raise UserError(
                     f"{share:.0%} of the batches give {names[weight]!r} no gradient. PyTorch then skips its "
                     "weight decay, and a swarm cannot: put it in a group with weight_decay=0, or add "
@@ -69,7 +109,7 @@ def describe(
     if not first.learning_rate:
         raise UserError("the script's learning rate is zero throughout: check its scheduler")
     return OptimizerSpec(
-        name="sgd" if isinstance(optimizer, optim.SGD) else "adamw",
+        name=name,
         learning_rate=first.learning_rate,
         weight_decay=first.weight_decay or 0,
         schedule=first.schedule,
@@ -83,20 +123,25 @@ def describe(
     )
 
 
+def _name_of(optimizer: optim.Optimizer) -> Literal["adamw", "adam", "sgd"]:
+    """Without weight decay, Adam and AdamW are the same."""
+    if isinstance(optimizer, optim.SGD):
+        return "sgd"
+    decaying = (group for group in optimizer.param_groups if group["weight_decay"])
+    apart = {bool(g.get("decoupled_weight_decay", isinstance(optimizer, optim.AdamW))) for g in decaying}
+    if len(apart) > 1:
+        raise UserError("the optimizer's groups differ in `decoupled_weight_decay`: give them all the same")
+    return "adam" if False in apart else "adamw"
+
+
 def _plain(number: Any) -> float:
     """It may be NumPy's or torch's."""
     return number if type(number) is int else float(number)
 
 
-def _check(optimizer: optim.Optimizer, scheduler: LRScheduler | None) -> dict[str, Any]:
+def _check(optimizer: optim.Optimizer) -> dict[str, Any]:
     """The settings that all groups share."""
-    groups, kind = optimizer.param_groups, type(optimizer)
-    if kind not in (optim.AdamW, optim.Adam, optim.SGD):
-        raise UserError(f"a swarm cannot run {kind.__name__}: use AdamW, Adam or SGD")
-    if kind is optim.Adam and any(g["weight_decay"] and not g.get("decoupled_weight_decay") for g in groups):
-        raise UserError("a swarm cannot run Adam with weight decay: use AdamW")
-    if isinstance(scheduler, ReduceLROnPlateau):
-        raise UserError("a swarm's schedule is fixed in advance: replace ReduceLROnPlateau")
+    groups = optimizer.param_groups
     if any(optimizer.state.values()):
         raise UserError("a swarm's optimizer starts afresh: do not step the script's, or load its state")
     if sys.getrefcount(optimizer.state) > sys.getrefcount(_HELD_ONCE.state):  # No watch would see it read.

@@ -1,14 +1,14 @@
 """The founder's trial batches, which show what training does to each tensor of a PyTorch model."""
 
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from typing import Any, Protocol
 
 import torch
 from torch import Tensor, nn
 
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.errors import UserError
+from swarmgrad.errors import UserError, is_machines_fault
 from swarmgrad.numeric.specs import Role
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.base import HiddenState
@@ -26,7 +26,12 @@ class RunBatch(Protocol):
 
 
 def find_roles(
-    slots: dict[str, Slot], run: RunBatch, held_out: Callable[[], float], *, lenient: bool
+    slots: dict[str, Slot],
+    run: RunBatch,
+    held_out: Callable[[], float],
+    batches: Sequence[tuple[bytes, float]] = TRIAL_BATCHES,
+    *,
+    lenient: bool,
 ) -> dict[str, Role]:
     """Give each tensor its role, or refuse the model. Either way the tensors are left as they were.
 
@@ -40,7 +45,7 @@ def find_roles(
     if "fixed" in roles.values():
         built = {name: slot.tensor.detach() for name, slot in slots.items()}
         try:
-            roles |= _Trial(slots, run, held_out).roles(lenient)
+            roles |= _Trial(slots, run, held_out).roles(batches, lenient)
         finally:
             for name, slot in slots.items():
                 slot.put(built[name])
@@ -61,12 +66,39 @@ def is_fused_zero_point(name: str, slot: Slot) -> bool:
     return attribute == "zero_point" and type(module).__name__ == "FusedMovingAvgObsFakeQuantize"
 
 
-def missed_shares(slots: dict[str, Slot], run: RunBatch) -> dict[Tensor, float]:
-    """For each weight, the share of batches that give it no gradient. The tensors are left as they were."""
-    weights = [slot.tensor for slot in slots.values() if slot.trainable]
+@contextmanager
+def _on_copies(slots: dict[str, Slot]) -> Iterator[None]:
+    """Trial batches within this leave the tensors as they were."""
     built = {name: slot.tensor.detach() for name, slot in slots.items() if not slot.trainable}
     for name, tensor in built.items():
         slots[name].put(tensor.clone())
+    try:
+        yield
+    finally:
+        for name, tensor in built.items():
+            slots[name].put(tensor)
+
+
+def fails_only_on_parts(slots: dict[str, Slot], run: RunBatch) -> bool:
+    """Whether the loss works on a whole batch and fails on a part of it, as with a fixed batch size."""
+
+    def works(seed: bytes, effort: int) -> bool:
+        try:
+            with _on_copies(slots):
+                run(seed, effort / FULL_EFFORT)
+        except Exception as error:
+            if isinstance(error, UserError) or is_machines_fault(error):
+                raise
+            return False
+        return True
+
+    trials = ((derive("probe", effort), effort) for effort in range(1, FULL_EFFORT))
+    return any(not works(seed, effort) and works(seed, FULL_EFFORT) for seed, effort in trials)
+
+
+def missed_shares(slots: dict[str, Slot], run: RunBatch) -> dict[Tensor, float]:
+    """For each weight, the share of batches that give it no gradient. The tensors are left as they were."""
+    weights = [slot.tensor for slot in slots.values() if slot.trainable]
 
     def measure(batches: int, share: float) -> dict[Tensor, float]:
         missed: list[set[Tensor]] = []
@@ -78,10 +110,9 @@ def missed_shares(slots: dict[str, Slot], run: RunBatch) -> dict[Tensor, float]:
                 weight.grad = None
         return {weight: sum(weight in each for each in missed) / (len(missed) or 1) for weight in weights}
 
-    if any((shares := measure(FULL_EFFORT, 1 / FULL_EFFORT)).values()):
-        shares = measure(len(TRIAL_BATCHES) // 2, 1.0)
-    for name, tensor in built.items():
-        slots[name].put(tensor)
+    with _on_copies(slots):
+        if any((shares := measure(FULL_EFFORT, 1 / FULL_EFFORT)).values()):
+            shares = measure(len(TRIAL_BATCHES) // 2, 1.0)
     return shares
 
 
@@ -101,14 +132,14 @@ class _Trial:
         self._restore(list(self._slots))
         self._prints = {name: slot.fingerprint() for name, slot in self._slots.items()}
 
-    def roles(self, lenient: bool) -> dict[str, Role]:
+    def roles(self, batches: Sequence[tuple[bytes, float]], lenient: bool) -> dict[str, Role]:
         """The roles of the tensors that are neither trained nor fixed."""
         roles: dict[str, Role] = {name: "averaged" for name in self._slots if self._is_statistic(name)}
         roles |= {name: "scratch" for name in self._slots if self._is_unread_count(name)}
         known = set(roles)
-        self._run(*TRIAL_BATCHES[0], backward=True)
-        writers = dict.fromkeys(self._note_writes(roles), TRIAL_BATCHES[0])
-        for batch in TRIAL_BATCHES[1:]:
+        self._run(*batches[0], backward=True)
+        writers = dict.fromkeys(self._note_writes(roles), batches[0])
+        for batch in batches[1:]:
             with suppress(Exception):  # A bad record is no reason to refuse the model.
                 self._run(*batch)
             writers |= dict.fromkeys(self._note_writes(roles), batch)
@@ -120,7 +151,7 @@ class _Trial:
         self._held_out()
         for name in self._note_writes({}):
             roles.setdefault(name, "scratch")
-        self._run(*TRIAL_BATCHES[0])  # It may undo what the evaluation did.
+        self._run(*batches[0])  # It may undo what the evaluation did.
         return roles
 
     def _note_writes(self, roles: dict[str, Role]) -> list[str]:

@@ -72,8 +72,8 @@ class LocalOptimizer:
                 continue
             rate = spec.learning_rate if time is None else learning_rate(spec, time, stride)
             slope = slope if excess is None else slope / excess
-            if spec.weight_decay and spec.name == "sgd":  # It passes through the momentum, as in PyTorch.
-                slope = slope + weights * spec.weight_decay
+            if spec.weight_decay and spec.name in ("sgd", "adam"):
+                slope = slope + weights * spec.weight_decay  # It passes through the momentum, as in PyTorch.
             elif spec.weight_decay:
                 weights *= 1 - rate * spec.weight_decay
             weights -= self._direction(number, slope, kept) * rate
