@@ -10,6 +10,7 @@ from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
 
 from swarmgrad.arguments import between
+from swarmgrad.cli.card import NO_CREDITS, card_of, credits_in
 from swarmgrad.cli.options import add_folder
 from swarmgrad.errors import UserError, describe
 from swarmgrad.node.compute.figures import to_export
@@ -68,6 +69,7 @@ def run(arguments: Namespace) -> None:
             run_id, model, remarks = _latest(reader, task, None if arguments.force else target)
         else:
             (run_id, model), remarks = model_of_step(reader, arguments.step), []
+        credits = credits_in(reader) if as_folder else NO_CREDITS
     state_hash = model.state_hash().hex()
     averages = bool(model.spec.average_decay) and not arguments.last
     parameters = model.averaged() if averages else model.parameters
@@ -77,6 +79,7 @@ def run(arguments: Namespace) -> None:
         if task and as_folder:
             draft.mkdir()
             task.export(parameters, draft)
+            card_of(reader, run_id, model, parameters, credits, arguments).write(draft)
         else:
             facts = {"run": run_id.hex(), "step": str(model.step), "state_hash": state_hash}
             if parameters is not model.parameters:
