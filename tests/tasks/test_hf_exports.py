@@ -103,6 +103,24 @@ def test_every_loader_gets_the_trained_model_from_a_base_in_a_folder(founder, st
         torch.testing.assert_close(loaded(TOKENS).logits, scores)
 
 
+def test_lora_takes_the_names_that_peft_uses(founder, story, tmp_path):
+    def spec(**lora):
+        return founder.prepare("hf", story, model=base, context=16, lora=lora)
+
+    base = saved(llama(), tmp_path / "base")
+    own = spec(rank=2, alpha=4, dropout=0.1, targets=["q_proj"])
+    assert own == spec(r=2, lora_alpha=4, lora_dropout=0.1, target_modules=["q_proj"], bias="none")
+    assert own != spec() == spec(target_modules="all-linear") == spec(targets=["all-linear"])
+    for lora, sentence in [
+        ({"r": 2, "rank": 2}, "gives its rank twice"),
+        ({"use_dora": True}, "`lora.use_dora` can only be false"),
+        ({"modules_to_save": []}, "no setting 'modules_to_save': choose from r, lora_alpha"),
+        ({"target_modules": ".*proj"}, "or a list"),
+    ]:
+        with pytest.raises(UserError, match=sentence):
+            spec(**lora)
+
+
 def test_an_adapter_pins_the_commit_of_its_base(founder, story, tmp_path, publish):
     publish(llama(1), "1" * 40)
     options = {"model": "somebody/base", "context": 16, "lora": {}}

@@ -14,7 +14,7 @@ from msgspec import Struct, structs
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Task
-from swarmgrad.tasks.builtin.hf_options import PLACES, HfOptions
+from swarmgrad.tasks.builtin.hf_options import PLACES, HfOptions, lora_in_own_names
 from swarmgrad.tasks.data.corpus import CONVERSATIONS, HELD_OUT_ONE_IN, check_length, cut_corpus
 from swarmgrad.tasks.data.documents import read_passages
 from swarmgrad.tasks.data.example import with_example
@@ -95,6 +95,8 @@ def _label(name: str) -> str:
 
 
 def _prepare(given: dict[str, Any], data: Source, seed: int) -> tuple[Struct, Iterable[bytes]]:
+    if isinstance(lora := given.get("lora"), dict):
+        given = given | {"lora": lora_in_own_names(lora)}
     options = read_options(given, HfOptions)
     _check_places(options)
     if not data.files:

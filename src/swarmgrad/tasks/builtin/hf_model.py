@@ -17,6 +17,7 @@ from huggingface_hub.errors import StrictDataclassError
 from msgspec import Struct
 from tokenizers import Tokenizer
 from torch import Tensor, nn
+from torch.overrides import TorchFunctionMode
 from transformers import AutoConfig, AutoModelForCausalLM, PreTrainedModel
 from transformers.integrations import hub_kernels
 from transformers.utils import logging
@@ -25,7 +26,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.builtin.hf_adapter import merge_into, save_adapter
 from swarmgrad.tasks.builtin.hf_files import CONFIG, GENERATION, TOKENIZER, Files, untied, write_files
-from swarmgrad.tasks.builtin.hf_options import HfOptions, Lora
+from swarmgrad.tasks.builtin.hf_options import ALL_LINEAR, HfOptions, Lora
 from swarmgrad.tasks.builtin.language_model import (
     LanguageModelTask,
     cross_entropy,
@@ -80,7 +81,7 @@ def adapt(model: PreTrainedModel, lora: Lora, base: str) -> None:
     """Freeze the model and give it an adapter."""
     from peft import LoraConfig
 
-    targets = list(lora.targets) or "all-linear"
+    targets = list(lora.targets) or ALL_LINEAR
     config = LoraConfig(
         task_type="CAUSAL_LM",
         r=lora.rank,
@@ -139,8 +140,21 @@ def keep_weights_still(model: PreTrainedModel) -> None:
         model.config.rescale_every = 0
 
 
+class _WithoutRandomWeights(TorchFunctionMode):
+    """Drawing weights takes most of a build's time, and only one thread. Buffers are made as usual."""
+
+    DRAWS = nn.init.normal_, nn.init.uniform_, nn.init.kaiming_uniform_, Tensor.normal_, Tensor.uniform_
+
+    def __torch_function__(self, func: Any, types: object, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs = kwargs or {}
+        if func in self.DRAWS and isinstance(weight := args[0] if args else kwargs["tensor"], nn.Parameter):
+            weight.detach().zero_()
+            return weight
+        return func(*args, **kwargs)
+
+
 def build_model(files: Files, tensor_bytes: dict[str, int]) -> PreTrainedModel:
-    """The founder's model, with random weights. Raises ValueError if this transformers builds another."""
+    """The founder's model, without its weights. Raises ValueError if this transformers builds another."""
     forbid_downloaded_code()
     for handler in logging.get_logger().handlers:
         handler.addFilter(make_inert)
@@ -149,9 +163,10 @@ def build_model(files: Files, tensor_bytes: dict[str, int]) -> PreTrainedModel:
             write_files({CONFIG: files[CONFIG]}, Path(folder))
             config = AutoConfig.from_pretrained(folder, trust_remote_code=False, local_files_only=True)
         # Torch's fused attention draws its own dropout masks, which differ between devices.
-        model: PreTrainedModel = AutoModelForCausalLM.from_config(  # type: ignore[no-untyped-call]
-            config, dtype=torch.float32, attn_implementation="eager", trust_remote_code=False
-        )
+        with _WithoutRandomWeights():
+            model: PreTrainedModel = AutoModelForCausalLM.from_config(  # type: ignore[no-untyped-call]
+                config, dtype=torch.float32, attn_implementation="eager", trust_remote_code=False
+            )
     except (TypeError, KeyError, StrictDataclassError) as error:
         raise ValueError(str(error)) from error
     keep_weights_still(model)

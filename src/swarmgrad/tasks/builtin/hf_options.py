@@ -1,10 +1,17 @@
 """What `[task]` may say of the `hf` task."""
 
+import json
 from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
+from swarmgrad.errors import UserError
 from swarmgrad.tasks.data.corpus import HELD_OUT_BATCHES
+
+PEFT_NAMES = {"r": "rank", "lora_alpha": "alpha", "lora_dropout": "dropout", "target_modules": "targets"}
+PEFT_FIXED = {"task_type": "CAUSAL_LM", "bias": "none", "use_rslora": False, "use_dora": False}
+"""Settings that a run file may repeat from peft's `LoraConfig`, with the only value that each can have."""
+ALL_LINEAR = "all-linear"
 
 
 class Lora(Struct, frozen=True, forbid_unknown_fields=True):
@@ -13,6 +20,29 @@ class Lora(Struct, frozen=True, forbid_unknown_fields=True):
     dropout: Annotated[float, Meta(ge=0, lt=1)] = 0.0
     targets: tuple[str, ...] = ()
     """The ends of the names of the layers to adapt. By default, every linear layer but the head."""
+
+
+def lora_in_own_names(given: dict[str, Any]) -> dict[str, Any]:
+    """A run file's `lora` table may use peft's names. The run stores it with the fields of `Lora`."""
+    own: dict[str, Any] = {}
+    for key, value in given.items():
+        name = PEFT_NAMES.get(key, key)
+        if key in PEFT_FIXED:
+            if value != PEFT_FIXED[key]:
+                raise UserError(f"`lora.{key}` can only be {json.dumps(PEFT_FIXED[key])}: remove it")
+        elif name not in Lora.__struct_fields__:
+            raise UserError(f"`lora` has no setting {key!r}: choose from {', '.join(PEFT_NAMES)}")
+        elif name in own:
+            raise UserError(f"`lora` gives its {name} twice, once under peft's name: remove one of them")
+        else:
+            own[name] = value
+    if (targets := own.get("targets")) in (ALL_LINEAR, [ALL_LINEAR]):
+        del own["targets"]
+    elif isinstance(targets, str):
+        raise UserError(
+            f'`lora` has the target {targets!r}: give "{ALL_LINEAR}", or a list such as ["q_proj", "v_proj"]'
+        )
+    return own
 
 
 class HfOptions(Struct, frozen=True):
