@@ -1,5 +1,6 @@
 """Stands in for a volunteer in a fresh process, which can round differently or seem to be elsewhere."""
 
+import atexit
 import os
 import subprocess
 import sys
@@ -30,6 +31,38 @@ OLD_PROCESSOR = {
     "NPY_DISABLE_CPU_FEATURES": " ".join([*_SIMD.get("found", ()), *_SIMD.get("not found", ())]),
 }
 """Makes torch and NumPy round as they would without wide vector instructions."""
+
+
+_LIBRARIES = {"text": "swarmgrad.tasks.builtin.text_model", "hf": "swarmgrad.tasks.builtin.hf_model"}
+"""The modules of the built-in tasks that take seconds to import."""
+_EARLY: list[tuple[dict[str, str], subprocess.Popen[bytes]]] = []
+"""A process that waits for its request, with the variables that it was given."""
+
+
+def start_early(task_name: str) -> None:
+    """Let the process of the next `Twin.repeat` import its libraries while the founder reads the data."""
+    if task_name in _LIBRARIES and not _EARLY:
+        variables = OLD_PROCESSOR | {"TZ": zone_with_another_date()}
+        _EARLY.append((variables, _start(variables, None, _LIBRARIES[task_name])))
+
+
+@atexit.register
+def _end_early() -> None:
+    while _EARLY:
+        with _EARLY.pop()[1] as process:
+            process.kill()
+
+
+def _start(variables: Mapping[str, str], folder: Path | None, *modules: str) -> subprocess.Popen[bytes]:
+    return subprocess.Popen(
+        # Unbuffered, or what the task printed would follow its error and pass for the reason.
+        [sys.executable, "-P", "-u", "-m", "swarmgrad.tasks.twin_process", *modules],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        cwd=folder,
+        env={**os.environ, **HASH_SEED, **variables, "PYTHONPATH": os.pathsep.join(sys.path)},
+    )
 
 
 @dataclass(frozen=True)
@@ -74,17 +107,18 @@ class Twin:
         arguments: list[object],
         variables: Mapping[str, str],
     ) -> Any:
-        place = os.fsencode(self.shard_dir), self.threads, self.device
+        is_early = self.spec.name in _LIBRARIES and bool(_EARLY) and _EARLY[0][0] == variables
+        folder = self.shard_dir.absolute() if is_early else self.shard_dir
+        place = os.fsencode(folder), self.threads, self.device
         request = msgspec.msgpack.encode((self.spec, place, job, arguments))
-        done = subprocess.run(
-            # Unbuffered, or what the task printed would follow its error and pass for the reason.
-            [sys.executable, "-P", "-u", "-m", "swarmgrad.tasks.twin_process"],
-            input=b"".join([b"%d\n" % len(request), request, parameters.data]),
-            capture_output=True,
-            cwd=self.working_folder,
-            env={**os.environ, **HASH_SEED, **variables, "PYTHONPATH": os.pathsep.join(sys.path)},
-        )
-        if done.returncode:
-            reason = done.stderr.decode(errors="replace").strip().rpartition("\n")[2]
+        with _EARLY.pop()[1] if is_early else _start(variables, self.working_folder) as process:
+            try:
+                reply, printed = process.communicate(
+                    b"".join([b"%d\n" % len(request), request, parameters.data])
+                )
+            finally:
+                process.kill()
+        if process.returncode:
+            reason = printed.decode(errors="replace").strip().rpartition("\n")[2]
             raise UserError(f"the task fails in a second process: {reason or 'free some memory for it'}")
-        return msgspec.msgpack.decode(done.stdout)
+        return msgspec.msgpack.decode(reply)

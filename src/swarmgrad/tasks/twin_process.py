@@ -1,8 +1,13 @@
-"""The process that a `Twin` starts. It loads the task afresh, and answers one request."""
+"""The process that a `Twin` starts. It loads the task afresh, and answers one request.
+
+Its arguments name modules to import before that request comes.
+"""
 
 import os
 import sys
 from collections.abc import Callable
+from contextlib import redirect_stdout
+from importlib import import_module
 from pathlib import Path
 from typing import Any
 
@@ -38,6 +43,9 @@ _JOBS: dict[str, Callable[..., object]] = {
 
 
 def _answer() -> None:
+    with redirect_stdout(sys.stderr):
+        for module in sys.argv[1:]:
+            import_module(module)
     source = sys.stdin.buffer
     request = source.read(int(source.readline()))
     spec, (folder, threads, device), job, arguments = msgspec.msgpack.decode(

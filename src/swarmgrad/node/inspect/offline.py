@@ -21,6 +21,7 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import require
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Task
+from swarmgrad.tasks.registry import founding_threads
 from swarmgrad.tasks.rounds.rounds import retune
 
 TRIES = 5
@@ -82,7 +83,7 @@ class Reader:
     def task_at(self, step: int) -> Task:
         spec = self.run_at(step).task
         if (data := (spec.dataset, spec.shards)) not in self._tasks:
-            self._tasks[data] = Shelf(self._shards).load_task(spec)
+            self._tasks[data] = Shelf(self._shards).load_task(spec, founding_threads(spec))
         return retune(self._tasks[data], spec)
 
     @property

@@ -1,7 +1,9 @@
 """Next-token prediction on a corpus, whichever model does the predicting."""
 
+import math
 from abc import abstractmethod
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from typing import Protocol
 
 import numpy as np
@@ -9,16 +11,24 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from swarmgrad.tasks.base import Vector
+from swarmgrad.numeric.specs import Role
+from swarmgrad.protocol.types.run import FULL_EFFORT
+from swarmgrad.tasks.base import HELD_OUT, Vector
 from swarmgrad.tasks.data.corpus import Corpus, Windows
 from swarmgrad.tasks.data.labels import UNPREDICTED
 from swarmgrad.tasks.exact import is_exact
 from swarmgrad.tasks.exact.mode import QuickMode
 from swarmgrad.tasks.factory import Setup
+from swarmgrad.tasks.pytorch.torch_random import seeded
+from swarmgrad.tasks.pytorch.torch_roles import find_roles
 from swarmgrad.tasks.pytorch.torch_task import Batch, Model, TorchTask
+from swarmgrad.tasks.sketch import vector_digest
+from swarmgrad.tasks.table import TRIAL_BATCHES
 from swarmgrad.terminal import inert
 
 TEMPERATURE = 0.6
+SCORES_AT_ONCE = 1 << 20
+"""So many stay in a processor's cache while their losses are worked out."""
 
 
 class Sizes(Protocol):
@@ -38,6 +48,7 @@ class LanguageModelTask(TorchTask[Model]):
 
     def __init__(self, setup: Setup, build: Callable[[], Model], corpus: Corpus, sizes: Sizes) -> None:
         self._corpus, self._sizes = corpus, sizes
+        self._last_measured: tuple[object, dict[str, float]] = None, {}
         if sizes.products == "quick":
             self._exact_mode = QuickMode
         super().__init__(setup, build, self._loss_on_batch, self._loss_on_held_out)
@@ -66,12 +77,46 @@ class LanguageModelTask(TorchTask[Model]):
                 tokens.append(int(torch.multinomial(chances, 1, generator=generator)))
         return tokens[len(prompt) :]
 
+    def loss(self, parameters: Vector) -> float:
+        return self.metrics(parameters)["loss"]
+
+    def metrics(self, parameters: Vector) -> dict[str, float]:
+        """Founding and exports ask several times about the same parameters."""
+        asked = vector_digest(parameters), self._exact, self.in_float64
+        if asked != self._last_measured[0]:
+            self._last_measured = asked, super().metrics(parameters)
+        return dict(self._last_measured[1])
+
+    def _find_roles(self) -> dict[str, Role]:
+        """Which tensors a language model writes to depends only on the length of what it reads.
+
+        So of the usual trial batches, it takes a part of the first, the shortest and the longest.
+        """
+        first = TRIAL_BATCHES[0][0], 1 / FULL_EFFORT
+        lengths: dict[tuple[bytes, float], int] = {}
+        for seed, share in first, *TRIAL_BATCHES:
+            with suppress(Exception):  # A peer that continues a run may lack some batches.
+                windows = self._corpus.batch(seed, math.ceil(self._sizes.batch * share))
+                lengths[seed, share] = _lengths(windows).max()
+        extremes = (pick(lengths, key=lengths.__getitem__, default=first) for pick in (min, max))
+
+        def held_out() -> float:
+            windows = self._held_out_windows()
+            with seeded(HELD_OUT, self.device), torch.no_grad():
+                return float(
+                    sum(self._shares_of_loss(self._model.eval(), windows[[_lengths(windows).argmax()]]))
+                )
+
+        return find_roles(self._slots, self._trial_batch, held_out, [first, *extremes], lenient=self.lenient)
+
+    def _held_out_windows(self) -> Windows:
+        return self._corpus.measured(self._sizes.validation_batches * self._sizes.batch)
+
     def _loss_on_batch(self, model: Model, batch: Batch) -> Iterator[Tensor]:
         return self._shares_of_loss(model, self._corpus.batch(batch.seed, batch.size(self._sizes.batch)))
 
     def _loss_on_held_out(self, model: Model) -> Tensor:
-        windows = self._corpus.measured(self._sizes.validation_batches * self._sizes.batch)
-        return torch.stack(list(self._shares_of_loss(model, windows))).sum()
+        return torch.stack(list(self._shares_of_loss(model, self._held_out_windows()))).sum()
 
     def _shares_of_loss(self, model: Model, windows: Windows) -> Iterator[Tensor]:
         """What each micro-batch adds to the mean loss."""
@@ -85,6 +130,11 @@ class LanguageModelTask(TorchTask[Model]):
             yield self.window_loss(model, torch.from_numpy(part).to(self.device)) * share
 
 
+def _lengths(windows: Windows) -> Windows:
+    """Of each row, up to the last token that is predicted."""
+    return np.asarray(((windows >= 0) * np.arange(1, windows.shape[1] + 1)).max(1))
+
+
 def read_and_predicted(windows: Tensor) -> tuple[Tensor, Tensor]:
     """The tokens that a model reads, and the target that follows each."""
     masked = windows < 0
@@ -94,11 +144,20 @@ def read_and_predicted(windows: Tensor) -> tuple[Tensor, Tensor]:
 def cross_entropy(scores: Tensor, targets: Tensor) -> Tensor:
     if is_exact():
         return functional.cross_entropy(scores.flatten(0, 1), targets.flatten())
-    # Torch's own adds up a large vocabulary so carelessly that processors disagree by 5e-4.
-    scores = scores - scores.detach().amax(2, keepdim=True)
-    losses = scores.logsumexp(2) - scores.gather(2, targets.clamp(min=0)[..., None])[..., 0]
+    if scores.requires_grad or scores.device.type != "cpu":
+        losses = _losses(scores, targets)
+    else:
+        rows = max(1, SCORES_AT_ONCE // scores.shape[2])
+        parts = zip(*(torch.split(x.flatten(0, 1), rows) for x in (scores, targets)), strict=True)
+        losses = torch.cat([_losses(*part) for part in parts]).view(targets.shape)
     counted = targets != UNPREDICTED
     return (losses * counted).sum(1).sum() / counted.sum()
+
+
+def _losses(scores: Tensor, targets: Tensor) -> Tensor:
+    """Torch's own adds up a large vocabulary so carelessly that processors disagree by 5e-4."""
+    scores = scores - scores.detach().amax(-1, keepdim=True)
+    return scores.logsumexp(-1) - scores.gather(-1, targets.clamp(min=0)[..., None])[..., 0]
 
 
 def printable(text: str) -> str:

@@ -44,6 +44,8 @@ PLAIN_EFFORTS = 2 * [*range(1, FULL_EFFORT + 1)]
 FITTED_SHARE = 1e-3
 """Of the untrained model's radius. A model with shorter gradients counts as fitted."""
 CONTROL_BATCHES = 3
+HELD_OUT_GRADIENTS, TWIN_GRADIENTS = 2, 2
+"""About how many gradients the held-out loss and a second process take as long as."""
 
 
 def calibrate(
@@ -54,6 +56,7 @@ def calibrate(
     twin: Twin | None = None,
     trained: bool = False,
     tell: Callable[[str], None] = lambda _: None,
+    progress: Callable[[float], None] = lambda _: None,
 ) -> Calibration:
     """Measure the first radius and the references, or refuse a task that auditors could not repeat.
 
@@ -61,7 +64,8 @@ def calibrate(
     exposes randomness in the factory and rounding errors that no test within one process can.
 
     If `initial` is `trained`, the references are at the task's own first parameters, provided that every
-    machine can compute those. So no peer has to keep `initial`. `tell` learns of each stage as it begins.
+    machine can compute those. So no peer has to keep `initial`. `tell` learns of each stage as it begins,
+    and `progress` of the share of the work that is done by then, from 0 to 1.
     """
     initial = _checked(task.initial() if initial is None else initial, "initial()")
     trainable = len(initial) - task.buffer_floats
@@ -73,17 +77,26 @@ def calibrate(
     task.test_device()
 
     batches = BATCHES if len(initial) > FEW_FLOATS else BATCHES_FOR_FEW_FLOATS
-    gradients = []
+    gradients, done = [], 0.0
+    repeating = 1 + (TWIN_GRADIENTS if twin else 0)
+    work = batches + HELD_OUT_GRADIENTS + repeating + 1
+
+    def begin(stage: str, cost: float) -> None:
+        nonlocal done
+        tell(stage)
+        progress(done / work)
+        done += cost
+
     for number in range(batches):
-        tell(f"gradient {number + 1} of {batches}")
+        begin(f"gradient {number + 1} of {batches}", 1)
         gradients.append(_finite_gradient(task, initial, _batch(seed, number)))
-    tell("the smallest batch, and the held-out loss")
+    begin("the smallest batch, and the held-out loss", HELD_OUT_GRADIENTS)
     _try_smallest_batch(task, initial, _batch(seed, batches))
     if not math.isfinite(task.loss(initial)):
         raise UserError("the task's held-out loss is not finite at the start: check its data and loss")
     if vector_digest(initial) != initial_digest:
         raise UserError("the task writes to the parameters that it is given: make it work on a copy")
-    tell("repeating a gradient, here and as an old processor would")
+    begin("repeating a gradient, here and as an old processor would", repeating)
     # How many batches there is time for varies, and members who migrate each by themselves must agree.
     examples = survey(task, 0 if task.lenient or not (twin or task.bit_reproducible) else None)
     try:
@@ -97,8 +110,10 @@ def calibrate(
         radius = calibrate(task, seed, twin=twin, tell=tell).radius
         if longest > FITTED_SHARE * radius:
             raise
-    tell("the references that will test each machine")
+    begin("the references that will test each machine", 1)
     point = reference_point(task, initial, trained=trained)
+    found = references(task, point, seed, gradients[0] if point is initial else None)
+    progress(1.0)
     return Calibration(
         floats=len(initial),
         trainable=trainable,
@@ -106,7 +121,7 @@ def calibrate(
         radius=radius,
         radius_floor=radius * RADIUS_FLOOR,
         radius_cap=radius * RADIUS_CAP,
-        references=references(task, point, seed, gradients[0] if point is initial else None),
+        references=found,
         examples=examples,
     )
 

@@ -138,9 +138,11 @@ class TorchTask(Task, Generic[Model]):
 
     def table(self) -> tuple[TensorSpec, ...]:
         if not self._table:
-            roles = find_roles(self._slots, self._trial_batch, self._trial_held_out, lenient=self.lenient)
-            self._settle(self._describe(roles))
+            self._settle(self._describe(self._find_roles()))
         return self._table
+
+    def _find_roles(self) -> dict[str, Role]:
+        return find_roles(self._slots, self._trial_batch, self._trial_held_out, lenient=self.lenient)
 
     def fixed_bytes(self) -> Iterator[Buffer]:
         shipped = (self._slots[entry.name].tensor for entry in self.table() if entry.shipped)
