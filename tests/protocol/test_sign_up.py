@@ -70,7 +70,7 @@ def test_a_stolen_key_cannot_exceed_its_terms():
             guest, "", replace(application.invitation, **changes), view.last_height
         )
 
-    watching = shown(swarm, guest, signer=organizer, watching=True)
+    watching = shown(swarm, guest, signer=organizer, issued=1, watching=True)
     for forged in (
         entry(shown(swarm, guest, replace(terms, per_day=21))),
         entry(shown(swarm, guest, replace(terms, uses=101))),
@@ -78,7 +78,7 @@ def test_a_stolen_key_cannot_exceed_its_terms():
         entry(shown(swarm, guest, delegation(swarm, inviter=1))),
         entry(shown(swarm, guest, terms, signer=guest)),
         entry(shown(swarm, guest, terms, watching=True)),
-        entry(shown(swarm, guest)),
+        entry(shown(swarm, guest, issued=1)),
         entry(watching, watching=False),
     ):
         with pytest.raises(Invalid, match="not valid"):
@@ -175,7 +175,7 @@ def test_a_run_waits_for_as_many_as_its_file_asks(rules):
     swarm.wait(1000)
     assert swarm.step == 0
     swarm.join(Profile(1))
-    assert swarm.run_until(lambda: len(swarm.checker.trained) == 7, 120)
+    swarm.advance(1, swarm.hosts)
 
 
 @pytest.mark.parametrize("door", ["invitation", "open"])

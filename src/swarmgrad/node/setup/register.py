@@ -48,7 +48,7 @@ class Register(Struct, forbid_unknown_fields=True, omit_defaults=True):
         return Issued(self.issued, withdrawn, self.void_below, revoked, tuple(self.numbers.items()))
 
     def void(self, below: int) -> None:
-        self.issued, self.void_below, self.uses = below, below, {}
+        self.issued, self.void_below, self.uses = below - 1, below, {}
         self.forget_invitations()
 
     def forget_invitations(self) -> None:
@@ -93,7 +93,8 @@ def unused(view: View, record: Register) -> set[bytes]:
 
 def _last_void(view: View, record: Register) -> int:
     """No invitation up to this number admits anybody."""
-    return max(record.void_below, view.state.admission.void_below, view.state.admission.expired)
+    known = view.state.admission
+    return max(record.void_below - 1, known.void_below - 1, known.expired)
 
 
 def withdraw(view: View, record: Register, key: bytes, number: int | None) -> None:
@@ -149,7 +150,7 @@ def number(view: View, record: Register, count: int) -> int:
     if record.issued <= _last_void(view, record):
         record.forget_invitations()
     check_room(view, record, count)
-    record.issued = max(record.issued, known.issued, known.void_below) + count
+    record.issued = max(record.issued, known.issued) + count
     return record.issued
 
 
