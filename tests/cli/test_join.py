@@ -95,7 +95,7 @@ def test_the_run_outlives_its_organizer(collective):
     renewed = collective.succeed("invite", "--home", b.home, "--renew", third)
     late = collective.join("late", renewed).takes_part()
     late.advances()
-    assert view_of(late).grid.voters == {1, 2, 3}
+    assert view_of(late).voters == {1, 2, 3}
     # It may have applied the first steps before it learnt how far behind it was.
     checkpoint = late.events("loaded")[-1]["step"]
     assert checkpoint > 8 and checkpoint not in {event["step"] for event in late.events("applied")}
@@ -119,14 +119,14 @@ def test_a_peer_leaves_and_returns_at_another_address(collective):
     moved = collective.address()
     a = collective.join("a", invite, "--address", moved).takes_part()
     a.advances()
-    assert view_of(organizer).state.membership.members[1].address == moved
+    assert view_of(organizer).membership.members[1].address == moved
     assert "a peer is running" in refusal(collective.join("a", "--behind-nat"))
 
     # Killed, it keeps its seat, so the other must find it again before another step can be taken.
     a.process.kill()
     organizer.until(lambda: "Paused: 1 of my 2 voters" in organizer.output)
     a = collective.join("a", "--behind-nat").takes_part()
-    organizer.until(lambda: view_of(organizer).state.membership.members[1].address == "")
+    organizer.until(lambda: view_of(organizer).membership.members[1].address == "")
     a.advances()
     assert_agreed(organizer, a)
 
@@ -147,7 +147,7 @@ def test_a_peer_with_only_its_key_left_comes_back_as_itself(collective):
     back = collective.join("p0", collective.renewed("p0", "p1", invites[0])).takes_part()
     back.advances()
     assert back.events("resumed")[0]["step"] >= lost.events("applied")[9]["step"]
-    assert len(view_of(back).state.membership.members) == 4
+    assert len(view_of(back).membership.members) == 4
     assert_agreed(organizer, back)
 
 
@@ -216,7 +216,7 @@ def test_anyone_may_join_an_open_run_with_any_members_string(collective):
     collective.found(admission="open")
     organizer = collective.join("organizer")
     a = collective.join("a", *collective.invite(), "--address", collective.address())
-    a.until(lambda: "has passed probation" in a.output)
+    a.until(lambda: a.events("computed"))
     (text,) = collective.invite(name="a")
     assert read_invite(text).secret is None and len(read_invite(text).contacts) == 2
     b = collective.join("b", text).takes_part()
@@ -346,7 +346,7 @@ def test_only_the_organizer_can_drill_a_run_and_the_attacker_is_banned(collectiv
     assert [(ban["peer"], ban["reason"]) for ban in organizer.events("banned")] == [(4, "wrong gradient")]
     organizer.advances()
     collective.join("d", *collective.invite()).takes_part()
-    assert stored_view(Home(collective.folder / "d")).state.membership.unused_invitations == 0
+    assert stored_view(Home(collective.folder / "d")).state.admission.unused == 0
 
 
 def test_a_peer_says_so_while_nobody_has_a_shard(collective):

@@ -38,7 +38,7 @@ def test_people_sign_up_on_the_example_page_until_its_key_is_revoked(collective)
                     sign_up(wrong)
             assert sign_up("red") == sign_up("red")
             for peer in [collective.join(code, sign_up(code)) for code in ("red", "green")]:
-                peer.until(lambda peer=peer: any(event.get("share") for event in peer.events("applied")))
+                peer.until(lambda peer=peer: peer.events("computed"))
             third = collective.join("blue", sign_up("blue"))
             third.until(lambda: "today's sign-ups are used up" in third.output)
             collective.succeed("invite", "--home", home, "--revoke", made.stderr.split()[-1])

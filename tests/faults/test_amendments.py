@@ -17,14 +17,14 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import horizon, upkeep
 from swarmgrad.node.compute.updates import compute_update
 from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.rules import clock, ledger, order, revisions, snapshots
 from swarmgrad.protocol.training.jobs import ComputeUpdate
-from swarmgrad.protocol.types.entries import Amendment, Tally
-from swarmgrad.protocol.types.run import Workload
-from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.types.amendments import Change, Data, Motion, Rates
+from swarmgrad.protocol.types.entries import Amendment, Tally
 from swarmgrad.protocol.types.records import encode, require
+from swarmgrad.protocol.types.run import Workload
 from swarmgrad.tasks.registry import prepare_task
 
 
@@ -337,13 +337,15 @@ def streaming(tmp_path, monkeypatch):
 
 
 def dealt(swarm):
-    """A growing record of the number of each batch that an honest peer is to compute, by step and position."""
+    """A growing record of the number of each batch that is dealt, by its step and position."""
     found = {}
 
     def observe(host, effect):
         if isinstance(effect, fx.Perform) and isinstance(effect.job, ComputeUpdate):
             job, run = effect.job.job, host.peer.ctx.view.run.at(effect.job.job.step + 1)
-            found.update({(job.step + 1, position): order.batch_at(run, position) for position in job.batches})
+            found.update(
+                {(job.step + 1, position): order.batch_at(run, position) for position in job.batches}
+            )
 
     swarm.observers.append(observe)
     return found

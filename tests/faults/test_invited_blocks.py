@@ -43,6 +43,9 @@ def test_a_lost_disk_whose_invitation_names_a_block_that_nobody_has_goes_on_with
     swarm.wait(30)
     restart_invited(swarm, lost, false, moved=True)
     swarm.wait(30)
-    assert not lost.peer.follower.recovery.done and "names block 1,000" in swarm.noted("paused", lost)[-1]["reason"]
+    assert (
+        not lost.peer.follower.recovery.done
+        and "names block 1,000" in swarm.noted("paused", lost)[-1]["reason"]
+    )
     restart_invited(swarm, lost, true, moved=True)
     swarm.advance(4, swarm.hosts)

@@ -43,8 +43,18 @@ class Organizer(Bench):
         """With whatever the organizer's peer has to tell the ledger."""
         for _ in range(times):
             news = self.is_running and news_of(self.record.summary, self.state.admission)
-            word = [Invitations(news, self.identities[0].sign(self.domain.invitation_news(news)))] if news else []
-            self.commit(*word, *entries, self.presence(range(len(self.state.roll.members))), strict=False, seconds=seconds)
+            word = (
+                [Invitations(news, self.identities[0].sign(self.domain.invitation_news(news)))]
+                if news
+                else []
+            )
+            self.commit(
+                *word,
+                *entries,
+                self.presence(range(len(self.state.roll.members))),
+                strict=False,
+                seconds=seconds,
+            )
 
     def _ticket(self, signer, number, terms=None):
         key = self.identity("ticket", next(self._serial))

@@ -33,9 +33,7 @@ def running(peers, **rules):
 
 def delegation(swarm, per_day=20, uses=100, inviter=0):
     terms = Delegation(KEY.key, per_day, uses, 0, b"")
-    return replace(
-        terms, grant=swarm.hosts[inviter].identity.sign(swarm.view.domain.delegation(terms))
-    )
+    return replace(terms, grant=swarm.hosts[inviter].identity.sign(swarm.view.domain.delegation(terms)))
 
 
 def shown(swarm, guest, terms=None, *, signer=KEY, issued=0, watching=False):

@@ -36,7 +36,7 @@ from swarmgrad.tasks.sources import count
 from swarmgrad.terminal import duration, say, stages
 
 ARITHMETICS = {
-    "exact": "Its gradients are exact, so an audit finds a lie of any size.",
+    "exact": "Its gradients are exact, so a crew finds a lie of any size.",
     "float64": "Its gradients are computed in float64, so that unlike machines round them to the same bytes.",
     "plain": (
         "Its gradients are not exact, so `join` turns away any machine that rounds them otherwise than this "

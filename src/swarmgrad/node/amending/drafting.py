@@ -33,7 +33,6 @@ from swarmgrad.tasks.twin import Twin
 DRAFT = "amending"
 _AMENDABLE = {
     "steps",
-    "rules.workload",
     *(f"rules.{key}" for key in Workload.__struct_fields__),
     *(f"{table}.{key}" for table in ("optimizer", "outer") for key in Rates.__struct_fields__),
 }
@@ -106,8 +105,8 @@ def _as_founded(charter: Charter, run: Run, named: set[str]) -> Run:
     if given.has_rounds:
         optimizer = replace(optimizer, short_momentum=run.optimizer.short_momentum)
     bits = (own or old for own, old in zip(astuple(charter.precision), astuple(run.precision), strict=True))
-    rules = replace(charter.rules, sources=run.rules.sources, aggregation_digest=run.rules.aggregation_digest)
-    rules = replace(rules, open_ended=run.rules.open_ended)
+    found = {key: getattr(run.rules, key) for key in ("sources", "aggregation_digest", "open_ended")}
+    rules = replace(charter.rules, **found)
     if run.origin:  # A migration ends the wait for the first peers.
         rules = replace(rules, min_peers=run.rules.min_peers, planned_peers=run.rules.planned_peers)
     settings = {"name": charter.name, "seed": charter.seed, "steps": charter.steps, "rules": rules}

@@ -49,7 +49,8 @@ FREE_DISK_SHARE = 0.5
 """The most that a peer takes unasked."""
 LEAST_LEDGER_ROOM, USUAL_LEDGER_ROOM = 16_000_000, 4 * ROTATE_BYTES
 """Within those, the ledger and the log get half of what a limit has to spare."""
-JOBS_AHEAD = 4
+LARGE_MODEL = 10**9
+"""Larger ones go by proportion, since a run file may name more floats than a codec takes."""
 WRITEBACK_SECONDS = 30
 OWN_CGROUPS, CGROUPS = Path("/proc/self/cgroup"), Path("/sys/fs/cgroup")
 SYSTEMD = Path("/run/systemd/system")
@@ -65,7 +66,9 @@ def _state_bytes(run: Run) -> int:
 
 
 def _packed_bytes(run: Run, stage: Stage) -> int:
-    return Codec(run.calibration.floats, 1, run.precision).size(stage)
+    floats = run.calibration.floats
+    sample = min(floats, LARGE_MODEL)
+    return Codec(sample, 1, run.precision).size(stage) * floats // sample
 
 
 def _exchange_bytes(run: Run) -> int:
@@ -77,13 +80,19 @@ def mapped_bytes(run: Run, settings: Settings) -> int:
     return _state_bytes(run) + VERSIONS_BYTES * run.calibration.floats if settings.mapped else 0
 
 
+def job_bytes(run: Run) -> int:
+    """A member holds the batches of its present job in memory, and those of its next."""
+    sizes = run.rules.workload
+    return 2 * min(sizes.job_batches, sizes.step_batches) * run.task.batch_bytes
+
+
 def memory_needed(run: Run, settings: Settings) -> int:
     floats = run.calibration.floats
     computing = ROUND_BYTES if run.task.has_rounds and settings.device == "cpu" else GRADIENT_BYTES
     computing += FLOAT64_BYTES * (run.task.arithmetic == "float64" and settings.device == "cpu")
     computing += SUM_BYTES * (run.rules.workload.job_batches > 1)
     unmapped = 0 if settings.mapped else _state_bytes(run) + VERSIONS_BYTES * floats
-    return unmapped + _exchange_bytes(run) + ceil(computing * floats)
+    return unmapped + _exchange_bytes(run) + job_bytes(run) + ceil(computing * floats)
 
 
 def peak_memory(run: Run, settings: Settings) -> float:
@@ -116,9 +125,10 @@ def needs(run: Run) -> tuple[str, str]:
     least = Settings(mapped=True)
     disk, less = (amount(least_disk(run, each)) for each in (least, Settings()))
     roomy = amount(ROOMY * memory_needed(run, Settings()) + frozen_bytes(run.task))
+    choice = f", or {less} if it has {roomy} of memory free" * (less != disk)
     return (
         f"In memory, a peer without a GPU will take {whole_memory(run, least)}.",
-        f"It needs {disk} of disk, or {less} if it has {roomy} of memory free.",
+        f"It needs {disk} of disk{choice}.",
     )
 
 
@@ -165,12 +175,6 @@ def _own_data(run: Run) -> int:
     return min(total, plain + 2 * (total - plain) // dataset.shards)
 
 
-def data_wanted(run: Run) -> int:
-    """With this much, a member holds the batches of its next jobs before they are dealt."""
-    jobs = JOBS_AHEAD * run.rules.workload.job_batches if run.task.dataset else 0
-    return data_needed(run) + jobs * footprint(run.task.batch_bytes + MAX_OVERHEAD)
-
-
 def ledger_needed(run: Run) -> int:
     return max(LEAST_LEDGER_ROOM, ledger_size.most_bytes(run, expected_peers(run)))
 
@@ -182,13 +186,12 @@ def spare_steps(run: Run, settings: Settings) -> int:
 
 
 def written_bytes(run: Run, settings: Settings) -> int:
-    """In a step: its aggregate, data, the ledger, a part of a checkpoint, and mapped files."""
+    """In a step: its aggregate, the ledger, a part of a checkpoint, and mapped files."""
     history = _packed_bytes(run, "slice") + _state_bytes(run) // run.rules.checkpoint_steps
-    data = run.task.batch_bytes * run.rules.workload.job_batches
     mapped = _state_bytes(run) if settings.mapped else 0
     # The kernel lets a changed page wait, so that quick steps share one write.
     mapped = ceil(mapped * min(1, (run.step_seconds or inf) / WRITEBACK_SECONDS))
-    return history + data + mapped + ledger_size.written_bytes(run, expected_peers(run))
+    return history + mapped + ledger_size.written_bytes(run, expected_peers(run))
 
 
 def least_disk(run: Run, settings: Settings) -> int:
@@ -201,8 +204,8 @@ def with_disk_limit(settings: Settings, run: Run, limit: int | None = None, room
     least = ledger_needed(run)
     most = max(least, USUAL_LEDGER_ROOM)
     if limit is None:
-        usual, wanted = Settings().disk_bytes, data_wanted(run)
-        limit = max(usual, min(2 * max(history, wanted), history + wanted + usual))
+        usual = Settings().disk_bytes
+        limit = max(usual, min(2 * max(history, data), history + data + usual))
         limit = max(history + data + 2 * most, int(min(limit, FREE_DISK_SHARE * room)))
     if limit < least_disk(run, settings):
         raise UserError(
@@ -211,7 +214,7 @@ def with_disk_limit(settings: Settings, run: Run, limit: int | None = None, room
         )
     ledger = min(max((limit - history - data) // 2, least), most)
     limit -= ledger
-    share = max(data_wanted(run), min(limit // 2, limit - history))
+    share = max(data, min(limit // 2, limit - history))
     data = min(_all_data(run), limit - history, share)
     return replace(settings, disk_bytes=limit - data, data_bytes=data, ledger_bytes=ledger)
 

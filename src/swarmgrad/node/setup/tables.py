@@ -32,7 +32,8 @@ class Sizes(Struct, frozen=True):
     job_batches: Annotated[int, Meta(ge=1, le=MAX_JOB_BATCHES)] = 0
 
 
-RULES_KEYS = *(key for key in Rules.__struct_fields__ if key != "workload"), *Sizes.__struct_fields__
+_NOT_CHOSEN = "workload", "open_ended"
+RULES_KEYS = *(key for key in Rules.__struct_fields__ if key not in _NOT_CHOSEN), *Sizes.__struct_fields__
 
 
 @dataclass(frozen=True)

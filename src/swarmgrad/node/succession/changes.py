@@ -62,6 +62,7 @@ def settings_of(run: Run) -> dict[str, Any]:
     )
     for title in _TABLES:
         flat |= {f"{title}.{key}": value for key, value in (flat.pop(title) or {}).items()}
+    flat = {key.replace("rules.workload.", "rules."): value for key, value in flat.items()}
     options, local = flat["task.options"], flat.pop("task.local_optimizer")
     flat = {key: value for key, value in flat.items() if key not in UNLISTED}
     if local:

@@ -1,6 +1,7 @@
 """What this peer tells the ledger about itself, and the entries that it carries for peers without seats."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from math import inf
 
 from swarmgrad.errors import Invalid
@@ -48,6 +49,7 @@ class Attendance:
         self._ctx, self._batch_ms = ctx, batch_ms
         self._carried: dict[tuple[PeerId, type], Request] = {}
         self._knock_at = -inf
+        self._amended_at = ctx.view.state.amendments.changed_at
         self.wishes = Wishes()
         self.feasible = b""
         """The name of the pending amendment, once I have seen that any new data of it can be had."""
@@ -84,6 +86,10 @@ class Attendance:
     def learn(self) -> None:
         """Call this after each block."""
         ctx = self._ctx
+        if ctx.view.state.amendments.changed_at > self._amended_at:
+            # A motion names only differences, so it would mean another thing now. My host may renew it.
+            self._amended_at = ctx.view.state.amendments.changed_at
+            self.wishes = replace(self.wishes, motion=None)
         if ctx.me != NOBODY and ctx.view.state.roll.profiles[ctx.me].nonce == ctx.nonce:
             ctx.membership.in_ledger, ctx.membership.needs_entry = True, False
 

@@ -76,8 +76,8 @@ def check(run: Run, state: State, motion: Motion) -> None:
 
 
 def _last_step(run: Run) -> float:
-    """A run that ends by its batches may take any number of steps."""
-    return inf if run.rules.workload.total_batches else run.steps
+    """A run that ends by its batches, or by its peers' own choice, may take any number of steps."""
+    return inf if run.rules.workload.total_batches or run.rules.open_ended else run.steps
 
 
 def is_pause_abandoned(run: Run, state: State) -> bool:
