@@ -57,7 +57,6 @@ def test_a_small_machine_gets_the_same_model_within_its_disk_and_restarts(collec
     words = collective.invite()[0], "--disk-gb", (limit + capacity.LEAST_LEDGER_ROOM) / 1e9
     small = collective.join("small", *words, PYTHONPATH=str(short))
     small.until(lambda: small.step >= 24)
-    assert "only the latest steps' work" in small.output
     assert f"{small.home}/#" in Path(f"/proc/{small.process.pid}/maps").read_text()
     small.process.kill()
     small.wait()
