@@ -7,9 +7,10 @@ import pytest
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Diverged, UserError
+from swarmgrad.lab.simulator import simulation
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import failures, updates
-from swarmgrad.numeric.specs import Precision
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules.order import seeds
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.training.jobs import (
@@ -21,6 +22,7 @@ from swarmgrad.protocol.training.jobs import (
     Unsteady,
 )
 from swarmgrad.protocol.types.jobs import Plan, Update, UpdateJob
+from swarmgrad.protocol.types.run import Workload
 
 BATCHES = 1000, 1001, 1002
 
@@ -158,3 +160,16 @@ def test_a_peer_whose_radii_have_changed_in_memory_finds_out_at_the_next_step():
     swarm.advance(4, swarm.hosts)
     assert [number for _, number, note in swarm.notes if note.event == "diverged"] == [3]
     swarm.expect(lambda: len({host.engine.model.radii.digest for host in swarm.hosts}) == 1)
+
+
+@pytest.mark.parametrize("local_steps", [1, 2])
+def test_a_run_by_batches_follows_its_schedule_by_batches(local_steps, monkeypatch):
+    """One member fills a quarter of each step, so the ten steps of the schedule take forty."""
+    falling = OptimizerSpec(decay_steps=10, final_rate_share=0)
+    monkeypatch.setattr(simulation, "default_optimizer", lambda *_: falling)
+    rules, options = {"workload": Workload(4, 1, 40)}, {"floats": 300, "local_steps": local_steps}
+    swarm = WatchedSwarm(1, steps=10, options=options, rules=rules, archive=True)
+    swarm.advance(40, swarm.hosts)
+    models = [model.parameters.copy() for model in swarm.hosts[0].engine.history.models_from(0)]
+    moves = np.linalg.norm(np.diff(models, axis=0), axis=1)
+    assert moves[39] < moves[20] / 2 and moves[20] > moves[8] / 4

@@ -176,7 +176,7 @@ class History:
 
     def tune(self, model: BoundedModel, work: StepRecord) -> Codec:
         """Give a model the rates of this step, and return the step's codec."""
-        model.spec = self.run_at(work.number).optimizer
+        model.spec, model.lag = self.run_at(work.number).optimizer, work.number - 1 - work.position
         return codec_of(self._run, len(work.roots))
 
     def radii_from(self, step: int) -> Iterator[tuple[StepRecord, list[Buffer], tuple[float, ...]]]:
