@@ -19,8 +19,7 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.usage import expected_steps
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import NOBODY
-from swarmgrad.protocol.rules import roll, stalls
-from swarmgrad.protocol.types.amendments import Edition, with_edition
+from swarmgrad.protocol.rules import amending, roll, stalls
 from swarmgrad.protocol.types.run import name_peers
 from swarmgrad.terminal import inert
 
@@ -136,8 +135,7 @@ class Narrator:
         if name in ("paused", "unreachable") and ctx.me != NOBODY and not ctx.links:
             return f"{_SENTENCES[name].format_map(event)} {IF_ENDED}"
         if name == "proposed" and (pending := ctx.view.state.amendments.pending):
-            motion = pending.motion
-            proposed = with_edition(run, Edition(motion.number, ctx.view.step, motion.change))
+            proposed = amending.proposed(run, ctx.view.state, pending.motion)
             asks = ctx.options.identity.key != run.inviter and bool(reason_to_ask(self._settings, proposed))
             return f"{notices(ctx.view)[-1]}." + " To agree, run `swarmgrad amend --accept`." * asks
         if name in ("amended", "resumed") and ctx.view.state.amendments.paused_at:
