@@ -33,7 +33,7 @@ def one_epoch(tmp_path, monkeypatch):
 def finish(swarm):
     """The usage and the outside count, once it has checked that no batch is flawed without being named."""
     host = swarm.hosts[0]
-    swarm.expect(lambda: swarm.view.state.training.ending and swarm.step_of(host) == swarm.step, 100_000)
+    swarm.expect(lambda: swarm.view.state.training.ending and swarm.step_of(host) == swarm.step, 3000)
     usage, count = usage_of(swarm.view), Count.of(host.engine.model.parameters)
     assert count.false_figures(msgspec.to_builtins(usage)) == [], usage
     return usage, count
