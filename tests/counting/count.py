@@ -73,7 +73,7 @@ class Count:
             f"{self.at_another_weight} counted at another weight": not self.at_another_weight,
             f"{left_out - self.never} counted, and were not left out": left_out <= self.never,
         }
-        if usage["ended"] and usage["wanted"] == len(self.times):
+        if usage["ended"] and not usage["gave_up"] and usage["wanted"] == len(self.times):
             checks[f"{self.never - left_out} are missing"] = self.never <= left_out
         return [truth for truth, agrees in checks.items() if not agrees]
 

@@ -7,11 +7,13 @@ from msgspec.structs import replace
 from swarmgrad.errors import Inexact, UserError
 from swarmgrad.lab.simulator import simulation
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute import failures
 from swarmgrad.node.usage import expected_steps, usage_of
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules import order
 from swarmgrad.protocol.types.amendments import Change, Data
 from swarmgrad.protocol.types.run import Workload
+from swarmgrad.tasks.founding.calibrate import proven_batches
 from tests.counting.count import FOLDER, OPTIMIZER, Count
 
 
@@ -19,6 +21,7 @@ from tests.counting.count import FOLDER, OPTIMIZER, Count
 def one_epoch(tmp_path, monkeypatch):
     """Starts a swarm with data for so many full steps. Unless it is `by_steps`, it asks for an epoch."""
     monkeypatch.syspath_prepend(FOLDER)
+    monkeypatch.setattr(failures, "MEMORY_WAITS", ())
     monkeypatch.setattr(simulation, "default_optimizer", lambda *_: OptimizerSpec(**OPTIMIZER))
 
     def start(peers, steps, local_steps=1, by_steps=False, rules=None, **others):
@@ -40,15 +43,22 @@ def finish(swarm):
 
 
 def fail(swarm, monkeypatch, error, chosen):
-    """The task raises `error` wherever `chosen` holds for a batch's number."""
+    """The task raises `error` wherever `chosen` holds for a seed."""
     sound = swarm.task.gradient
 
     def gradient(parameters, seed, share):
-        if chosen(swarm.run.task.dataset.batch(seed).number):
+        if chosen(seed):
             raise error
         return sound(parameters, seed, share)
 
     monkeypatch.setattr(swarm.task, "gradient", gradient)
+
+
+def fail_on(swarm, monkeypatch, error, position):
+    """On the batch at this position of the run's order, whose number it returns."""
+    number = order.batch_at(swarm.run, position)
+    fail(swarm, monkeypatch, error, lambda seed: swarm.run.task.dataset.batch(seed).number == number)
+    return number
 
 
 def failed_tries(swarm):
@@ -81,38 +91,44 @@ def test_every_batch_counts_once_whole_and_at_one_weight_despite_faults(one_epoc
     assert any(note["batches"] < 7 for note in swarm.noted("applied"))
 
 
-@pytest.mark.parametrize("attack", ["selective", "shirk", "last-moment", "sign-flip"])
-def test_tries_that_fail_forgive_no_batch_that_attackers_have_held_back(one_epoch, attack):
-    swarm = one_epoch(14, 12, hostile=[12, 13], attack=attack)
+@pytest.mark.parametrize("attack", ["withhold", "shirk", "veto"])
+def test_tries_that_fail_forgive_no_batch_that_attackers_have_held_back(one_epoch, monkeypatch, attack):
+    swarm, until = one_epoch(14, 12, hostile=[12, 13], attack=attack), 0
     failed = failed_tries(swarm)
-    for _ in range(3):
-        swarm.advance(2)
-        swarm.expect(lambda: swarm.view.plan)
-        swarm.restart(swarm.hosts)  # Nobody has the plan's updates any more.
+    fail(swarm, monkeypatch, MemoryError(), lambda _: len(failed) < until)
+    swarm.expect(lambda: (last := swarm.view.state.training.last_step) and last.batches < 14)
+    until = len(failed) + 4
     usage, count = finish(swarm)
-    assert (usage.used, count.never) == (168, set()) and len(failed) >= 2
+    assert (usage.used, count.never) == (168, set()) and len(failed) >= until
 
 
 @pytest.mark.parametrize("peers", [1, 6, 7])
-@pytest.mark.parametrize("error", [MemoryError(), OSError(5, "Input/output error")], ids=["memory", "disk"])
-def test_outages_near_the_end_cost_no_batch(one_epoch, monkeypatch, peers, error):
+def test_outages_near_the_end_cost_no_batch(one_epoch, monkeypatch, peers):
     swarm, until = one_epoch(peers, 8), 0
-    fail(swarm, monkeypatch, error, lambda _: swarm.now < until)
+    fail(swarm, monkeypatch, MemoryError(), lambda _: swarm.now < until)
     failed = failed_tries(swarm)
     for step in 5, 6:
         swarm.advance(step - swarm.step, seconds=1000)
-        until = swarm.now + 120
-        swarm.wait(120)
+        until = swarm.now + 50
+        swarm.wait(50)
     usage, count = finish(swarm)
     assert (usage.used, usage.left_out, count.never) == (8 * peers, 0, set()) and failed
+
+
+def test_an_outage_that_makes_every_batch_raise_stops_the_peers_and_costs_no_batch(one_epoch, monkeypatch):
+    (swarm := one_epoch(7, 8)).advance(6)
+    with monkeypatch.context() as patch, pytest.raises(UserError, match="every batch fails on this machine"):
+        fail(swarm, patch, OSError(5, "Input/output error"), lambda _: True)
+        swarm.advance(2)
+    swarm.restart(swarm.hosts)
+    assert finish(swarm)[1].never == set()
 
 
 @pytest.mark.parametrize("by_steps", [False, True])
 @pytest.mark.parametrize("error", [KeyError("a rare class"), Inexact("it needs a rare operator")], ids=repr)
 def test_a_rare_batch_stops_no_peer_and_every_peer_names_it(one_epoch, monkeypatch, by_steps, error):
     swarm = one_epoch(4, 30, by_steps=by_steps)
-    rare = order.batch_at(swarm.run, 22)
-    fail(swarm, monkeypatch, error, lambda number: number == rare)
+    rare = fail_on(swarm, monkeypatch, error, 22)
     _, count = finish(swarm)
     assert rare in count.never and (by_steps or count.never == {rare})
     assert all(map(swarm.contributed, swarm.hosts)) and not swarm.noted("convicted")
@@ -124,17 +140,16 @@ def test_a_rare_batch_stops_no_peer_and_every_peer_names_it(one_epoch, monkeypat
 
 def test_a_batch_that_fails_just_before_the_last_step_is_named_too(one_epoch, monkeypatch):
     swarm = one_epoch(4, 10, by_steps=True)
-    late = order.batch_at(swarm.run, 35)
-    fail(swarm, monkeypatch, KeyError("a rare class"), lambda number: number == late)
+    late = fail_on(swarm, monkeypatch, KeyError("a rare class"), 35)
     usage, _ = finish(swarm)
     assert (swarm.view.state.training.queue.left_out, usage.left_out_numbers) == (0, (late,))
     with pytest.raises(UserError, match="has left out 1 batch"):
         usage.require_enough()
 
 
-def test_a_task_that_fails_on_every_batch_ends_the_run_whatever_it_allows(one_epoch, monkeypatch):
+def test_a_task_that_fails_on_batch_after_batch_ends_the_run_whatever_it_allows(one_epoch, monkeypatch):
     (swarm := one_epoch(2, 200, rules={"max_left_out": 1000})).advance(5)
-    fail(swarm, monkeypatch, KeyError("a broken file"), lambda number: number > 1)
+    fail(swarm, monkeypatch, KeyError("a broken file"), lambda seed: seed not in proven_batches(swarm.run.seed))
     with pytest.raises(UserError, match="fails on batch after batch"):
         finish(swarm)[0].require_enough()
 

@@ -12,9 +12,9 @@ from swarmgrad.cli import dashboard
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator import simulation as simulator
+from swarmgrad.node.compute import bases
 from swarmgrad.node.compute.history import SNAPSHOT
 from swarmgrad.node.home import Home
-from swarmgrad.node.setup import founding
 from swarmgrad.node.storage.store import Store
 
 NAME = '<img src=x onerror="document.title=1">\x1b[2J\x9b"} 1\nforged 1\\ \u202e' + "wide" * 60
@@ -44,6 +44,8 @@ class Recording:
             store.truncate(height + 1)
             store.append_many(1, source.records(1, height))
             store.put(SNAPSHOT, source.get(SNAPSHOT))
+            for base in bases.heights(source):
+                bases.save(store, bases.state_at(source, base))
         home.save_run(self.simulation.run.encode())
         lines = []
         for event in self.events:
@@ -62,21 +64,21 @@ def recording():
     profiles = [Profile(0.01, dialable=number != 3) for number in range(20)]
     for number, attack in ATTACKS.items():
         profiles[number].parts = parts_for(attack, first_step=2, settings={}, allies=[number])
-    charter, address = founding.Charter, simulator.Host.address.fget
+    charter, address = simulator.Charter, simulator.Host.address.fget
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(founding, "Charter", lambda *given, **more: replace(charter(*given, **more), name=NAME))
+        patch.setattr(simulator, "Charter", lambda *given, **more: replace(charter(*given, **more), name=NAME))
         hostile = property(lambda host: ADDRESS if host.number == 1 else address(host))
         patch.setattr(simulator.Host, "address", hostile)
         recording = Recording(simulation := Simulation(profiles, seed=1, steps=1000, true_id=True))
-    assert simulation.run_until(lambda: recording.state.roll.banned.keys() == set(ATTACKS), 300)
-    last = max(40, recording.state.training.step + 2)
-    assert simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) == last, 60)
+        assert simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) == 40, 60)
+    assert recording.state.roll.banned.keys() == set(ATTACKS)
     assert simulation.hosts[0].store.height() == recording.state.height
     return recording
 
 
 @pytest.fixture
-def home(recording, tmp_path):
+def home(recording, tmp_path, monkeypatch):
+    monkeypatch.setattr(Home, "identity", lambda _: recording.simulation.hosts[0].identity)
     return recording.write(Home(tmp_path / "home"))
 
 

@@ -40,7 +40,7 @@ def test_the_overview_agrees_with_the_peer(recording, home):
     assert seen.crews.recent_shares == [
         (each["step"], each["batches"] / 20) for each in named(recording, "applied")
     ]
-    assert seen.crews.count == len({row.crew for row in seen.peers} - {None}) == 4
+    assert seen.crews.count == len({row.crew for row in seen.peers} - {None}) == len(state.training.current.crews)
     assert seen.losses == [(step, 100 / step) for step in range(1, state.training.step + 1)]
     assert sum(seen.phases.values()) == pytest.approx(seen.step_seconds)
     assert seen.phases["compute"] == pytest.approx(
@@ -198,7 +198,7 @@ def test_news_that_repeats_itself_is_shown_once(tmp_path):
     reader = Log(path := tmp_path / "events.jsonl")
     with closing(EventLog(path)) as writer:
         for name in "started", *["downloading"] * 50, "loaded", "downloading":
-            writer.write(name, {})
+            writer.write(name, {"step": 0})
     reader.refresh()
     assert [news.event for news in reader.happenings] == ["started", "downloading", "loaded", "downloading"]
 

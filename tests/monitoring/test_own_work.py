@@ -65,12 +65,12 @@ def test_a_slow_member_is_told_once_why_it_only_votes_and_when_it_trains_again()
 
 
 def test_each_other_reason_not_to_train_has_its_words():
-    swarm = WatchedSwarm(8, invited=20, rules={"workload": Workload(step_batches=1)})
+    swarm = WatchedSwarm(8, invited=20, rules={"workload": Workload(step_batches=2)})
     newcomer = swarm.join(Profile())
     swarm.expect(lambda: newcomer.peer.ctx.me == 8)
     assert "it is new" in idleness(swarm, 8)
 
-    (swarm := WatchedSwarm(8, rules={"workload": Workload(step_batches=1)})).advance(3)
+    (swarm := WatchedSwarm(8, rules={"workload": Workload(step_batches=2)})).advance(3)
     spare, workers, tries = swarm.view.crews[-1][0], swarm.view.state.workers, swarm.view.state.training.tries
     assert idleness(swarm, spare) == "this step has fewer batches than there are crews"
     workers.scores[spare] = 2
@@ -97,14 +97,14 @@ def test_the_leaderboard_adds_up_the_ledger(recording, home, capsys):
     rows, events = look(home).peers, recording.events
     computed = sum(event["batches"] for event in events if event["event"] == "computed")
     assert 0.8 * computed < rows[0].batches <= computed
-    assert sum(row.batches for row in rows) >= 4 * recording.state.training.counted
+    assert sum(row.batches for row in rows) >= 3 * recording.state.training.counted
     assert main(["status", str(home.path)]) == 0
     told = capsys.readouterr().out
     assert told.split("\n")[1].startswith("Your work") and "Batches trained" in told
     assert (
         "figures are old" in told and f"swarmgrad verify {home.path}" in told and "Peer 17 was banned" in told
     )
-    assert "of 20 counted in the last step" in told and "Crews     4 of size 4" in told
+    assert "of 20 counted in the last step" in told and "Crews     5 of size 3" in told
 
 
 def test_an_extended_run_is_not_finished(recording, home):
