@@ -149,7 +149,9 @@ def test_a_batch_that_fails_just_before_the_last_step_is_named_too(one_epoch, mo
 
 def test_a_task_that_fails_on_batch_after_batch_ends_the_run_whatever_it_allows(one_epoch, monkeypatch):
     (swarm := one_epoch(2, 200, rules={"max_left_out": 1000})).advance(5)
-    fail(swarm, monkeypatch, KeyError("a broken file"), lambda seed: seed not in proven_batches(swarm.run.seed))
+    fail(
+        swarm, monkeypatch, KeyError("a broken file"), lambda seed: seed not in proven_batches(swarm.run.seed)
+    )
     with pytest.raises(UserError, match="fails on batch after batch"):
         finish(swarm)[0].require_enough()
 

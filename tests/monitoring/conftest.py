@@ -66,7 +66,9 @@ def recording():
         profiles[number].parts = parts_for(attack, first_step=2, settings={}, allies=[number])
     charter, address = simulator.Charter, simulator.Host.address.fget
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(simulator, "Charter", lambda *given, **more: replace(charter(*given, **more), name=NAME))
+        patch.setattr(
+            simulator, "Charter", lambda *given, **more: replace(charter(*given, **more), name=NAME)
+        )
         hostile = property(lambda host: ADDRESS if host.number == 1 else address(host))
         patch.setattr(simulator.Host, "address", hostile)
         recording = Recording(simulation := Simulation(profiles, seed=1, steps=1000, true_id=True))

@@ -40,7 +40,11 @@ def test_the_overview_agrees_with_the_peer(recording, home):
     assert seen.crews.recent_shares == [
         (each["step"], each["batches"] / 20) for each in named(recording, "applied")
     ]
-    assert seen.crews.count == len({row.crew for row in seen.peers} - {None}) == len(state.training.current.crews)
+    assert (
+        seen.crews.count
+        == len({row.crew for row in seen.peers} - {None})
+        == len(state.training.current.crews)
+    )
     assert seen.losses == [(step, 100 / step) for step in range(1, state.training.step + 1)]
     assert sum(seen.phases.values()) == pytest.approx(seen.step_seconds)
     assert seen.phases["compute"] == pytest.approx(

@@ -7,8 +7,6 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.figures import figures
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.rules.training import credit
-from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.model_card import Contributor, ModelCard
 
@@ -22,9 +20,8 @@ def credits_in(reader: Reader) -> Credits:
         state = reader.despite_damage(reader.view).state
     except Invalid:
         return NO_CREDITS
-    members, names, training = len(state.membership.members), state.membership.names, state.training
-    batches = credit.batches(training.credit, members) + credit.batches(training.checked, members)
-    return training.step, [Contributor(n, names.get(PeerId(n), ""), x) for n, x in enumerate(batches)]
+    earned = ((peer, each) for peer, each in state.workers.credit.items() if peer not in state.roll.banned)
+    return state.training.step, [Contributor(n, state.roll.profiles[n].name, x) for n, x in sorted(earned)]
 
 
 def card_of(
