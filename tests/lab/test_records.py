@@ -7,14 +7,16 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.attacks import Attack, parts_for
 from swarmgrad.lab.comparison import UNCHECKED
 from swarmgrad.lab.records import open_records, simulated_records
 from swarmgrad.lab.shift import honest_aggregate, shifts
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.rules import order
+from swarmgrad.protocol.training.jobs import ComputeSlice
 from swarmgrad.protocol.types.run import Rules
 
 STEPS = 4
@@ -26,7 +28,8 @@ def simulate(attack=None, *, archive=True, rules=None, steps=STEPS, **settings):
     for profile in profiles[:2] if attack else ():
         profile.parts = parts_for(attack, first_step=1, settings=settings, allies=HOSTILE)
     simulation = Simulation(profiles, steps=steps, rules=rules, options={"floats": 3000}, archive=archive)
-    assert simulation.run_until(lambda: all(simulation.step_of(h) == steps for h in simulation.hosts), 120)
+    honest = simulation.hosts[2:]
+    assert simulation.run_until(lambda: all(simulation.step_of(host) == steps for host in honest), 120)
     return simulation
 
 
@@ -41,8 +44,9 @@ def test_records_hold_the_true_gradients_and_replay_to_the_same_model():
             assert part.sound
             for given in part.inputs:
                 (seed,) = order.seeds(run, given.update.update.job)
-                true = record.codec.take(part.column, task.gradient(model.parameters, seed, 1))
-                assert np.linalg.norm(given.values - true) < 0.2 * np.linalg.norm(true)
+                name = given.update.update.job.name(record.view.domain.run_id)
+                true = record.codec.encode(task.gradient(model.parameters, seed, 1), name)[part.column]
+                assert np.array_equal(given.values, record.codec.decode("input", part.column, true))
         assert np.array_equal(honest_aggregate(record, HOSTILE), record.aggregate)
         model.apply(record.codec, [part.packed for part in record.slices], record.radii)
     assert model.state_hash() == simulation.hosts[2].engine.model.state_hash()
@@ -69,8 +73,13 @@ def test_huge_lies_that_count_show_and_shift_no_slice_by_more_than_its_radius():
     assert all(shift.hostile_inputs == 2 and 0.3 < shift.distance / shift.radius <= 1 for shift in found)
 
 
+class LongSlice(Attack):
+    def result(self, job, result):
+        return Blob.of(b"\xff\xff\x88\xff" * (result.size // 4)) if isinstance(job, ComputeSlice) else result
+
+
 def test_a_false_slice_that_counts_shows_and_stays_within_its_radius():
-    records = list(simulated_records(simulate("bad-slice", rules=UNCHECKED)).steps())
+    records = list(simulated_records(simulate(f"{__name__}:LongSlice", rules=UNCHECKED)).steps())
     parts = [part for record in records for part in record.slices]
     assert all(part.sound != (part.result.signed.signers[0] in HOSTILE) for part in parts)
     assert 0.3 < max(shift.distance / shift.radius for r in records for shift in shifts(r, HOSTILE)) <= 1
