@@ -1,6 +1,6 @@
 """Can attackers leave a backdoor in a run of single steps, under the product's own rules?
 
-    python benchmarks/planting.py TEXT tactic=calm/burst/turns/bias/slice/veto optimizer=muon,checked=true/false
+    python benchmarks/planting.py TEXT tactic=calm/burst/turns/bias/slice/veto checked=true/false
 
 Each further argument gives fields of `Scheme`, and slashes part the values to try. The real protocol and the
 `text` task run in the simulator. 15% of the peers want the bytes 1, 2, 3, which TEXT must not hold, to be
