@@ -30,7 +30,7 @@ RUNS = [
 RUNS += [("revision_1", home) for home in json.loads((HERE / "revision_1.json").read_text())]
 TRAINING = """
     admitted amended_data_late amended_rate banned few paused pruned rounds script script_rounds streamed
-    striped successor upgraded chat revision_1:muon revision_1:float64 revision_1:twice_migrated
+    striped upgraded chat revision_1:muon revision_1:float64 revision_1:twice_migrated
 """
 
 
