@@ -161,6 +161,17 @@ def test_the_spare_seats_go_to_those_who_left_last_and_none_to_one_who_has_gone(
     assert successor(source).view.voters == set(range(10)).difference(sleepers)
 
 
+def test_members_who_stopped_one_by_one_after_the_last_step_all_get_their_seats():
+    source = Bench(5).begin()
+    source.commit(source.announcement(4, attendance="away"))
+    source.commit()
+    source.calm_step()
+    for member in 3, 2, 1:
+        source.commit(source.announcement(member, attendance="away"))
+        source.commit()
+    assert len(source.view.voters) == 2 and successor(source).view.voters == {0, 1, 2, 3}
+
+
 def test_members_who_are_too_few_for_the_bound_take_no_step_until_the_invitations_are_withdrawn():
     source = Bench(7).begin()
     source.calm_step()

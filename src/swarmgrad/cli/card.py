@@ -6,7 +6,9 @@ from contextlib import suppress
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.figures import figures
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.migration.last_good import Stored
 from swarmgrad.numeric.model import Model
+from swarmgrad.protocol.rules import inheritance
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.model_card import Contributor, ModelCard
 
@@ -15,17 +17,23 @@ Credits = tuple[int, list[Contributor]]
 NO_CREDITS: Credits = 0, []
 
 
-def credits_in(reader: Reader) -> Credits:
-    try:
-        state = reader.despite_damage(reader.view).state
-    except Invalid:
-        return NO_CREDITS
-    earned = ((peer, each) for peer, each in state.workers.credit.items() if peer not in state.roll.banned)
-    return state.training.step, [Contributor(n, state.roll.profiles[n].name, x) for n, x in sorted(earned)]
+def credits_in(reader: Stored) -> Credits:
+    if isinstance(reader, Reader):
+        try:
+            view = reader.despite_damage(reader.view)
+        except Invalid:
+            return NO_CREDITS
+        record = inheritance.bequest(view.run, reader.run_id, view.state)
+    else:
+        record = reader.origin(reader.steps, reader.run.task, reader.run.seed)
+    earned = ((peer, count) for peer, count in record.credit.items() if peer not in record.banned)
+    return record.step, [
+        Contributor(peer, record.names.get(peer, ("", ""))[0], count) for peer, count in earned
+    ]
 
 
 def card_of(
-    reader: Reader, run_id: bytes, model: Model, weights: Vector, credits: Credits, arguments: Namespace
+    reader: Stored, run_id: bytes, model: Model, weights: Vector, credits: Credits, arguments: Namespace
 ) -> ModelCard:
     """`weights` are what the export holds of `model`."""
     run, loss = reader.run, None

@@ -6,7 +6,7 @@ keep anybody out of the crews.
 
 from msgspec.structs import replace
 
-from swarmgrad.protocol.rules import order, roll, seats
+from swarmgrad.protocol.rules import clock, order, roll, seats
 from swarmgrad.protocol.rules.state import Census, Notice, Queue, Seats, State, Training
 from swarmgrad.protocol.types.run import Origin, PeerId, Place, Run
 
@@ -14,7 +14,7 @@ from swarmgrad.protocol.types.run import Origin, PeerId, Place, Run
 def bequest(run: Run, run_id: bytes, state: State) -> Origin:
     """What a successor with the same data takes over from this state. The radii belong to the model."""
     listed, on_roll, workers = state.roll, roll.members(state), state.workers
-    absent = [member for member in on_roll & listed.census.members if not roll.is_here(state, member)]
+    absent = [member for member in on_roll & listed.census.members if not _was_there(state, member)]
     labels = {PeerId(member): (each.name, each.team) for member, each in enumerate(listed.profiles)}
     return Origin(
         run_id=run_id,
@@ -34,6 +34,13 @@ def bequest(run: Run, run_id: bytes, state: State) -> Origin:
         data_since=min(run.epochs_since, state.training.step),
         place=_place(run, state.training),
     )
+
+
+def _was_there(state: State, member: PeerId) -> bool:
+    """Members stop one by one before a successor. Those who voted up to the last step are expected back."""
+    listed = state.roll
+    stayed = min(listed.voted[member], listed.announced[member]) >= state.training.stepped_at > 0
+    return roll.is_here(state, member) or (stayed and listed.heard[member] >= state.clock - clock.DAY_SECONDS)
 
 
 def _place(run: Run, training: Training) -> Place:

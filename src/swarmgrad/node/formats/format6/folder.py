@@ -59,6 +59,8 @@ class Folder(OldFolder):
             )
             """The heights of the blocks that fail their checksums or are missing."""
             self._state = next(self._stored_states())
+            self._step_voters = frozenset[int]()
+            """The voters of the last step."""
             self.link = self._follow(published, verifier or Verifier())
             """That of the last block which could be followed."""
             self.blocks, self.steps, self.damage = self.link.height, self.link.step, None
@@ -97,7 +99,7 @@ class Folder(OldFolder):
         return next((each for each in reversed(self.versions) if each.after < step), self.versions[0])
 
     def roll(self) -> Roll:
-        return self._state.membership.roll(self._run, self.link.voters)
+        return self._state.membership.roll(self._run, self.link.voters, self._step_voters)
 
     def hand_on(self, step: int) -> HandOn:
         """The place in the data is that of the last stored state up to this step.
@@ -141,6 +143,8 @@ class Folder(OldFolder):
             work = block.work
             aggregate = Aggregate(work.radii, [each.outcome.digest for each in work.slices]) if work else None
             published.add(block.step, aggregate, block.state_hash, block.checkpoint)
+            if work and height == before.height + 1:
+                self._step_voters = before.voters
             if height > stored_at:
                 state.follow(self._run, before, block, chain.link)
         lost = chain.link.height + 1 < self.store.first()

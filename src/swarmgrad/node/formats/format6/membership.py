@@ -86,9 +86,10 @@ class Membership(Struct, kw_only=True):
         self.waiting -= link.voters
         self.census = Census(max(counted, len(self._on_roll())))
 
-    def roll(self, run: Run, voters: frozenset[int]) -> Roll:
+    def roll(self, run: Run, voters: frozenset[int], step_voters: frozenset[int] = frozenset()) -> Roll:
+        """Members stop one by one for a migration, so the voters of the last step count as present too."""
         on_roll = self._on_roll()
-        absent = on_roll - (voters - self.away)
+        absent = on_roll - (voters - self.away) - step_voters
         return Roll(
             members=self.members,
             banned=sorted(self.banned),
