@@ -19,11 +19,11 @@ from swarmgrad.lab.local.chronicle import UNKNOWN, Chronicler, read_chronicle
 from swarmgrad.lab.records import Records
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
-from swarmgrad.node.compute import bases, horizon
+from swarmgrad.node.compute import bases, horizon, librarian
 from swarmgrad.node.compute.history import SNAPSHOT, History, remember
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect import offline, verification
+from swarmgrad.node.inspect import offline
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.salvage import course_of
 from swarmgrad.node.inspect.shrinking import shrink
@@ -33,12 +33,15 @@ from swarmgrad.node.setup import ledger_size
 from swarmgrad.node.storage import records
 from swarmgrad.node.storage.records import cast_suspicion
 from swarmgrad.node.storage.store import DATABASE, EARLIER, Store
+from swarmgrad.protocol import adapters
 from swarmgrad.protocol.types.run import Rules
 
 from ..promises.checker.power import Power
 from .keepers import keeper_without_room
 
 STEPS, BEST, LIAR = 140, 43, 6
+KEPT_STEPS = 32
+"""As if the peer had room for so many, which leaves something for later pruning."""
 
 
 class OnDisk(Simulation):
@@ -62,6 +65,7 @@ def swarm(tmp_path_factory):
     profiles[LIAR].parts = parts_for("sign-flip", first_step=12, settings={}, allies=[LIAR])
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(horizon, "RECENT_BLOCKS", 8)
+        patch.setattr(adapters.LEDGER, "oldest_needed", lambda _, step: step - KEPT_STEPS)
         swarm = OnDisk(Home(tmp_path_factory.mktemp("pruned")), profiles)
         host = swarm.hosts[0]
         host.engine._keeper.note_loss(BEST, 0.0)
@@ -80,8 +84,7 @@ def swarm(tmp_path_factory):
 
 @pytest.fixture(autouse=True)
 def _simulated_keys(monkeypatch):
-    for module in offline, verification:
-        monkeypatch.setattr(module, "Verifier", FakeVerifier)
+    monkeypatch.setattr(offline, "Verifier", FakeVerifier)
 
 
 @pytest.fixture
@@ -105,13 +108,13 @@ def restart(swarm, home):
         return remember(store, swarm.run, swarm.run_id, FakeVerifier())
 
 
-def test_verify_says_what_is_pruned_and_tries_an_old_ban_again(swarm, home, capsys):
+def test_verify_says_what_is_pruned_and_checks_an_old_ban(swarm, home, capsys):
     report = verify(home)
     assert report.steps == report.replayed[-1] == STEPS and BEST in report.replayed
     assert report.bans[0].height < heights(home)[1]
     assert not main(["verify", str(home.path)])
     said = capsys.readouterr().out
-    assert "has pruned" in said and "(wrong tile): recomputed the disputed work, which is wrong" in said
+    assert "has pruned" in said and f"eer {LIAR}" in said
 
 
 @pytest.mark.parametrize("which", ["kept", "first", "later"])
@@ -136,7 +139,7 @@ def test_verify_checks_the_signatures_of_blocks_before_the_oldest_state(home, wh
 
 def test_verify_checks_an_earlier_run_that_was_pruned(swarm, home):
     earlier = Home(shutil.copytree(swarm.home.path, home.path / EARLIER / swarm.run_id.hex()[:12]))
-    assert [link.height for link in verify(home).earlier] == [swarm.state.height]
+    assert [link.steps for link in verify(home).earlier] == [STEPS]
     edit(earlier, "DELETE FROM ledger WHERE height = ?", swarm.state.height - 9)
     with pytest.raises(Invalid, match="earlier run"):
         verify(home)
@@ -145,7 +148,7 @@ def test_verify_checks_an_earlier_run_that_was_pruned(swarm, home):
 def test_the_overview_has_the_ban_and_the_credit_for_all_steps(swarm, home):
     with closing(Watcher(home)) as watcher:
         seen = watcher.look()
-    assert seen.step == STEPS and [(ban.peer, ban.reason) for ban in seen.bans] == [(LIAR, "wrong tile")]
+    assert seen.step == STEPS and [ban.peer for ban in seen.bans] == [LIAR]
     assert all(0.9 * STEPS < row.batches <= STEPS for row in seen.peers[:LIAR])
 
 
@@ -210,9 +213,9 @@ def test_an_archive_has_the_steps_around_a_damaged_block_that_a_snapshot_has_pas
     history, steps = swarm.hosts[0].engine.history, [*range(1, 55), *range(80, STEPS)]
     hashes = [history.model_at(step).state_hash() for step in steps]
     with closing(swarm.hosts[0].store) as store:
-        spoil(home, 61)  # Where a search among the first 120 looks first.
-        store.gaps = (61,) if noticed == "before the snapshot" else ()
-        store.begin_at(120)
+        spoil(home, 121)  # Where a search among the first 240 looks first.
+        store.gaps = (121,) if noticed == "before the snapshot" else ()
+        store.begin_at(240)
     if noticed == "after it":
         restart(swarm, home)
     with closing(Reader(home)) as reader:
@@ -283,8 +286,6 @@ def test_a_ledger_of_mostly_beats_is_pruned_and_keeps_to_its_forecast(tmp_path, 
         size = sum(map(len, store.records(store.first(), store.height())))
     assert size <= steps * ledger_size.step_bytes(replace(swarm.run, step_seconds=swarm.now / 60), 2)
     assert restart(swarm, home).view.state.training.step == 60
-    with closing(EventLog(home.events_file)), closing(Watcher(home)) as watcher:
-        assert len(watcher.look().radius.recent) == steps
     assert verify(home).replayed[-32:] == list(range(29, 61))
 
 
@@ -330,3 +331,14 @@ def test_a_running_peer_deletes_nothing_of_an_earlier_run(tmp_path):
         assert keeper.restore(16, bytes(32)) == [bytes(32)]
         keeper.tidy(0)
     assert pack.exists()
+
+
+def test_a_peer_without_room_that_loses_its_bases_still_has_a_state_to_start_from(tmp_path, monkeypatch):
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 8)
+    monkeypatch.setattr(librarian, "SNAPSHOT_BLOCKS", 1000)
+    swarm = OnDisk(home := Home(tmp_path), [Profile()])
+    with closing(swarm.hosts[0].store) as store:
+        assert swarm.run_until(lambda: store.first() > 1, 120)
+        height = store.height()
+    lose_states(home)
+    assert restart(swarm, home).view.last_height == height

@@ -8,7 +8,7 @@ import msgspec
 
 from swarmgrad.errors import Invalid
 from swarmgrad.node.compute import bases, fingerprints
-from swarmgrad.node.compute.history import History, commits
+from swarmgrad.node.compute.history import SNAPSHOT, History, commits
 from swarmgrad.node.compute.lowest import Lowest
 from swarmgrad.node.storage.records import CACHE
 from swarmgrad.node.storage.store import Store
@@ -16,6 +16,7 @@ from swarmgrad.protocol.proofs import TRUST_DAYS, signers_needed
 from swarmgrad.protocol.rules import ledger, snapshots
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.records import parse
 from swarmgrad.protocol.types.run import Run
 
@@ -55,6 +56,8 @@ class Horizon:
             return
         hops = self._hops(view, base)
         bans = view.state.roll.banned.values()
+        # The cached state must lie after the pruned blocks too, in case the bases are lost.
+        store.put(SNAPSHOT, canonical(view.state))
         fingerprints.keep(store, store.first(), first)
         store.prune(first, {*hops, *(hop + 1 for hop in hops), *bans, *self._island(lowest)})
         store.delete_packs(bases.KIND, base, hops)
