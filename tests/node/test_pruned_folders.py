@@ -169,7 +169,9 @@ def test_a_report_has_every_step_that_was_read_in_time(swarm, home):
 
 def test_records_begin_at_the_oldest_state(home):
     with closing(Reader(home)) as reader:
-        steps = [block.step for _, block in Records(reader.genesis(), [reader.store]).blocks() if block.work]
+        steps = [
+            block.step for _, block in Records(reader.genesis(), [reader.store], None).blocks() if block.work
+        ]
     assert steps[-24:] == list(range(STEPS - 23, STEPS + 1))
 
 
@@ -286,7 +288,7 @@ def test_a_ledger_of_mostly_beats_is_pruned_and_keeps_to_its_forecast(tmp_path, 
         size = sum(map(len, store.records(store.first(), store.height())))
     assert size <= steps * ledger_size.step_bytes(replace(swarm.run, step_seconds=swarm.now / 60), 2)
     assert restart(swarm, home).view.state.training.step == 60
-    assert verify(home).replayed[-32:] == list(range(29, 61))
+    assert verify(home).replayed[-12:] == list(range(49, 61)), "the last two checkpoints always stay"
 
 
 def test_the_last_step_before_a_hole_can_be_exported_although_its_hash_is_in_the_hole(tmp_path):
