@@ -132,6 +132,8 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Spectral norm](spectral-norm.md) | Why did such a model end below PyTorch's loss? | review or measurement |
 | [Reading data](reading-data.md) | Which fields of a record are trained on, what does a chat template drop, and how much is held out? | current |
 | [The loop test](loop-test.md) | How can `init` know that a script trains in a swarm as it does alone? | current |
+| [Ordinary scripts](ordinary-scripts.md) | How do Adam's decay, a list of batches and a fixed batch size reach a swarm? | current |
+| [Quick founding](quick-founding.md) | Where does the time of `init` go? | current |
 | [Recipes](recipes.md) | How does somebody else's optimizer, data folder or chat template get into a run? | changed in part |
 | [Hidden state](hidden-state.md) | What else does a task remember or draw on, and how would we know? | changed in part |
 | [Divergence](divergence.md) | When has a run failed, and which step is still good? | current |

@@ -11,7 +11,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.tasks.builtin.synthetic import SyntheticOptions, SyntheticTask
 from swarmgrad.tasks.founding.calibrate import calibrate, self_test
 from swarmgrad.tasks.sketch import vector_digest
-from swarmgrad.tasks.twin import OLD_PROCESSOR, Twin
+from swarmgrad.tasks.twin import OLD_PROCESSOR, Twin, start_early
 
 
 class Altered(SyntheticTask):
@@ -37,6 +37,22 @@ def test_the_radius_covers_the_noise_and_the_mean(founder, noise):
     found = calibrate(task, 1)
     assert 0.75 * wanted < found.radius < 1.6 * wanted
     assert 100 * found.radius_floor <= found.radius <= found.radius_cap / 10
+
+
+def test_progress_rises_from_nothing_to_all(founder):
+    calibrate(founder.task("synthetic"), 1, progress=(shares := []).append)
+    assert shares == sorted(set(shares)) and (shares[0], shares[-1]) == (0, 1) and len(shares) > 4
+
+
+def test_a_second_process_that_started_early_repeats_the_gradient(founder, story, monkeypatch):
+    pytest.importorskip("torch")
+    monkeypatch.setattr("swarmgrad.tasks.twin.zone_with_another_date", lambda: "FAR+12:00")
+    start_early("text")
+    spec = founder.prepare("text", story, width=32, layers=1, arithmetic="exact")
+    task = founder.load(spec)
+    monkeypatch.setattr("subprocess.Popen", None)
+    summary, _ = Twin(spec, founder.folder).repeat(task.initial(), bytes(32), 0)
+    assert summary.digest == vector_digest(task.gradient(task.initial(), bytes(32), 1))
 
 
 def test_calibration_holds_no_gradients(founder):
