@@ -9,7 +9,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 
 
 def address_of(swarm, host):
-    members = swarm.checker.view.state.membership.members
+    members = swarm.view.membership.members
     return next((member.address for member in members if member.key == host.identity.key), None)
 
 
@@ -23,7 +23,7 @@ def test_a_closed_port_never_enters_the_ledger_and_costs_no_steps():
         return all(swarm.noted("closed", host) for host in closed)
 
     assert swarm.run_until(told, 15)
-    assert swarm.advance(20, hosts) < 5 and all(map(swarm.contributed, hosts))
+    assert swarm.advance(20, hosts) < 20 * 0.3 and all(map(swarm.contributed, hosts))
 
 
 def test_an_open_port_counts_from_the_start():

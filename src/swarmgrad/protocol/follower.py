@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from math import inf
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core_jobs import SaveBase
 from swarmgrad.protocol.interfaces import LedgerView
 from swarmgrad.protocol.network import Network
+from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.chain import Chain
@@ -27,6 +29,7 @@ from swarmgrad.protocol.sync.sync import Sync
 from swarmgrad.protocol.types import sync_messages as sync
 from swarmgrad.protocol.types.blocks import Block, decode_block
 from swarmgrad.protocol.types.commits import Commit
+from swarmgrad.protocol.types.net_messages import Want
 from swarmgrad.protocol.types.records import Record
 from swarmgrad.protocol.types.run import PeerId
 
@@ -85,6 +88,9 @@ class Follower:
         )
         last = memory.tail[-1] if memory.tail else None
         self.chain = Chain(ctx, last, self._on_block, self._on_saved, memory.gaps, self.commit)
+        self._supplied_at = inf
+        self._contacts: dict[PeerId, sync.Status] = {}
+        """The last word of the peers that I have dialled and my ledger does not list."""
         self.full_disk = FullDisk(ctx, reconsider)
         self._old_blocks, self._began_pruned = OldBlocks(ctx, self.replica.backfill.look_again), memory.pruned
         self.recovery.see(last)
@@ -107,6 +113,10 @@ class Follower:
         ctx, anchor = self._ctx, self._ctx.options.anchor
         if self.full_disk.is_stuck:
             return "I cannot save anything. Make room on my disk"
+        said = [self.poll.latest[peer] for peer in ctx.links if peer in self.poll.latest]
+        said += self._contacts.values()
+        if 2 * sum(status.revision > ctx.options.revision for status in said) > len(said):
+            return "other peers say that the run has new rules: install the latest swarmgrad, and join again"
         is_short = self.recovery.barred and not (self.chain.anchored or self._snapshots.complaint)
         if anchor and is_short and ctx.links:
             return f"my invitation names block {anchor[0]:,}, and no peer has sent me the ledger that far"
@@ -167,6 +177,7 @@ class Follower:
             self.greet([peer])
         else:
             self.sync.forget(peer)
+            self._contacts.pop(peer, None)
 
     def on_message(self, sender: PeerId, message: Record) -> None:
         ctx, network = self._ctx, self._network
@@ -179,6 +190,8 @@ class Follower:
             case sync.WantCommits(start) if ctx.serves(sender) and network.may_reply(sender):
                 if start <= self.sync.saved_height and self._may_read(sender, start):
                     self.sync.send_commits(sender, start)
+            case Want():
+                ctx.stragglers.on_request(sender)
             case sync.Pruned():
                 self._snapshots.on_pruned(sender, message)
                 network.guests.on_welcome(sender)
@@ -208,6 +221,8 @@ class Follower:
         ctx, network, mine = self._ctx, self._network, self._ctx.view.height
         self.sync.hear(sender, said.height, chosen=sender in network.links.wanted)
         self._snapshots.hear(sender, said)
+        if sender < 0 and sender in ctx.dialled:
+            self._contacts[sender] = said
         self._rivals.on_status(sender, said, self.chain.last)
         if said.mode == "hello" and not said.model_step:
             network.server.lacks_model(sender)
@@ -240,6 +255,9 @@ class Follower:
         self._snapshots.review(self.status, set(ctx.links), taking_part=takes_part and self.recovery.done)
         if not takes_part or self._network.links.is_stalled:
             self.sync.say("ask" if takes_part else "follow", ctx.some_links(1))
+        if self.replica.nearly_current or ctx.now < self._supplied_at:
+            self._supplied_at = ctx.now
+        ctx.membership.is_behind = ctx.now > self._supplied_at + MIN_TICK_SECONDS
         if self._is_model_in_doubt:
             self.replica.rebuild()
         self.replica.advance()

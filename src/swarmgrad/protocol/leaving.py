@@ -150,7 +150,8 @@ class Leaving:
         if ctx.has_ended or ctx.me in state.roll.banned:
             return None
         # A liar can show me any old part of the ledger, but none with a notice that I have just signed.
-        if state.roll.profiles[ctx.me].attendance == "here" or (own.for_good and not own.in_ledger):
+        listed = state.roll.profiles[ctx.me].attendance
+        if listed == "here" or (own.for_good and not (listed == "gone" and own.in_ledger)):
             return Wait.NOTICE if self._follower.is_abreast or ctx.life.resumed else Wait.LEDGER
         is_seated = ctx.me in view.seated or ctx.me in state.last_voters
         return Wait.SEAT if is_seated and seats.are_changing(view.rules, state) else None

@@ -36,6 +36,8 @@ class OwnMembership:
     def __init__(self, ctx: _Peer) -> None:
         self._ctx = ctx
         self.leaving = self.for_good = False
+        self.is_behind = False
+        """My model has long been too far behind to vouch for a step, so my seat counts against the quorum."""
         self.in_ledger = False
         """A block holds what I have signed since this start, so no past life of mine got past it."""
         self.needs_entry = False

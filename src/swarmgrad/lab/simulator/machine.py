@@ -1,6 +1,7 @@
 """An engine that runs on sizes alone. Its model is only a hash, and its blobs only have the right length."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import Any
 
 from swarmgrad.crypto.hashing import Blob, derive, digest
@@ -19,6 +20,12 @@ from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Rules, Run
 
 FIRST_CHECKPOINT = Blob.of(derive("first parameters"))
 """A checkpoint is one blob, which holds the state hash."""
+
+
+@lru_cache(maxsize=16)
+def _zeros(size: int) -> bytes:
+    """All blobs of one size share their bytes, which no simulated disk or link hashes."""
+    return bytes(size)
 
 
 def run_of(
@@ -76,7 +83,7 @@ class Machine:
         return self._librarian.perform(job)
 
     def _part(self, name: bytes, columns: int) -> Blob:
-        return Blob.of(name.ljust(self._genesis.codec(columns).size("slice"), b"\0"))
+        return Blob(name, _zeros(self._genesis.codec(columns).size("slice")))
 
     def _apply(self, work: StepRecord) -> ModelState | None:
         if not self.model or self.model.step + 1 != work.number or not all(map(self._store.has, work.roots)):

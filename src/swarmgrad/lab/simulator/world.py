@@ -190,9 +190,15 @@ class World(ABC):
             result = result_of(request.job, worker.perform) if worker else None
         except OSError:
             self.feed(host, fx.DiskFull())
-            self._clock.later(host, RETRY_SECONDS, self._finish, host, request)
+            self._clock.later(host, RETRY_SECONDS, self._retry, host, request)
         else:
             self._report(host, request, result)
+
+    def _retry(self, host: Host, request: fx.Perform) -> None:
+        if request.wanted():
+            return self._finish(host, request)
+        del host.working[request.job.queue]
+        return self._work(host, request.job.queue)
 
     def _report(self, host: Host, request: fx.Perform, result: object) -> None:
         del host.working[request.job.queue]

@@ -61,8 +61,8 @@ class Attendance:
         state, wishes = ctx.view.state, self.wishes
         seconds = wishes.seconds and amending.is_pause_abandoned(ctx.view.run, state)
         return Profile(
-            attendance="gone" if own.for_good else "away" if own.leaving else "here",
-            batch_ms=0 if own.leaving or self._shuns_work else self._batch_ms(),
+            attendance="gone" if own.for_good else "away" if own.leaving or own.is_behind else "here",
+            batch_ms=0 if own.leaving or own.is_behind or self._shuns_work else self._batch_ms(),
             address=own.address,
             name=options.name,
             team=options.team,

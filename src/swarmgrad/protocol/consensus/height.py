@@ -25,6 +25,7 @@ from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.sync_messages import Locked, Status
 
 OfHeight = Proposal | Vote | Submission | WantPetition | GivePetition
+HASTY_ROUNDS = 4
 REQUESTS_PER_BEAT = 16
 """The statements, other than votes and proposals, that I take from one member between two heartbeats."""
 
@@ -99,9 +100,10 @@ class Height:
             self._leading.review()
         if agreement.candidate and self._proposed_at is None:
             self._proposed_at = ctx.now
+            ctx.missed_turns.pop(self.leader, None)
         if ctx.me in self._view.voters and self._recovery.may_vote(agreement.round):
             agreement.vote()
-        self._pacemaker.review(is_due=self._is_due)
+        self._pacemaker.review(is_due=self._is_due, is_hopeless=self._is_hopeless)
         return None
 
     def end(self) -> None:
@@ -125,6 +127,17 @@ class Height:
         is_closing = any(each and each.closing for each in (state.training.current, state.rings.call))
         is_under_way = agreement.candidate or agreement.lock or agreement.decided
         return bool(is_tick_due or is_closing or is_under_way or self._wants.petitions)
+
+    @property
+    def _is_hopeless(self) -> bool:
+        """Too many voters sit out this round after a restart. Liars' word can cost only the first few."""
+        view, recovery, round = self._view, self._recovery, self.agreement.round
+        sits_out = round <= recovery.muted_through and not recovery.barred
+        if not (sits_out or round < HASTY_ROUNDS):
+            return False
+        absent = recovery.sitting_out(round) | ({self._ctx.me} if round <= recovery.muted_through else set())
+        is_short = bool(absent) and len(view.voters - absent - self._ctx.down) < view.quorum
+        return is_short or recovery.sits_out_with_many(round)
 
     def _on_overdue(self) -> None:
         self.repeat()

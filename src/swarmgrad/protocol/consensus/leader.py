@@ -57,6 +57,9 @@ class Leader:
             # I wait for all who are ready, or the first few would be dealt a whole step.
             waits = round > 0 or not self._view.crews
             self._round, self._ready_at = round, self._after_round_trip() if waits else ctx.now
+            if rest := ctx.stragglers.rest_seconds():
+                self._ready_at = ctx.committed_at + rest
+                self._scope.at(self._ready_at, self._on_change)
         if self._proposed == round or self._agreement.candidate:
             return
         self._ask_for_petitions()

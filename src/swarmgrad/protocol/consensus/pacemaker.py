@@ -9,6 +9,7 @@ from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Block
 from swarmgrad.protocol.types.commits import Vote
+from swarmgrad.protocol.types.run import PeerId
 
 JITTER_SECONDS, GUESSED_SECONDS = 0.5, 0.3
 PACE = "agreement"
@@ -37,12 +38,22 @@ class Pacemaker:
         self._turn = self._round
         """The last round whose leader I have sent my vote to leave."""
 
-    def review(self, *, is_due: bool) -> None:
+    def review(self, *, is_due: bool, is_hopeless: bool) -> None:
         """`is_due` says that I expect the leader to make a block now."""
-        if self._view.leader(self._round) in self._ctx.down and self._turn == self._round:
+        if self._turn == self._round and (is_hopeless or self._is_gone(self._view.leader(self._round))):
             self._time_out()
         elif is_due and self._timer is None:
             self._wait()
+
+    def _is_gone(self, leader: PeerId) -> bool:
+        """A machine that hangs or loses its power closes no link, but it should cost only one timeout."""
+        ctx, roll = self._ctx, self._view.state.roll
+        if leader in ctx.missed_turns:
+            height, clock = ctx.missed_turns[leader]
+            if max(ctx.heard.get(leader, 0), roll.voted[leader]) <= height and roll.heard[leader] <= clock:
+                return True
+            del ctx.missed_turns[leader]
+        return leader in ctx.down
 
     def _wait(self) -> None:
         if self._timer:
@@ -54,7 +65,9 @@ class Pacemaker:
         """Each repeat goes to the leader of a later round, until one of them is there to add up the votes."""
         ctx, view = self._ctx, self._view
         turns = range(self._turn + 1, self._turn + 1 + len(view.voters))
-        self._turn = next((turn for turn in turns if view.leader(turn) not in ctx.down), turns[0])
+        self._turn = next((turn for turn in turns if not self._is_gone(view.leader(turn))), turns[0])
+        if not self._agreement.candidate and (leader := view.leader(self._round)) != ctx.me:
+            ctx.missed_turns.setdefault(leader, (view.height, view.state.clock))
         collector = view.leader(self._turn)
 
         def send(vote: Vote) -> None:

@@ -23,12 +23,14 @@ class Stopwatch:
     def seconds(self, round: int) -> int:
         """What a new block should add to the clock.
 
-        Voters who have restarted cannot vouch for a long tick, so only the first round tries one.
+        Voters who have restarted cannot vouch for a long tick. So only the first round tries one, and only
+        until a block has done without it.
         """
         if self._ctx.now < self.due_at:
             return 0
         elapsed = max(int(self._ctx.now - self._since), MIN_TICK_SECONDS)
-        return MIN_TICK_SECONDS if round else min(elapsed, MAX_TICK_SECONDS)
+        is_refused = round or self._ctx.committed_at > self.due_at + TOLERANCE_SECONDS
+        return MIN_TICK_SECONDS if is_refused else min(elapsed, MAX_TICK_SECONDS)
 
     def allowed_at(self, seconds: int) -> float:
         """From when I vote for a block that adds so many seconds."""
