@@ -136,12 +136,12 @@ def test_an_evaluation_that_fails_at_one_step_does_not_end_the_peer(monkeypatch,
     assert "loss" in evaluator.measure()[1]
 
 
-def test_a_member_that_only_checks_rounds_evaluates_after_its_check():
+def test_a_member_of_a_crew_evaluates_after_its_round():
     jobs, swarm = [], WatchedSwarm(1, options={"local_steps": 2})
     evaluator = Evaluator(swarm.hosts[0].engine, SimpleNamespace(submit=jobs.append), None)
     evaluator.consider(Reached(Milestone.APPLIED, 1))
     assert not jobs
-    evaluator.consider(Reached(Milestone.CHECKED, 2))
+    evaluator.consider(Reached(Milestone.COMPUTED, 2))
     assert len(jobs) == 1
 
 

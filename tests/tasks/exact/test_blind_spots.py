@@ -95,10 +95,10 @@ def test_a_check_that_runs_out_of_memory_is_made_later(task_of, monkeypatch):
     check = AccuracyCheck(SimpleNamespace(task=spec, start=0))
     with pytest.raises(Inexact, match="% off"):
         for step in range(65, 129):
-            if check.is_due(due := SimpleNamespace(step=step, batch_seed=bytes(32))):
+            if check.is_due(step):
                 tried.append(step)
                 with suppress(MemoryError):
-                    check.check(due, task.initial(), task)
+                    check.check(step, bytes(32), task.initial(), task)
     assert tried == [65, 66, 68, 72, 73, 74]
 
 
