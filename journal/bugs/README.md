@@ -6,7 +6,6 @@ A limit has an argument that no fix is possible.
 
 ## Open
 
-- [A run can shrink to one voter, which can vouch for an old disk of its own and train a second ledger](folder-vouches-for-itself.md)
 - [In a run by steps, only the peer that drew a failed batch reports it](data-left-out-in-silence.md)
 - [A widened task compares in float32 after a library's cast by `dtype`](single-times-lose-their-digits.md)
 - [Under faults, batches count in part or at another weight](batches-count-unevenly.md)
