@@ -8,7 +8,7 @@ import pytest
 from swarmgrad.errors import Diverged, Inexact, UserError
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import failures
-from swarmgrad.protocol.rules import order
+from swarmgrad.protocol.rules import order, workers
 from swarmgrad.protocol.types.run import Workload
 from swarmgrad.tasks.base import HiddenState
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
@@ -117,7 +117,8 @@ def test_a_peer_without_memory_signs_no_update_until_it_has_some(spoil):
     swarm.advance(12, swarm.hosts)
     assert not swarm.contributed(victim)
     del victim.engine.gradient
-    swarm.advance(6, swarm.hosts)
+    goal = swarm.step + workers.FORGIVING_STEPS  # Its two misses have put it on the bench.
+    swarm.expect(lambda: swarm.contributed(victim) or swarm.step > goal, 600)
     assert swarm.contributed(victim)
     assert_nobody_is_blamed(swarm)
 

@@ -40,6 +40,7 @@ def fail(swarm, chosen, error=ValueError):
 def finish(swarm):
     """How often each batch has counted, and has been left out."""
     swarm.expect(lambda: swarm.view.state.training.ending, 100_000)
+    swarm.wait(1)
     training = swarm.view.state.training
     assert training.ending == "finished"
     return (
@@ -66,11 +67,11 @@ def test_epochs_end_although_some_batches_always_fail(streaming, peers, count, b
     assert len(swarm.noted("left_out", swarm.hosts[0])) == 2 * len(bad)
 
 
-def test_a_batch_that_always_fails_costs_three_tries_in_each_epoch(streaming):
+def test_a_batch_that_always_fails_costs_four_tries_in_each_epoch(streaming):
     swarm = streaming(1, 20, total=400)
     fail(swarm, lambda numbers, _: numbers == {17})
     finish(swarm)
-    assert len(swarm.noted("batch_failed")) == 3 * 20
+    assert len(swarm.noted("batch_failed")) == 4 * 20
 
 
 @pytest.mark.parametrize("peers", [1, 4, 7])

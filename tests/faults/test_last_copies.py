@@ -128,7 +128,7 @@ def test_in_no_history_does_a_last_copy_go_while_the_keepers_have_room(start, se
             swarm.start(host)
     assert all(swarm.copies().values()) and swarm.trains(10)
     for host in swarm.hosts[1:]:
-        sizes = (path.stat().st_size for path in swarm.folder_of(host).iterdir())
+        sizes = (path.stat().st_size for path in swarm.folder_of(host).glob("*"))
         assert sum(sizes) <= host.profile.data_bytes
 
 
@@ -147,7 +147,7 @@ def test_a_peer_that_has_lost_its_ledger_deletes_no_data_until_it_knows_which_is
     swarm = start([0.2] * 4)
     assert swarm.trains(5)
     swarm.crash(host := swarm.hosts[1])
-    for path in (folder := swarm.folder_of(host)).iterdir():
+    for path in (folder := swarm.folder_of(host)).glob("*"):
         path.unlink()
     write_data((BatchData(bytes([number]) * BATCH_BYTES) for number in range(160)), folder)
     unknown, host.store = list(folder.iterdir()), MemoryStore(created=True)

@@ -213,8 +213,6 @@ class Shelve(Job[list[bytes]]):
     blob: Blob
     needed: bool
     """Even a single batch is worth the disk."""
-    own: frozenset[bytes]
-    """The shards that I will use."""
     spares: frozenset[bytes]
     """Those that I keep for others."""
     elsewhere: frozenset[bytes] = frozenset()

@@ -27,9 +27,6 @@ class Aggregate(Protocol):
     @property
     def digests(self) -> tuple[bytes, ...]: ...
 
-    def involves(self, peer: PeerId) -> bool:
-        """Whether it shows that this member has taken part in the step."""
-
     def figures(self, me: PeerId | None) -> Mapping[str, float | None]:
         """What the log says once the step is applied. `me` is None for a peer without a seat."""
 
@@ -212,6 +209,9 @@ class LedgerView(Protocol):
     @property
     def meshed(self) -> bool:
         """Whether the swarm is small enough for every pair of seated members to keep a link."""
+
+    @property
+    def crews(self) -> Sequence[Collection[PeerId]]: ...
 
     def leader(self, round: int) -> PeerId: ...
 

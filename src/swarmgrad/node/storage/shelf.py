@@ -65,7 +65,6 @@ class Shelf:
         self._recent: OrderedDict[bytes, Buffer] = OrderedDict()
         """Single batches, which are fetched for one gradient and so stay off the disk."""
         self._awaited: dict[bytes, Future[Buffer]] = {}
-        self._own: Collection[bytes] = ()
         self._spares: Collection[bytes] = ()
         self._elsewhere: Collection[bytes] = ()
         self._in_use: Collection[bytes] = ()
@@ -146,7 +145,7 @@ class Shelf:
                 self._task = job.task
                 self.__dict__.pop("_present", None)
             if isinstance(job, core_jobs.Shelve):
-                self._own, self._elsewhere, self._in_use = job.own, job.elsewhere, job.in_use
+                self._elsewhere, self._in_use = job.elsewhere, job.in_use
                 return self._put(job.blob.digest, job.blob.data, job.needed)
             self._files.update(self._listing())
             if job.trim:
@@ -286,7 +285,7 @@ class Shelf:
         part = merkle.part_named(name)
         if part and part.level == 0:
             self._remember(name, data)
-            if not (needed or name in self._own or name in self._spares):
+            if not (needed or name in self._spares):
                 return [name]
         return self._write(name, data, forced=name in self._for_tests and self._is_earlier(name))
 
@@ -378,9 +377,7 @@ class Shelf:
         yield from (bulk[at : at + several] for at in range(0, len(bulk), several))
         yield from ([name] for name in files)
         copies = [name for name in self._files if name in self._elsewhere and name not in self._spares]
-        yield from ([name] for name in copies if name not in self._own and not self._is_vital(name))
-        if newcomer in self._spares or newcomer not in self._own:
-            yield from ([name] for name in copies if not self._is_vital(name))
+        yield from ([name] for name in copies if not self._is_vital(name))
         if newcomer in self._spares or not merkle.part_named(newcomer):
             singles = {name: shard for name in others if (shard := self._shard_of(name)) in self._present}
             yield from (

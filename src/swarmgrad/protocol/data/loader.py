@@ -427,7 +427,7 @@ class Loader:
         if self._can_give_way(name):
             self.custody.note(name, order.givers.intersection(ctx.view.run.rules.sources))
         shown = frozenset(self.custody.shown if self._room < 1 else ())
-        job = Shelve(blob, order.needed, frozenset(), self._spares, shown, self._in_use(), self._task)
+        job = Shelve(blob, order.needed, self._spares, shown, self._in_use(), self._task)
         ctx.forever.run(job, shelved)
 
     def _found_full(self, name: bytes) -> None:

@@ -11,7 +11,9 @@ from swarmgrad.protocol.rules.events import LeftOut
 from swarmgrad.protocol.rules.state import Training
 from swarmgrad.protocol.types.run import Rules
 
-FAILURES_TO_GIVE_UP = 3
+FAILURES_TO_GIVE_UP = 4
+FAILURES_TO_REPEAT = 2
+"""After this failure a batch is dealt again at once, in case some fault recurs just when retries are due."""
 POSTPONING, MOST_POSTPONINGS = 4, 4
 """A retry waits so many times as many steps after each one that was in vain, up to a limit."""
 MOST_POSTPONED = 1 << 16
@@ -80,6 +82,9 @@ def postpone(draft: Draft, batch: int, *, failed: bool) -> None:
     if failed:
         queue.failed_since_step += batch not in queue.failures
         queue.failures[batch] = queue.failures.get(batch, 0) + 1
+    if failed and queue.failures[batch] == FAILURES_TO_REPEAT:
+        queue.returned.append(batch)
+        return
     if queue.failures.get(batch, 0) < FAILURES_TO_GIVE_UP:
         queue.postponed.append(batch)
         queue.retry_step = max(queue.retry_step, training.step + 1)

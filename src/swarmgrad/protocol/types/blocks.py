@@ -43,9 +43,6 @@ class StepRecord(Struct, frozen=True):
         """A slice's root is the digest of its blob."""
         return self.roots
 
-    def involves(self, peer: PeerId) -> bool:
-        return False
-
     def figures(self, me: PeerId | None) -> dict[str, float | None]:
         return {"batches": self.batches}
 
