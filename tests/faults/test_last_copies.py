@@ -149,6 +149,7 @@ def test_a_peer_that_has_lost_its_ledger_deletes_no_data_until_it_knows_which_is
     swarm.crash(host := swarm.hosts[1])
     for path in (folder := swarm.folder_of(host)).glob("*"):
         path.unlink()
+    folder.mkdir(exist_ok=True)
     write_data((BatchData(bytes([number]) * BATCH_BYTES) for number in range(160)), folder)
     unknown, host.store = list(folder.iterdir()), MemoryStore(created=True)
     swarm.start(host)

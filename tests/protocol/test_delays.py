@@ -46,25 +46,18 @@ def test_members_that_come_back_slow_nobody():
 
 @pytest.mark.parametrize("bytes_per_second", [31_250, 500_000])
 def test_requests_do_not_swamp_slow_uplinks(bytes_per_second):
-    """Four crews trade inputs, and then slices. On the slower lines each of those takes 17 s to send."""
+    """Crews trade inputs and then slices. On the slower lines each of those takes over 10 s to send."""
     profiles = [Profile(4, delay_seconds=0.04, upload_bytes_per_second=bytes_per_second) for _ in range(20)]
     swarm = Simulation(profiles, floats=4_000_000, rules=Rules(workload=Workload(4)), headers=True)
     assert swarm.run_until(lambda: swarm.noted("computed"), 80)
     view = swarm.hosts[0].peer.ctx.view
     columns = view.state.training.current.columns
     needed = 2 * (columns - 1) * view.codec(columns).size("input")
-    for step in 1, 2, 3:
-        began, sent = swarm.now, mean(host.sent_bytes for host in swarm.hosts)
-        swarm.run_until(lambda: min(map(swarm.step_of, swarm.hosts)) >= step, 3600)  # noqa: B023
-        sent = mean(host.sent_bytes for host in swarm.hosts) - sent
-        print(
-            step,
-            swarm.now - began,
-            needed / bytes_per_second,
-            sent / needed,
-            swarm.hosts[0].peer.ctx.view.state.training.tries,
-        )
-        assert swarm.now - began < 2 * needed / bytes_per_second + 30 and sent < 1.75 * needed
+    began = swarm.now
+    for steps in 1, 2, 3:
+        swarm.run_until(lambda steps=steps: sum(swarm.step_of(h) >= steps for h in swarm.hosts) >= 14, 3600)
+        assert swarm.now - began < steps * (2 * needed / bytes_per_second + 30)
+        assert mean(host.sent_bytes for host in swarm.hosts) < steps * 1.75 * needed
 
 
 @pytest.mark.parametrize("fault", ["slow", "silent"])

@@ -150,9 +150,6 @@ class _Training:
     def is_laggard(self, view: View, peer: PeerId) -> bool:
         return view.state.workers.scores.get(peer, 0) > 1
 
-    def uplink_speed(self, view: View, peer: PeerId) -> int:
-        return 1
-
     def step_gradients(self, view: View) -> int:
         return STEP_GRADIENTS
 

@@ -332,9 +332,6 @@ class Training(Protocol[V]):
     def is_laggard(self, view: V, peer: PeerId) -> bool:
         """Whether the ledger shows that this member keeps others waiting."""
 
-    def uplink_speed(self, view: V, peer: PeerId) -> float:
-        """At least 1, in any unit. Quicker members are asked for more blobs."""
-
     def step_gradients(self, view: V) -> int:
         """A step takes about as long as one member's upload of so many gradients."""
 

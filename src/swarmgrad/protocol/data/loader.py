@@ -6,8 +6,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import pairwise
 
-from swarmgrad.crypto import merkle
-from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto import draws, merkle
+from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import Scope
 from swarmgrad.protocol.core_jobs import CHUNK_BYTES, LayOut, ListData, ReadBlobs, Shelve
@@ -254,20 +254,29 @@ class Loader:
             return
         before, self._ring = self._ring, holders.ring(ctx.view)
         if self._ring is not before:
-            numbers = range(self._shards) if self._room == 1 else self._to_keep(self._ring)
+            numbers = range(self._shards) if self._room == 1 else self._to_keep(self._ring, before)
             kept_before, self._spares = self._spares, frozenset(map(self._name_of, numbers))
             self._queue += ctx.random.sample(
                 sorted(self._spares - kept_before), len(self._spares - kept_before)
             )
 
-    def _to_keep(self, ring: holders.Ring) -> list[int]:
+    def _to_keep(self, ring: holders.Ring, before: holders.Ring | None) -> list[int]:
         """Where three copies do not fit, a shard's third keeper gives way first, and then its second."""
         me, common = self._ctx.me, len(self._task.shards) if self._task.dataset else 0
         kept = ring.kept_by(me, self._shards) if self._keepers_hold else []
         ranks = {number: len(ring.before(me, number, self._shards)) for number in kept if number >= common}
-        foremost = sum(rank < min(2, int(ring.copies(self._room))) for rank in ranks.values())
+        foremost = sum(rank < 2 for rank in ranks.values())
         count = max(int(SPARE_SHARE * self._slots), min(self._slots, foremost))
-        return [number for number in kept if number < common] + sorted(ranks, key=ranks.__getitem__)[:count]
+
+        def precedence(number: int) -> tuple[int, bool, float]:
+            """A full first keeper keeps what it has, so a second favours what is new to the first."""
+            rank, lot = ranks[number], draws.fraction(derive("shard", number))
+            if not rank:
+                return rank, self._name_of(number) not in (self._held or ()), lot
+            first = ring.keepers(number, self._shards)[:1]
+            return rank, before is None or before.keepers(number, self._shards)[:1] == first, -lot
+
+        return [number for number in kept if number < common] + sorted(ranks, key=precedence)[:count]
 
     def _stock(self) -> None:
         def give_way(name: bytes) -> None:

@@ -32,8 +32,10 @@ class Attempt:
         if attempt.phase != self._phase:
             phase = self._phase = attempt.phase
             self._phase_began = stage.ctx.now
-            seconds = stage.timing.for_jobs(attempt) if phase == "jobs" else stage.timing.for_exchange
-            stage.scope.after(seconds, lambda: self._on_deadline(phase))
+            stage.after(
+                lambda: stage.timing.for_jobs(attempt) if phase == "jobs" else stage.timing.for_exchange,
+                lambda: self._on_deadline(phase),
+            )
             if self._job and phase == "exchange":
                 self._job.on_plan()
         self._exchange.on_block()

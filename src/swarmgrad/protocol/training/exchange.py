@@ -119,8 +119,8 @@ class Exchange:
             columns.Columns(self._stage, plan, self._keep_slice),
             self._stage.ctx.now,
         )
-        self._stage.scope.after(self._stage.timing.wait / 2, self._ask)
-        self._stage.scope.after(self._stage.timing.wait, self._widen)
+        self._stage.after(lambda: self._stage.timing.wait / 2, self._ask)
+        self._stage.after(lambda: self._stage.timing.wait, self._widen)
 
     def _ask(self) -> None:
         """Offers may have been lost, or every neighbour that holds a part may keep it from me."""
@@ -129,7 +129,7 @@ class Exchange:
             inputs = [part for column in planned.duties() for part in planned.inputs_of(column)]
             slices = range(stage.attempt.columns) if planned.waits else ()
             self.intake.ask_for([*inputs, *map(Part, slices)])
-            stage.scope.after(stage.timing.wait / 2, self._ask)
+            stage.after(lambda: stage.timing.wait / 2, self._ask)
 
     def _widen(self) -> None:
         stage = self._stage
@@ -137,7 +137,7 @@ class Exchange:
             self.columns.widen()
             self.offers.announce(part for part in stage.held if not part.is_slice)
             self._compute()
-            stage.scope.after(stage.timing.wait, self._widen)
+            stage.after(lambda: stage.timing.wait, self._widen)
 
     def on_model(self) -> None:
         """My model is at the try's step."""

@@ -56,7 +56,7 @@ class Intake:
             if self._orders.get(part) is order:
                 self.give_up(part, source)
 
-        stage.scope.after(patience, check)
+        stage.scope.allow(patience, lambda: stage.ctx.sending(3 * order.bytes_ahead), check)
 
     def give_up(self, part: Part, source: PeerId) -> None:
         """The source has not delivered this part in time, or has delivered something else."""

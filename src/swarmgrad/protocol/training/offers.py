@@ -53,7 +53,7 @@ class Offers:
 
     def _pump(self) -> None:
         stage = self._stage
-        while (room := self._uplink.room(stage.ctx.now, stage.timing.round_trip)) > 0:
+        while (room := self._uplink.room(stage.timing.round_trip)) > 0:
             waiting = (peer for peer in self._news if peer not in self._unanswered)
             if (peer := min(waiting, key=self._precedence, default=None)) is None:
                 return
@@ -86,8 +86,16 @@ class Offers:
             self._stage.ctx.detector.timed_out(peer, "offer")
 
     def _occupy(self, name: PeerId | tuple[PeerId, Part], size: int, seconds: float) -> None:
-        self._uplink.occupy(name, size, self._stage.ctx.now, seconds)
-        self._stage.scope.after(seconds, self._pump)
+        """A receiver may never confirm, so the room is freed once the bytes must have left."""
+        ctx = self._stage.ctx
+        flight = self._uplink.occupy(name, size, ctx.now)
+
+        def expire() -> None:
+            flight.is_expired = True
+            self._pump()
+
+        is_blob = isinstance(name, tuple)
+        self._stage.scope.allow(seconds, lambda: is_blob * 2 * size * ctx.line_speed.own, expire)
 
     def on_take(self, sender: PeerId, take: Take) -> None:
         stage, sent = self._stage, self._unanswered.pop(sender, None)

@@ -61,6 +61,10 @@ class Stage:
     marks: dict[str, float] = field(default_factory=dict)
     """When I first reached each phase of the try, for the log."""
 
+    def after(self, seconds: Callable[[], float], action: Callable[[], None]) -> None:
+        """For a wait on bytes. It grows if the lines turn out to be slower than I thought."""
+        self.scope.allow(seconds(), lambda: seconds() if self.ctx.untimed_seconds else 0, action)
+
     def mark(self, phase: str) -> None:
         self.marks.setdefault(phase, self.ctx.now)
 

@@ -1,6 +1,7 @@
 """How long this peer waits for things, by what they have lately taken. No result depends on these times."""
 
 from collections import deque
+from collections.abc import Callable
 from math import ceil
 from statistics import median_low
 
@@ -17,7 +18,9 @@ STATED_MARGIN = 1.25
 
 
 class Timing:
-    def __init__(self, vector_bytes: int) -> None:
+    def __init__(self, vector_bytes: int, untimed_seconds: Callable[[], float]) -> None:
+        """`untimed_seconds` is as in `Core`. It shows slow lines before their first blob has arrived."""
+        self._untimed_seconds = untimed_seconds
         self.pace = Pace()
         self.setbacks = 0
         self.batch_ms = 0
@@ -34,6 +37,7 @@ class Timing:
     def wait(self) -> float:
         """Ample for a column's inputs to arrive and be added up, once the plan is fixed."""
         usual = self.pace.typical("inputs", self._guessed_vector_seconds) + self.pace.typical("slice", 0)
+        usual = max(usual, self._untimed_seconds() / 2)
         return (1.5 * usual + 2 * self.round_trip + JITTER_SECONDS) * (1 + self.setbacks)
 
     def for_jobs(self, attempt: Try) -> float:

@@ -32,7 +32,8 @@ UNABLE_SECONDS = 5.0
 class Trainer:
     def __init__(self, ctx: Core, host: TrainingHost, view: View) -> None:
         self._ctx, self._host, self._view = ctx, host, view
-        self._timing, self._uplink = Timing(view.codec(1).size("input")), Uplink()
+        self._timing = Timing(view.codec(1).size("input"), lambda: ctx.untimed_seconds)
+        self._uplink = Uplink()
         self._attempt: Attempt | None = None
         self._last_shares: list[ShareCollector] = []
         self._stepped: Stage | None = None

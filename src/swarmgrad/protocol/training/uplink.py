@@ -6,23 +6,25 @@ receiver that confirms late or never cannot lower it.
 
 from collections import deque
 from collections.abc import Hashable
-from typing import NamedTuple
+from dataclasses import dataclass
 
 BACKLOG_SECONDS = 0.25
 FIRST_BYTES_PER_SECOND = 1e6
 RATE_SAMPLES = 32
 
 
-class _Flight(NamedTuple):
+@dataclass
+class Flight:
     size: int
     since: float
     confirmed_before: int
-    expires: float
+    is_expired: bool = False
+    """It takes no room any more, but a late confirmation still shows the rate."""
 
 
 class Uplink:
     def __init__(self) -> None:
-        self._flights: dict[Hashable, _Flight] = {}
+        self._flights: dict[Hashable, Flight] = {}
         self._confirmed = 0
         self._rates: deque[float] = deque(maxlen=RATE_SAMPLES)
 
@@ -30,14 +32,15 @@ class Uplink:
     def rate(self) -> float:
         return max(self._rates, default=FIRST_BYTES_PER_SECOND)
 
-    def room(self, now: float, round_trip: float) -> float:
+    def room(self, round_trip: float) -> float:
         """It is above zero while nothing is under way, however slow the uplink is."""
-        under_way = sum(flight.size for flight in self._flights.values() if flight.expires > now)
+        under_way = sum(flight.size for flight in self._flights.values() if not flight.is_expired)
         return self.rate * (BACKLOG_SECONDS + 2 * round_trip) - under_way
 
-    def occupy(self, name: Hashable, size: int, now: float, seconds: float) -> None:
-        """Count these bytes as under way, for so long at most."""
-        self._flights[name] = _Flight(size, now, self._confirmed, now + seconds)
+    def occupy(self, name: Hashable, size: int, now: float) -> Flight:
+        """Count these bytes as under way."""
+        self._flights[name] = Flight(size, now, self._confirmed)
+        return self._flights[name]
 
     def release(self, name: Hashable) -> None:
         self._flights.pop(name, None)
