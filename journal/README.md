@@ -169,6 +169,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | **Releases** | | |
 | [The manual](manual.md) | What belongs in it, and which lesser limits does it leave out? | current |
 | [Successors claim nothing](successors-claim-nothing.md) | How can members move to a new run without knowing where the old one ended? | current |
+| [Successors in format 7](successors-in-format-7.md) | Who sits first, and how does an old epoch go on in a new order? | current |
 | [Migration](migration.md) | How do strangers change the rules of a run that has begun? | current |
 | [Reading run format 4](format-5.md) | How much of the old rules must a migration keep? | current |
 | [Reading run format 5](format-6.md) | Can one frozen reader serve two formats, and how do rounds become single steps? | changed in part |

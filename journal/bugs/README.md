@@ -11,7 +11,6 @@ A limit has an argument that no fix is possible.
 - [Under faults, batches count in part or at another weight](batches-count-unevenly.md)
 - [A run is not held to the epochs of an amendment](amended-epochs-unchecked.md)
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
-- [With spare invitations, an upgrade seats members who have gone](upgrade-seats-the-departed.md)
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
 - [At revision 1, an amendment from a pause can pause the run again](amendment-outlasts-a-lifted-pause.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
