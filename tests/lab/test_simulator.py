@@ -3,20 +3,16 @@
 from dataclasses import replace
 
 import pytest
-from swarmgrad.protocol.height import Height
-from swarmgrad.protocol.rules.parts.certificates import Certificates
-from swarmgrad.protocol.rules.trials import cases
 
 from swarmgrad.lab.promises import BrokenPromise
-from swarmgrad.lab.schedules import Schedule
-from swarmgrad.lab.volunteers import BeatsSchedule, VolunteersSchedule
+from swarmgrad.lab.schedules import Schedule, SlowSchedule, VolunteersSchedule
 from swarmgrad.protocol import certificates
 from swarmgrad.protocol.consensus import agreement
 from swarmgrad.protocol.lifecycle import Lifecycle, Standing
-from swarmgrad.protocol.quorums import majority, quorum
-from swarmgrad.protocol.rules.state import view
+from swarmgrad.protocol.quorums import majority
+from swarmgrad.protocol.rules import evidence, queue, ring, view
 from swarmgrad.protocol.sync import recovery
-from swarmgrad.protocol.sync.aggregate_store import AggregateStore
+from swarmgrad.protocol.training.exchange import Exchange
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -32,13 +28,13 @@ def test_volunteers_who_sleep_leave_and_lose_disks_keep_the_promises(first):
 
 def test_volunteers_keep_the_promises_within_long_steps():
     for seed in range(6):
-        BeatsSchedule(seed).run()
+        SlowSchedule(seed).run()
 
 
 def test_a_lost_disk_that_trusts_itself_is_caught_among_volunteers(monkeypatch):
     start = Lifecycle.__init__
     monkeypatch.setattr(Lifecycle, "__init__", lambda life, lost: start(life, lost=False))
-    with pytest.raises(BrokenPromise, match=r"two blocks|two versions of Vote|before saved step"):
+    with pytest.raises(BrokenPromise, match=r"two blocks|voted twice|before saved step"):
         for seed in range(300):
             VolunteersSchedule(seed).run()
 
@@ -47,9 +43,6 @@ def test_a_seed_repeats_exactly():
     first, second = Schedule(3), Schedule(3)
     first.run()
     second.run()
-    for _, _, note in first.simulation.notes + second.simulation.notes:
-        if note.event == "computed":
-            del note.fields["seconds"]  # The engine reads this one from the real clock.
     assert first.checker.blocks and first.simulation.notes == second.simulation.notes
 
 
@@ -64,9 +57,16 @@ def vote_before_promise(patch):
     patch.setattr(agreement.Agreement, "time_out", lambda self, send: None)
 
 
-def vote_before_aggregate(patch):
-    patch.setattr(Height, "_acceptable", lambda self, candidate: True)
-    patch.setattr(AggregateStore, "secure", lambda *_: None)
+def vouch_before_the_disk(patch):
+    keep = Exchange._keep_slice
+
+    def hasty(self, proof, blob):
+        keep(self, proof, blob)
+        if self._slices == self._stage.attempt.columns:
+            self.stored = tuple(self.columns.proofs[column].slice for column in range(self._slices))
+            self._stage.host.changed()
+
+    patch.setattr(Exchange, "_keep_slice", hasty)
 
 
 def no_locks(patch):
@@ -80,10 +80,16 @@ def no_locks(patch):
     patch.setattr(agreement.Agreement, "on_certified", forgetful)
 
 
-def no_column_majority(patch):
-    patch.setattr(
-        Certificates, "suffices", lambda self, _, signers: len(signers) >= quorum(len(self.grid.voters))
-    )
+def attack_with(patch, name):
+    """Only this attack shows the fault, and few schedules draw it by themselves."""
+    draw = Schedule._draw
+    patch.setattr(Schedule, "sizes", [7])
+    patch.setattr(Schedule, "_draw", lambda self: replace(draw(self), hostile=frozenset({3}), attack=name))
+
+
+def one_signer_is_enough(patch):
+    patch.setattr(ring.Ring, "is_enough", lambda self, signers, least: bool(signers))
+    attack_with(patch, "sign-flip")
 
 
 def resume_unasked(patch):
@@ -96,18 +102,17 @@ def no_abstention(patch):
     )
 
 
-def ban_on_accusation(patch):
-    accuse = cases.accuse
+def convict_the_whole_crew(patch):
+    convict = evidence.convict
+    patch.setattr(evidence, "convict", lambda draft, members, *rest: convict(draft, {0, *members}, *rest))
+    attack_with(patch, "sign-flip")
 
-    def hasty(view, state, signed, accusation):
-        news = accuse(view, state, signed, accusation)
-        state.membership.banned.add(accusation.statement.signer)
-        return news
 
-    patch.setattr(cases, "accuse", hasty)
-    # Only a false accusation shows this fault, and under one schedule in a hundred draws one by itself.
-    draw = Schedule._draw
-    patch.setattr(Schedule, "_draw", lambda self: replace(draw(self), attack="cry-wolf"))
+def batches_return_although_used(patch):
+    count = queue.count
+    patch.setattr(
+        queue, "count", lambda training, used: (count(training, used), queue.give_back(training, used))
+    )
 
 
 def no_timeout_votes(patch):
@@ -119,12 +124,13 @@ def no_timeout_votes(patch):
     [
         (smaller_quorum, "too few signers"),
         (vote_before_promise, "before its promise"),
-        (vote_before_aggregate, "before the aggregate"),
+        (vouch_before_the_disk, "before it was on disk"),
         (no_locks, "two blocks"),
-        (no_column_majority, "unaudited slice"),
+        (one_signer_is_enough, "no honest member has computed"),
         (resume_unasked, "before saved step"),
-        (no_abstention, "two versions of Vote"),
-        (ban_on_accusation, "was banned"),
+        (no_abstention, "voted twice"),
+        (convict_the_whole_crew, "was convicted"),
+        (batches_return_although_used, "no batch is lost"),
         (no_timeout_votes, "have not recovered"),
     ],
 )

@@ -132,7 +132,7 @@ class Checker:
         if self.view.state.training.queue.counted < len(self._counted):
             self._counted.clear()  # New data has begun a new queue.
         self._check_sentences()
-        if self._is_within_bounds:
+        if len(self.hostile) <= self._most_hostile:
             seated, seats = len(self._hosts(self.view.voters) & self.hostile), len(self.view.voters)
             _expect(3 * seated < seats, f"the hostile hold {seated} of {seats} seats")
 
@@ -151,17 +151,18 @@ class Checker:
         works = [work for work in attempt.works if work.job in jobs and not work.is_trial]
         crews = [tallies.signers_of(work, work.certified) for work in works]
         _expect(len(crews) == len(jobs), f"step {number} holds an update that no crew was dealt")
+        doubtful = self.hostile | self.faulty
         for signers in *crews, *(each.signed.signers for each in step.slices):
-            is_checked = self._hosts(signers) - self.hostile or (signers and not self._is_within_bounds)
+            is_checked = self._hosts(signers) - doubtful or (signers and len(doubtful) > self._most_hostile)
             _expect(is_checked, f"step {number} holds a result that no honest member has computed")
         self.trained.update((member, number) for crew in crews for member in crew)
         _expect(self._counted.isdisjoint(attempt.plan.batches), f"step {number} counts a batch again")
         self._counted.update(attempt.plan.batches)
 
     @property
-    def _is_within_bounds(self) -> bool:
+    def _most_hostile(self) -> int:
         """Of all hosts and the invited. A test that takes members off the roll must keep this share."""
-        return len(self.hostile) <= max(len(self._simulation.hosts), self.invited + 1) * 15 // 100
+        return max(len(self._simulation.hosts), self.invited + 1) * 15 // 100
 
     def _check_quorum(self, subject: bytes, certificate: Certificate) -> None:
         view, signers = self.view, bitmap.unpack(certificate.signers)
