@@ -92,6 +92,8 @@ class LanguageModelTask(TorchTask[Model]):
 
         So of the usual trial batches, it takes a part of the first, the shortest and the longest.
         """
+        if all(slot.trainable for slot in self._slots.values()):
+            return super()._find_roles()  # It needs no trial, and so no data.
         first = TRIAL_BATCHES[0][0], 1 / FULL_EFFORT
         lengths: dict[tuple[bytes, float], int] = {}
         for seed, share in first, *TRIAL_BATCHES:
