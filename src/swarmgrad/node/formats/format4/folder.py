@@ -52,7 +52,7 @@ class Folder(OldFolder):
             checkpoint_interval=run.rules.checkpoint_steps,
             optimizer_of=lambda _: run.optimizer,
             codec_for=lambda slices: Codec(
-                run.calibration.floats, slices, run.precision, cut=Shape.by_column
+                run.calibration.floats, slices, run.precision.for_codec, cut=Shape.by_column
             ),
             initial=initial and partial(initial, self.fields["task"]),
         )

@@ -77,7 +77,7 @@ class Folder(OldFolder):
             sizes=run.calibration,
             checkpoint_interval=run.rules.checkpoint_steps,
             optimizer_of=lambda step: self.version_of(step).run.optimizer,
-            codec_for=lambda slices: Codec(run.calibration.floats, slices, run.precision),
+            codec_for=lambda slices: Codec(run.calibration.floats, slices, run.precision.for_codec),
             initial=initial and partial(initial, self.fields["task"]),
         )
 
