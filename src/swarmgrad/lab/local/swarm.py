@@ -156,11 +156,11 @@ class Swarm:
         """Make a newcomer's home. It gets an invitation and the run file, and fetches the rest."""
         if number in self.numbers:
             return
-        seed = secrets.token_bytes(32)
-        grant = self._identity(0).sign(Domain(self.run_blob.digest).grant(Identity(seed).key))
+        seed, issued = secrets.token_bytes(32), 1 + sum(other >= self.plan.peers for other in self.numbers)
+        grant = self._identity(0).sign(Domain(self.run_blob.digest).grant(Identity(seed).key, issued))
         _make_home(self.home(number), self._key_seed(number), bytes(self.run_blob.data), ())
         self._marks(number).vouch()
-        self._save(number, _address(self.plan, self.site, number), Pass(seed, grant))
+        self._save(number, _address(self.plan, self.site, number), Pass(seed, grant, issued))
         self.numbers.append(number)
 
 
