@@ -14,7 +14,16 @@ from swarmgrad.lab.attacks.harness import parts_of
 from swarmgrad.node.shell import Parts
 from swarmgrad.protocol.types.run import PeerId
 
-__all__ = ["BUILT_IN", "Attack", "Scene", "check_attack", "drift_direction", "parts_for", "statement_in"]
+__all__ = [
+    "BUILT_IN",
+    "HEIRS",
+    "Attack",
+    "Scene",
+    "check_attack",
+    "drift_direction",
+    "parts_for",
+    "statement_in",
+]
 
 
 def _find(name: str) -> type[Attack]:

@@ -29,6 +29,7 @@ class Skirmish:
     peers: int
     steps: int
     seed: int = 0
+    first_step: int = field(default=FIRST_STEP, kw_only=True)
     settings: dict[str, Any] = field(default_factory=dict)
     rules: Rules = field(default_factory=Rules)
     """Unless they name a workload, a step has one batch for each peer."""
@@ -63,7 +64,10 @@ class Skirmish:
         profiles = self.machines or [Profile(self.gradient_seconds) for _ in range(self.peers)]
         for peer in self.attackers if self.attack else ():
             profiles[peer].parts = parts_for(
-                str(self.attack), first_step=FIRST_STEP, settings=self.settings, allies=sorted(self.attackers)
+                str(self.attack),
+                first_step=self.first_step,
+                settings=self.settings,
+                allies=sorted(self.attackers),
             )
         rules = self.rules
         if rules.workload == Workload() and (self.task_options or {}).get("local_steps", 1) == 1:
