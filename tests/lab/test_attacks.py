@@ -10,7 +10,8 @@ from swarmgrad.errors import UserError
 from swarmgrad.lab.attacks import BUILT_IN, HEIRS, Attack, check_attack, parts_for
 from swarmgrad.lab.attacks.__main__ import main as list_attacks
 from swarmgrad.lab.attacks.skirmish import Skirmish
-from swarmgrad.lab.promises import BrokenPromise, Checker
+from swarmgrad.lab.promises import Checker
+from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules import evidence, workers
@@ -23,10 +24,10 @@ UNPROVABLE = [name for name in BUILT_IN if name not in [*PROVABLE, "mixed", "bid
 SMALL_TEXT = {"task": "text", "task_options": {"width": 16, "layers": 1, "context": 16, "batch": 8}}
 RELEASED = """
     sign-flip label-flip constant stale little-is-enough inner-product mimic drift imprecise one-value
-    backdoor whisper not-finite garbage wrong-length bad-tile bad-slice hoard decoy bide frame echo shirk favour
+    backdoor whisper not-finite garbage wrong-length bad-tile bad-slice hoard decoy bide frame echo shirk
     drop-inputs sift withhold cherry-pick accomplice idle false-reports squat stall dawdle censor two-blocks
     twin-blocks usurp cry-wolf purge sham forger two-versions selective last-moment flood oversized greedy
-    false-history fuzz lurk silent renege trickle false-pieces hog tease mixed unpunishable
+    false-history fuzz lurk silent renege trickle false-pieces hog tease mixed unpunishable favour
 """
 
 
@@ -106,14 +107,15 @@ def test_attackers_that_wait_to_be_enough_never_get_to_lie():
 
 
 def test_the_same_attackers_do_lie_together_once_they_are_too_many():
-    """It shows that they collude, and that the promises' checker would notice."""
     hostile, profiles = range(2, 8), [Profile() for _ in range(8)]
     for peer in hostile:
         profiles[peer].parts = parts_for("bide", first_step=1, settings={}, allies=hostile)
-    simulation = Simulation(profiles, steps=10)
-    Checker(simulation, frozenset(hostile)).invited = 100
-    with pytest.raises(BrokenPromise, match=r"no honest member has computed|was convicted"):
-        simulation.wait(60)
+    simulation = Simulation(profiles, steps=10, archive=True)
+    assert simulation.run_until(lambda: simulation.noted("lied"), 60)
+    simulation.wait(10)
+    convicted = {fields["peer"] for fields in simulation.noted("convicted")}
+    false = [not part.sound for record in simulated_records(simulation).steps() for part in record.updates]
+    assert any(false) or convicted - set(hostile)
 
 
 class FaultyChip(Attack):

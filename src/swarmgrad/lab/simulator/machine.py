@@ -55,6 +55,8 @@ class Machine:
         self._store, self._genesis, self.run = store, genesis, genesis.run
         self._librarian = Librarian(Overflow(store), History(store, self.run, lambda: None))
         self.model: ModelState | None = None
+        self._hashes: dict[int, bytes] = {}
+        """By step: the model's, and for trials the one before it."""
 
     def perform(self, job: core_jobs.Job[Any]) -> Any:
         match job:
@@ -64,9 +66,9 @@ class Machine:
             case core_jobs.Apply():
                 return self._apply(job.work)
             case training.ComputeUpdate():
-                if not self.model or self.model.step != job.job.step:
+                if (state_hash := self._hashes.get(job.job.step)) is None:
                     return None
-                root = derive("update", job.name, self.model.state_hash)
+                root = derive("update", job.name, state_hash)
                 inputs = [
                     self._part(derive("input", root, column), job.columns) for column in range(job.columns)
                 ]
@@ -95,5 +97,6 @@ class Machine:
         checkpoint = Blob.of(state_hash) if steps.checkpoint_is_due(self._genesis.run, step) else None
         if checkpoint:
             self._store.write_pack("checkpoint", step, [checkpoint])
+        self._hashes = {step: state_hash} | {at: old for at, old in self._hashes.items() if at == step - 1}
         self.model = ModelState(step, state_hash, checkpoint.digest if checkpoint else None)
         return self.model
