@@ -118,7 +118,7 @@ def test_it_takes_a_quorum_and_a_refusal_halts_nothing(willing, enacted):
 
 
 def test_the_ledger_refuses_what_no_amendment_may_do():
-    swarm = WatchedSwarm(4)
+    swarm = WatchedSwarm(4, gradient=2)
     swarm.advance(5)
     rates = Rates.of(swarm.run.optimizer)
 
@@ -311,7 +311,7 @@ def test_a_peer_logs_no_step_that_a_snapshot_does_not_tell(monkeypatch, event):
     swarm.advance(80)
     swarm.start(absent)
     assert swarm.run_until(lambda: swarm.noted("snapshot", absent), 300)
-    assert swarm.noted(event, absent) == [{"number": 2, "step": None}]
+    assert swarm.noted(event, absent) == [{"number": 2 if event == "amended" else 1, "step": None}]
 
 
 @pytest.fixture
@@ -398,14 +398,12 @@ def test_other_held_out_data_keeps_the_place_in_the_epoch(streaming):
     assert record(swarm).enacted and len(set(batches.values())) == training.counted > 100
 
 
-def test_a_run_that_stalls_on_data_that_cannot_be_had_goes_on_with_other_data(streaming):
+def test_nobody_consents_to_data_that_cannot_be_had(streaming):
     swarm, data = streaming()
     invented = replace(data, dataset=replace(data.dataset, root=bytes(len(data.dataset.root))))
     swarm.wish(swarm.hosts[0], motion=Motion(1, encode(Change(data=invented)), at=15))
-    swarm.wait(120)
-    assert (swarm.checker.view.step, record(swarm).enacted) == (15, 1)
-    swarm.wish(swarm.hosts[0], motion=Motion(2, encode(Change(data=data))))
-    assert swarm.run_until(lambda: swarm.checker.view.step == 40, 600)
+    assert swarm.run_until(lambda: swarm.checker.view.step == 40, 300)
+    assert (record(swarm).proposed, record(swarm).enacted) == (1, 0)
 
 
 def test_no_shard_of_new_data_may_be_huge(streaming):

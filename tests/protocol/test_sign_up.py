@@ -147,10 +147,10 @@ def test_a_key_leaves_the_room_that_printed_invitations_need():
     assert swarm.run_until(lambda: late.stop, 30) and "used up" in late.stop.reason
 
 
-def not_begun(**rules):
+def not_begun(invited=200, **rules):
     swarm = WatchedSwarm(1, gradient=1, rules={"max_invitations": 1000, "min_peers": 2, **rules})
     swarm.wait(1)
-    swarm.feed(swarm.hosts[0], fx.Issued(200))
+    swarm.feed(swarm.hosts[0], fx.Issued(invited))
     swarm.wait(300)
     return swarm
 
@@ -165,7 +165,7 @@ def test_a_run_begins_a_minute_after_the_last_of_a_few_invited_has_come():
     assert swarm.view.voters == {0}
 
 
-@pytest.mark.parametrize("rules", [{"min_peers": 7}, {"planned_peers": 7}])
+@pytest.mark.parametrize("rules", [{"min_peers": 7}, {"planned_peers": 7, "invited": 6}])
 def test_a_run_waits_for_as_many_as_its_file_asks(rules):
     swarm = not_begun(**rules)
     for _ in range(5):

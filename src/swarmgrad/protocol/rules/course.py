@@ -24,6 +24,8 @@ def advance(draft: Draft) -> None:
         elif training.queue.failed_since_step >= queue.backlog_limit(draft.rules):
             # The task fails on batch after batch, as it does once a model has diverged.
             training.ending = "failed"
+        if training.ending:
+            state.amendments.pending = None
     workers.review(state)
     if (is_over or has_call_failed) and may_train(draft.rules, state):
         free, least = workers.free(draft.rules, state), workers.least_signers(draft.rules, state)

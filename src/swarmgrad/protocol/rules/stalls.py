@@ -41,6 +41,12 @@ def _lack_of_members(view: View) -> Stall:
     state, rules = view.state, view.rules
     members = roll.members(state)
     needed = max(rules.min_peers, seats.floor(rules, Census(roll.planned_size(rules, state), frozenset())))
+    may_begin_without = len(state.seats.voters) >= seats.floor(rules, state.roll.census)
+    if rules.min_peers <= len(members) < needed and may_begin_without and roll.newcomers(state):
+        return Stall(
+            f"{len(members)} peers have joined, and the run begins once no other has come for a minute. "
+            f"Newcomers train once there are {needed}, or once the unused invitations are withdrawn"
+        )
     if len(members) < needed:
         return Stall(f"{len(members)} of the {needed} peers that the run needs have joined")
     absent = [member for member in members if not roll.is_here(state, member)]
