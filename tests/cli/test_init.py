@@ -16,11 +16,12 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.net import greeting
 from swarmgrad.node.settings import Contact
-from swarmgrad.node.setup import capacity
+from swarmgrad.node.setup import capacity, founding
 from swarmgrad.node.setup.bootstrap import _Caller, fetch_run
 from swarmgrad.node.setup.invitations import check_admission, new_secret, read_invite
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
 from swarmgrad.protocol.types.run import Rules, Workload
+from swarmgrad.tasks.registry import load_task
 
 RUN = 'name = "bowl"\nsteps = 10\n[task]\nname = "synthetic"\nfloats = 100\n'
 
@@ -259,3 +260,44 @@ def test_the_organizer_learns_if_it_invites_more_members_than_a_step_has_work_fo
     for count, is_told in (3, False), (12, True):
         main(["invite", "--home", str(home.path), "--count", str(count)])
         assert ("raise step_batches" in capsys.readouterr().err) == is_told
+
+
+def test_a_dry_run_shows_the_data_and_the_forecast_and_leaves_nothing(cli, tmp_path, monkeypatch):
+    pytest.importorskip("torch")
+    monkeypatch.setattr("swarmgrad.node.setup.founding.calibrate", None)
+    monkeypatch.setenv("HOME", str(tmp_path))
+    (tmp_path / "story.txt").write_text("".join(f"Tale {n} was told. " for n in range(2000)))
+    (file := tmp_path / "run.toml").write_text(TEMPLATE.replace("data = []", 'data = ["story.txt"]'))
+    said = cli("init", file, "--dry-run")
+    assert "as the model will see it" in said and "was told" in said and "a step takes" in said
+    assert {path.name for path in tmp_path.iterdir()} == {"run.toml", "story.txt"}
+
+
+def test_the_forecast_comes_before_the_task_is_tested_with_the_given_threads(
+    cli, tmp_path, monkeypatch, capsys
+):
+    def load(spec, machine):
+        threads.append(machine.threads)
+        return load_task(spec, machine)
+
+    def stop(*_, **__):
+        raise UserError(f"foretold: {'a step takes' in capsys.readouterr().out}")
+
+    threads = []
+    monkeypatch.setattr("swarmgrad.node.setup.founding.load_task", load)
+    monkeypatch.setattr("swarmgrad.node.setup.founding.calibrate", stop)
+    (file := tmp_path / "run.toml").write_text(RUN)
+    said = cli(
+        "init", file, "--home", tmp_path / "home", "--address", "127.0.0.1:1", "--threads", 3, fails=True
+    )
+    assert "foretold: True" in said and set(threads) == {3}
+
+
+def test_calibration_says_how_much_time_is_left(monkeypatch):
+    now, told = [0], []
+    monkeypatch.setattr(founding, "time", SimpleNamespace(monotonic=lambda: now[0]))
+    estimate = founding._Estimate(told.append)
+    for now[0], share in (0, 0), (60, 0.25 / founding.CALIBRATION_SHARE):
+        estimate.tell("a gradient")
+        estimate.progress(share)
+    assert told == ["a gradient", "a gradient (about 0:03:00 left)"]
