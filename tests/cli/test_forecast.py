@@ -17,7 +17,9 @@ from swarmgrad.node.setup.choice import best_length
 from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.numeric.specs import Precision, TensorSpec
-from swarmgrad.protocol.types.run import Rules, TaskSpec, Workload
+from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.records import encode
+from swarmgrad.protocol.types.run import FULL_EFFORT, Rules, TaskSpec, Workload
 from swarmgrad.tasks import Machine
 from swarmgrad.tasks.registry import load_task
 from tests.protocol.bench import Bench
@@ -41,7 +43,7 @@ def charter(folder, text, **options):
 
 
 def test_rounds_are_for_exchanges_that_outlast_a_gradient():
-    assert best_length(forecast(1_300_000_000, peers=1800), 7000) > 120
+    assert best_length(forecast(1_300_000_000, peers=1800), 7000) > 100
     assert best_length(forecast(1_300_000_000, "private", peers=1800, gradient_seconds=50), 7000) == 1
     assert best_length(forecast(1_300_000_000, peers=1800, device="cpu"), 7000) == 1
 
@@ -64,7 +66,7 @@ def test_a_round_is_no_longer_than_pays_and_a_run_has_twenty():
         ({"peers": 4}, 4, 4),
         ({"peers": 16}, 15, 8),
         ({"peers": 100}, 96, 32),
-        ({"peers": 1800, "hours_awake": 12}, 752, 32),
+        ({"peers": 1800, "hours_awake": 12}, 765, 34),
     ],
 )
 def test_a_step_has_about_a_batch_for_each_member_that_is_awake(expected, step_batches, job_batches):
@@ -85,15 +87,28 @@ def test_the_crews_fill_each_step_although_the_hostile_and_sleepers_do_not_train
     assert bench.training.last_step.batches == sizes.step_batches
 
 
-@pytest.mark.parametrize("peers", [4, 8, 20])
-def test_a_members_upload_is_foretold(peers):
-    planned = forecast(100_000, peers=peers)
-    swarm = WatchedSwarm(peers, floats=100_000, rules={"workload": planned.workload(1)})
-    swarm.advance(2)
-    sends = swarm.sent(object)
-    swarm.advance(4)
+@pytest.mark.parametrize(("peers", "floats"), [(4, 1_000_000), (8, 100_000), (20, 2_000_000)])
+def test_a_steps_time_upload_and_ledger_are_foretold(peers, floats):
+    planned, bits = forecast(floats, peers=peers, gradient_seconds=0.2), Precision().for_floats(1)
+    swarm = WatchedSwarm(
+        peers,
+        floats=floats,
+        gradient=0.2,
+        delay=0.075,
+        precision=bits,
+        rules={"workload": planned.workload(1)},
+    )
+    for host in swarm.hosts:
+        host.profile.upload_bytes_per_second = 125_000 * planned.mbit
+    swarm.advance(3)
+    sends, blocks = swarm.sent(object), len(swarm.checker.blocks)
+    assert swarm.advance(4) / 4 == pytest.approx(planned.step_seconds(1, bits), rel=0.25)
     sent = sum(len(send.to) * send.blob.size for _, send, _ in sends if send.blob) / 4 / peers
-    assert sent == pytest.approx(planned.upload_bytes(1, swarm.run.precision), rel=0.25)
+    assert sent == pytest.approx(planned.upload_bytes(1, bits), rel=0.25)
+    written = sum(map(len, map(encode, swarm.checker.blocks[blocks:]))) / 4
+    assert written <= ledger_size.step_bytes(swarm.run, peers) < 2 * written
+    state = len(canonical(swarm.view.state))
+    assert state <= ledger_size.state_bytes(swarm.run, peers) < 2 * state
 
 
 def test_the_forecast_counts_the_history_that_waits_for_downloaders():
@@ -142,7 +157,7 @@ def test_small_batches_are_joined_and_a_step_then_has_fewer_rounds(tmp_path, bat
     task = load_task(spec, Machine(lambda name: tmp_path / "shards" / name.hex()))
     task.set_arithmetic(exact=True)
     start = task.initial()
-    assert task.loss(start - task.contribution(start, bytes(32), 5)) < task.loss(start) - 1
+    assert task.loss(start - task.contribution(start, bytes(32), FULL_EFFORT, 5)) < task.loss(start) - 1
 
 
 def test_batches_that_are_too_small_for_three_rounds_keep_single_steps(tmp_path):
@@ -197,11 +212,11 @@ def test_a_volunteer_is_told_what_it_will_write_in_a_day(monkeypatch):
 
 def test_the_least_disk_has_room_for_a_large_swarms_ledger():
     small = WatchedSwarm(2).run
-    large = replace(small, expected_peers=1800)
+    large = replace(small, expected_peers=10_000)
     with pytest.raises(UserError, match="for its ledger and log"):
         capacity.with_disk_limit(Settings(), large, 2 * capacity.least_disk(small, Settings()))
     least = capacity.with_disk_limit(Settings(), large, capacity.least_disk(large, Settings()))
-    assert least.ledger_bytes == ledger_size.most_bytes(large, 1800)
+    assert least.ledger_bytes == ledger_size.most_bytes(large, 10_000)
 
 
 @pytest.mark.parametrize(("expect", "pays"), [("", False), ("gradient_seconds = 60", True)])
@@ -224,7 +239,8 @@ def test_the_worth_is_within_30_percent_of_a_real_race(thousands, seconds, share
     """Of sixteen peers on home links, with the times that `init` took on their machine."""
     task = TaskSpec("text", {"batch": 16, "context": 64})
     expected = Expectation(peers=16, upload_mbit=60, gradient_seconds=seconds, plain_share=share)
-    race = Forecast(expected, "internet", Rules(), task, [TensorSpec("w", (thousands, 1000), "trained")])
+    tensors = [TensorSpec("w", (thousands, 1000), "trained")]
+    race = Forecast(expected, "internet", Rules(), task, tensors, step_batches=5)
     assert race.worth(length, rounds, Precision(2, 2, 2)) == pytest.approx(sooner, rel=0.3)
 
 

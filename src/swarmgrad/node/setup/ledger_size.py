@@ -1,6 +1,6 @@
 """How large a run's blocks and states get, and so an ordinary peer's ledger, however old the run is.
 
-The constants are rounded up from `benchmarks/signed_state.py`.
+The constants are rounded up from simulated runs. journal/step-size.md has the figures.
 """
 
 from math import ceil
@@ -19,7 +19,7 @@ PAGES_FILLED = 0.75
 
 
 def state_bytes(run: Run, peers: int) -> int:
-    return 1500 + 450 * peers + 15 * run.rules.workload.step_batches
+    return 2000 + 450 * peers + 15 * run.rules.workload.step_batches
 
 
 def _blocks_per_step(run: Run) -> int:
