@@ -10,10 +10,10 @@ from swarmgrad.lab.simulator.fakes import _DAMAGED
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import commits
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.adapters import read_sent
 from swarmgrad.protocol.types.commits import Vote
 from swarmgrad.protocol.types.records import Signed
 from swarmgrad.protocol.types.sync_messages import MAX_COMMITS, Commits, Status, WantCommits
+from swarmgrad.protocol.wire import read_sent
 
 
 def alone_for_a_night(damaged):

@@ -8,9 +8,9 @@ import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.adapters import read_sent
 from swarmgrad.protocol.types.net_messages import Routed
 from swarmgrad.protocol.types.sync_messages import Poll
+from swarmgrad.protocol.wire import read_sent
 
 
 @pytest.mark.parametrize("seconds", [120, 1200])

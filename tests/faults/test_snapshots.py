@@ -14,11 +14,10 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import bases, horizon, upkeep
 from swarmgrad.node.compute.history import commits, is_of_another_run
 from swarmgrad.node.setup.invitations import _trust
-from swarmgrad.protocol import core_jobs
+from swarmgrad.protocol import core_jobs, wire
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.adapters import WIRE
-from swarmgrad.protocol.proofs import TRUST_DAYS
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.proofs import TRUST_DAYS
 from swarmgrad.protocol.sync import snapshots
 from swarmgrad.protocol.sync.rivals import VOTED_ELSEWHERE
 from swarmgrad.protocol.types import bitmap
@@ -264,7 +263,7 @@ def test_a_true_snapshot_with_spoiled_certificates_is_not_stored():
 @pytest.mark.parametrize("pieces", [[MAX_PIECE_BYTES + 1], [1] * (MAX_STATE_PIECES + 1)])
 def test_an_oversized_offer_is_no_message(pieces):
     with pytest.raises(Invalid):
-        WIRE.decode_message(encode(Base((), tuple((bytes(32), size) for size in pieces))))
+        wire.decode_message(encode(Base((), tuple((bytes(32), size) for size in pieces))))
 
 
 def test_a_peer_that_is_shown_two_proved_bases_of_one_step_stops():
@@ -362,7 +361,7 @@ def test_it_takes_more_members_than_can_be_hostile_to_have_an_unproved_rival_rep
 
 def test_a_member_does_not_give_up_its_saved_steps_for_a_copys_longer_ledger(monkeypatch):
     assert (1, "snapshot", None) not in two_ledgers(30, 150)
-    monkeypatch.setattr("swarmgrad.protocol.proofs.FEWEST_SIGNERS", 1)
+    monkeypatch.setattr("swarmgrad.protocol.rules.proofs.FEWEST_SIGNERS", 1)
     notes = two_ledgers(30, 150)
     assert (1, "rejected", "it is of another ledger than mine") in notes
     assert (1, "snapshot", None) not in notes

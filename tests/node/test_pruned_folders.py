@@ -33,7 +33,7 @@ from swarmgrad.node.setup import ledger_size
 from swarmgrad.node.storage import records
 from swarmgrad.node.storage.records import cast_suspicion
 from swarmgrad.node.storage.store import DATABASE, EARLIER, Store
-from swarmgrad.protocol import adapters
+from swarmgrad.protocol.rules import steps
 from swarmgrad.protocol.types.run import Rules
 
 from ..promises.checker.power import Power
@@ -65,7 +65,7 @@ def swarm(tmp_path_factory):
     profiles[LIAR].parts = parts_for("sign-flip", first_step=12, settings={}, allies=[LIAR])
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(horizon, "RECENT_BLOCKS", 8)
-        patch.setattr(adapters.LEDGER, "oldest_needed", lambda _, step: step - KEPT_STEPS)
+        patch.setattr(steps, "oldest_needed", lambda _, step: step - KEPT_STEPS)
         swarm = OnDisk(Home(tmp_path_factory.mktemp("pruned")), profiles)
         host = swarm.hosts[0]
         host.engine._keeper.note_loss(BEST, 0.0)

@@ -6,8 +6,8 @@ from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol import adapters
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol import wire
 from swarmgrad.protocol.consensus.stopwatch import Stopwatch
 from swarmgrad.protocol.leaving import LEAVE_SECONDS
 from swarmgrad.protocol.lifecycle import Turn
@@ -73,9 +73,9 @@ def test_every_message_survives_the_wire():
 
     def check(_, effect):
         if isinstance(effect, fx.Send):
-            assert adapters.WIRE.decode_message(encode(effect.message)) == effect.message
+            assert wire.decode_message(encode(effect.message)) == effect.message
             is_signed = isinstance(effect.message, Signed)
-            kinds.add(type(adapters.read_sent(effect.message) if is_signed else effect.message).__name__)
+            kinds.add(type(wire.read_sent(effect.message) if is_signed else effect.message).__name__)
 
     swarm.observers.append(check)
     swarm.advance(3, [join(swarm)])
@@ -205,7 +205,7 @@ def test_a_lost_disk_votes_only_after_a_block_has_its_new_announcement():
 
     def note_votes(host, effect):
         if host is loser and isinstance(effect, fx.Send) and isinstance(effect.message, Signed):
-            statement = adapters.read_sent(effect.message)
+            statement = wire.read_sent(effect.message)
             heights.extend([statement.height] * (type(statement).__name__ == "Vote"))
 
     swarm.restart([loser], wipe=True)

@@ -5,6 +5,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.core_jobs import CHUNK_BYTES
 from swarmgrad.protocol.effects import Perform
 from swarmgrad.protocol.net.serving import REPEATS, Server
+from swarmgrad.protocol.rules import neighbours
 from swarmgrad.protocol.types.net_messages import Give
 
 BLOB = Blob.of(b"a slice")
@@ -26,7 +27,7 @@ def test_only_neighbours_are_served_in_the_lane_of_the_step():
         server.want(peer, BLOB.digest)
     assert [send.blob for send in ctx.effects] == [BLOB] * len(ctx.links)
     urgent = {send.to[0] for send in ctx.effects if send.urgency == "step"}
-    assert urgent == ctx.training.neighbours(ctx.view, 0) < ctx.links
+    assert urgent == neighbours.at(ctx.view, 0) < ctx.links
 
 
 def test_a_request_that_would_be_refused_reads_nothing():

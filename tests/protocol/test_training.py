@@ -4,9 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.protocol.rules import workers
+from swarmgrad.protocol.rules import neighbours, workers
 from swarmgrad.protocol.rules.events import Conviction, LeftOut
-from swarmgrad.protocol.training import jobs, messages, neighbours
+from swarmgrad.protocol.training import jobs
+from swarmgrad.protocol.types import training_messages as messages
 from swarmgrad.protocol.types.run import Workload
 
 from .bench import Bench

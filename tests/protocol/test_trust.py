@@ -8,8 +8,8 @@ from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity, Verifier, _add_keys
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.proofs import digest_of
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.proofs import digest_of
 from swarmgrad.protocol.rules.state import trust
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.canonical import canonical

@@ -20,7 +20,6 @@ from swarmgrad.protocol.options import Options
 from swarmgrad.protocol.rules import clock
 from swarmgrad.protocol.training import jobs
 from swarmgrad.protocol.training.trainer import Trainer
-from swarmgrad.protocol.types.blocks import decode_block
 
 from .bench import Bench
 
@@ -49,9 +48,7 @@ class Member:
         swarm, view = self.swarm, self.swarm.view
         secret = derive("secret", self.me, int(swarm.now * 1000))
         options = Options(swarm.identities[self.me], secret, "", 0, revision=1)
-        self.ctx = Core(
-            options, view, SimpleNamespace(decode_block=decode_block, names_keys=None), None, None
-        )
+        self.ctx = Core(options, view)
         self.ctx.me, self.ctx.links = self.me, set(range(len(swarm.identities))) - {self.me}
         self.trainer, self.is_up = Trainer(self.ctx, self, view), True
         self.model_step, self._is_dirty, self._wake_at = view.step, False, None

@@ -9,8 +9,8 @@ from swarmgrad.lab.promises import BrokenPromise, Checker, stored_record
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.node.compute.history import WAL_RECORD
-from swarmgrad.protocol import adapters
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol import wire
 from swarmgrad.protocol.core_jobs import ANY_HEIGHT, WalRecord
 from swarmgrad.protocol.leaving import LEAVE_SECONDS
 from swarmgrad.protocol.quorums import fewest_witnesses, quorum
@@ -204,7 +204,7 @@ class Mishaps:
             return (
                 host.number not in self._hostile
                 and isinstance(sent, Signed)
-                and isinstance(adapters.read_sent(sent), Vote)
+                and isinstance(wire.read_sent(sent), Vote)
             )
 
         def strike(host: Host) -> None:

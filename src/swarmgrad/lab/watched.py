@@ -8,8 +8,8 @@ from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Rules, Simulation
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.simulator.simulation import ENDLESS
-from swarmgrad.protocol import adapters
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol import wire
 from swarmgrad.protocol.leaving import LEAVE_SECONDS
 from swarmgrad.protocol.lifecycle import Course
 from swarmgrad.protocol.rules.view import View
@@ -119,7 +119,7 @@ class WatchedSwarm(Simulation):
         def observe(host: Host, effect: fx.Effect) -> None:
             if isinstance(effect, fx.Send):
                 message = effect.message
-                message = adapters.read_sent(message) if isinstance(message, Signed) else message
+                message = wire.read_sent(message) if isinstance(message, Signed) else message
                 if isinstance(message, kind):
                     found.append((host, effect, message))
 

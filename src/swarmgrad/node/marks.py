@@ -34,7 +34,6 @@ from swarmgrad.node.storage.files import disk_errors, sync, sync_directory, writ
 from swarmgrad.node.storage.mounts import IN_MEMORY, file_system
 from swarmgrad.node.storage.store import DATABASE, Store
 from swarmgrad.protocol.core_jobs import ANY_HEIGHT, WalRecord
-from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.sync.memory import Memory
 from swarmgrad.protocol.types.records import encode, parse
 from swarmgrad.protocol.types.run import Run
@@ -159,7 +158,7 @@ class Marks:
             except OSError:
                 continue
 
-    def recall(self, store: Store, run: Run, verifier: Verifier) -> Memory[View]:
+    def recall(self, store: Store, run: Run, verifier: Verifier) -> Memory:
         """What a starting peer knows, and how far it may trust that."""
         self._claim()
         for run_id in run.origin.lineage if run.origin else ():

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from swarmgrad.protocol.containment import own_state
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core_jobs import SaveBase
-from swarmgrad.protocol.interfaces import LedgerView
 from swarmgrad.protocol.network import Network
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.rules.view import View
@@ -56,7 +55,7 @@ class FollowerHost(Protocol):
 
 
 class Follower:
-    def __init__(self, ctx: Context, network: Network, memory: Memory[View], host: FollowerHost) -> None:
+    def __init__(self, ctx: Context, network: Network, memory: Memory, host: FollowerHost) -> None:
         self._ctx, self._network, self._host = ctx, network, host
         fetcher, reconsider = network.fetcher, partial(ctx.attempt, host.reconsider)
         self.sync = Sync(
@@ -149,13 +148,13 @@ class Follower:
         self._network.server.learn(block)
         return {}
 
-    def _on_saved(self, view: LedgerView, commit: Commit) -> None:
+    def _on_saved(self, view: View, commit: Commit) -> None:
         self.sync.saved(view.last_height, commit)
         self.full_disk.saved(view)
         self.replica.saved(view)
         self._ctx.attempt(self._host.reconsider)
 
-    def _jump(self, base: SaveBase[View]) -> None:
+    def _jump(self, base: SaveBase) -> None:
         if self._ctx.life.takes_blocks:
             with own_state():
                 self.recovery.end()

@@ -3,11 +3,11 @@
 from collections.abc import Callable
 from heapq import nsmallest
 
-from swarmgrad.protocol.adapters import routes_of
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Connect
 from swarmgrad.protocol.net.addresses import Addresses
 from swarmgrad.protocol.net.punching import Puncher
+from swarmgrad.protocol.net.routes import routes_of
 from swarmgrad.protocol.net.routing import stand_ins
 from swarmgrad.protocol.rules import stalls
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS

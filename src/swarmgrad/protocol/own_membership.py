@@ -4,9 +4,10 @@ from collections.abc import Set
 from typing import Protocol
 
 from swarmgrad.protocol.effects import Issued
-from swarmgrad.protocol.interfaces import Header, LedgerView
 from swarmgrad.protocol.options import Options
 from swarmgrad.protocol.quorums import quorum
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Block
 from swarmgrad.protocol.types.joining import Application
 from swarmgrad.protocol.types.run import PeerId
 
@@ -18,7 +19,7 @@ class _Peer(Protocol):
     def options(self) -> Options: ...
 
     @property
-    def view(self) -> LedgerView: ...
+    def view(self) -> View: ...
 
     @property
     def me(self) -> PeerId: ...
@@ -68,7 +69,7 @@ class OwnMembership:
         mine = ctx.options.identity.key, ctx.nonce
         return isinstance(entry, Application) and (entry.member.key, entry.nonce) == mine
 
-    def learn(self, block: Header) -> None:
+    def learn(self, block: Block) -> None:
         if any(map(self._is_of_this_start, block.entries)):
             self.in_ledger, self.needs_entry = True, False
 

@@ -12,7 +12,7 @@ from msgspec import Struct, structs
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.node.compute.engine import Engine
-from swarmgrad.protocol import adapters
+from swarmgrad.protocol import wire
 from swarmgrad.protocol.consensus.height import Wants
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core_jobs import Job
@@ -36,7 +36,7 @@ def signed_in(message: Record) -> Signed | None:
 
 def statement_in(message: Record) -> Statement | None:
     try:
-        return adapters.read_sent(signed) if (signed := signed_in(message)) else None
+        return wire.read_sent(signed) if (signed := signed_in(message)) else None
     except Invalid:
         return None
 

@@ -14,10 +14,10 @@ from swarmgrad.protocol.core_jobs import Job
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules.state import Work
 from swarmgrad.protocol.training.jobs import ComputeUpdate, TaskFailed
-from swarmgrad.protocol.training.messages import Proof, SliceShare, UpdateShare
 from swarmgrad.protocol.types.entries import MAX_BATCH_MS, Draw, Entry, Tally
 from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.training_messages import Proof, SliceShare, UpdateShare
 from swarmgrad.tasks.base import Vector
 
 

@@ -11,7 +11,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.attacks.base import Unprovable
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.rules.state import Try
-from swarmgrad.protocol.training.messages import MAX_PARTS, SLICE, Ask, Got, Offer, Part, Take
+from swarmgrad.protocol.types.training_messages import MAX_PARTS, SLICE, Ask, Got, Offer, Part, Take
 
 
 def all_parts(attempt: Try) -> tuple[Part, ...]:

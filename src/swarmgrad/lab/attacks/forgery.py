@@ -17,7 +17,6 @@ from swarmgrad.protocol.core_jobs import Job
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.rules import evidence, ledger
 from swarmgrad.protocol.training.jobs import Computed, ComputeSlice
-from swarmgrad.protocol.training.messages import SliceShare, UpdateShare
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Certified, Proposal, Vote
 from swarmgrad.protocol.types.entries import Entry, Result, Shares, Tally
@@ -25,6 +24,7 @@ from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.messages import Submission
 from swarmgrad.protocol.types.records import Statement
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.training_messages import SliceShare, UpdateShare
 from swarmgrad.tasks.base import Vector
 
 REPLAYED = 16

@@ -10,7 +10,7 @@ from msgspec import Meta, Struct, structs
 
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.attacks.base import Unprovable
-from swarmgrad.protocol import adapters
+from swarmgrad.protocol import wire
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Proposal
@@ -26,7 +26,7 @@ class Fuzz(Unprovable):
         if self.ctx.random.random() < self.chance:
             # What cannot be decoded only gets the link closed.
             with suppress(Invalid, ValueError):
-                message = adapters.WIRE.decode_message(encode(self._mutate(send.message)))
+                message = wire.decode_message(encode(self._mutate(send.message)))
                 return [replace(send, message=message), send]
         return [send]
 
@@ -34,7 +34,7 @@ class Fuzz(Unprovable):
         choose = self.ctx.random.choice
         match value:
             case Signed() if value.signer == self.ctx.me:
-                return self.ctx.sign(self._mutate(adapters.read_sent(value)))
+                return self.ctx.sign(self._mutate(wire.read_sent(value)))
             case Proposal() if choose([False, True, True]):
                 return structs.replace(value, block=encode(self._mutate(decode_block(value.block))))
             case Struct() if value.__struct_fields__:

@@ -18,7 +18,6 @@ from swarmgrad.protocol.lifecycle import REJECTIONS
 from swarmgrad.protocol.options import Options
 from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.rules import evidence, workers
-from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.sync.memory import Memory
 from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate
 from swarmgrad.protocol.types.entries import Entry, Result, Tally
@@ -34,7 +33,7 @@ class HostilePeer(Peer):
     def __init__(
         self,
         options: Options,
-        memory: Memory[View],
+        memory: Memory,
         attack: Attack,
         first_step: int,
         allies: frozenset[PeerId],
@@ -183,7 +182,7 @@ def parts_of(attack: Callable[[], Attack], first_step: int, allies: frozenset[Pe
         engines[:] = [HostileEngine(*arguments, **options)]
         return engines[0]
 
-    def make_peer(options: Options, memory: Memory[View]) -> Peer:
+    def make_peer(options: Options, memory: Memory) -> Peer:
         peer = HostilePeer(options, memory, attack(), first_step, allies)
         for engine in engines:
             peer.engine, engine.peer = engine, peer

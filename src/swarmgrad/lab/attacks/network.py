@@ -15,10 +15,10 @@ from swarmgrad.protocol.consensus.height import Wants
 from swarmgrad.protocol.core_jobs import CHUNK_BYTES
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules.state import Work
-from swarmgrad.protocol.training import messages as training
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types import net_messages as net
 from swarmgrad.protocol.types import sync_messages as sync
+from swarmgrad.protocol.types import training_messages as training
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Certificate, Certified, Commit, Phase, Vote
 from swarmgrad.protocol.types.entries import Announcement, Result

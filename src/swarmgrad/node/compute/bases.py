@@ -10,7 +10,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.node.storage.records import RECENT
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.core_jobs import CHUNK_BYTES
-from swarmgrad.protocol.rules import snapshots
+from swarmgrad.protocol.rules import proofs, snapshots
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import decode_block
@@ -96,9 +96,7 @@ def prepend(store: Store, commits: Sequence[Commit]) -> tuple[Commit, int] | Non
     while first - 1 == kept[-1] > max(0, end - RECENT):
         first = kept.pop()
     with suppress(Invalid):
-        if len(joined := stored(first, end + 1 - first)) > end - first and snapshots.PROOFS.are_linked(
-            joined
-        ):
+        if len(joined := stored(first, end + 1 - first)) > end - first and proofs.are_linked(joined):
             if first < end:
                 store.begin_at(first)
             return (joined[0], kept[-1]) if first > 1 else None

@@ -285,7 +285,7 @@ def is_of_another_run(store: Store, run_id: bytes, verifier: Verifier) -> bool:
     return False
 
 
-def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memory[View]:
+def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memory:
     """What a starting peer knows. Its view stops before a damaged block, which it fetches again."""
     if store.created:
         _mark_lost(store)

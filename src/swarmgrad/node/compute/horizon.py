@@ -12,8 +12,8 @@ from swarmgrad.node.compute.history import SNAPSHOT, History, commits
 from swarmgrad.node.compute.lowest import Lowest
 from swarmgrad.node.storage.records import CACHE
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.proofs import TRUST_DAYS, signers_needed
 from swarmgrad.protocol.rules import ledger, snapshots
+from swarmgrad.protocol.rules.proofs import TRUST_DAYS, signers_needed
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.canonical import canonical

@@ -14,7 +14,7 @@ from swarmgrad.node.compute.leftovers import Leftovers
 from swarmgrad.node.storage.overflow import Overflow
 from swarmgrad.protocol import core_jobs as jobs
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.snapshots import PROOFS
+from swarmgrad.protocol.rules.proofs import witnesses
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import StepRecord
 from swarmgrad.protocol.types.canonical import canonical
@@ -50,7 +50,7 @@ class Librarian:
         self._store.hold()
 
     @perform.register(jobs.SaveCommits)
-    def _save_commits(self, job: jobs.SaveCommits[View]) -> None:
+    def _save_commits(self, job: jobs.SaveCommits) -> None:
         store, state = self._store, job.view.state
         before = state.height - len(job.commits)
         for base in job.bases:
@@ -62,7 +62,7 @@ class Librarian:
         self.saved = job.view
 
     @perform.register(jobs.SaveBase)
-    def _save_base(self, job: jobs.SaveBase[View]) -> None:
+    def _save_base(self, job: jobs.SaveBase) -> None:
         handovers.add(self._store, job.handovers)
         bases.begin_at(self._store, job.commits, job.view.state)
 
@@ -80,8 +80,8 @@ class Librarian:
         for height in [height for height in reversed(bases.heights(store)) if height >= job.trust.height]:
             page = self._read_commits(jobs.ReadCommits(height))
             offer = Base(tuple(page), handovers=links)
-            state = bases.state_at(store, height) if page and PROOFS.witnesses(job.trust, offer) else None
-            if state and (proofs := PROOFS.witnesses(job.trust, offer, len(state.roll.members))):
+            state = bases.state_at(store, height) if page and witnesses(job.trust, offer) else None
+            if state and (proofs := witnesses(job.trust, offer, len(state.roll.members))):
                 first = self._history.first_block_for(state.training.checkpoint[0]) or 0
                 proof, pieces = page[: page.index(proofs[-1]) + 1], bases.pieces(store, height)
                 return Base(tuple(proof), tuple(pieces), first if first >= store.first() else 0, links)
@@ -111,7 +111,7 @@ class Librarian:
         return [(work.number, work) for work in works if work and not all(map(self._store.has, work.roots))]
 
     @perform.register(jobs.Replay)
-    def _replay(self, job: jobs.Replay[View]) -> View | None:
+    def _replay(self, job: jobs.Replay) -> View | None:
         store, view = self._store, job.view
         with suppress(Invalid):
             for commit in islice(commits(store, view.height, page=1), job.last - view.last_height):
@@ -121,7 +121,7 @@ class Librarian:
         return None if view is job.view else view
 
     @perform.register(jobs.MendCommits)
-    def _mend_commits(self, job: jobs.MendCommits[View]) -> View | None:
+    def _mend_commits(self, job: jobs.MendCommits) -> View | None:
         view = job.view
         with suppress(Invalid):
             for length, commit in enumerate(job.commits, 1):

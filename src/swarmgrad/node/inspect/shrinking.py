@@ -10,7 +10,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.storage.overflow import Overflow
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.adapters import LEDGER
+from swarmgrad.protocol.rules import steps
 
 
 def shrink(home: Home, disk_bytes: int) -> None:
@@ -25,4 +25,4 @@ def shrink(home: Home, disk_bytes: int) -> None:
             librarian = Librarian(Overflow(store), history)
             librarian.saved = view
             keeper = Keeper(store, run, history, disk_bytes, librarian)
-            keeper.tidy(min(whole, LEDGER.oldest_needed(view, view.step)))
+            keeper.tidy(min(whole, steps.oldest_needed(view, view.step)))

@@ -5,30 +5,27 @@ A vote leaves only after the record behind it is on disk. Nothing here knows of 
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Generic, Protocol, TypeVar
+from typing import Protocol
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.protocol.core_jobs import ANY_HEIGHT, WalRecord
-from swarmgrad.protocol.interfaces import Header, LedgerView
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Block
 from swarmgrad.protocol.types.commits import Certified, Commit, Phase, Proposal, Vote
 from swarmgrad.protocol.types.records import Signed, Statement, require
 from swarmgrad.protocol.types.signing import NO_SUBJECT
 
-B = TypeVar("B", bound=Header)
-V = TypeVar("V", bound=LedgerView)
-"""A format's own block and view."""
-
 
 @dataclass(frozen=True)
-class Candidate(Generic[B, V]):
+class Candidate:
     """The valid proposal of my round."""
 
     signed: Signed
     proposal: Proposal
     subject: bytes
-    block: B
-    after: V
+    block: Block
+    after: View
 
     @property
     def prevote_phase(self) -> Phase:
@@ -37,19 +34,19 @@ class Candidate(Generic[B, V]):
         return Phase.REPEATED if self.proposal.justification else Phase.AUDITED
 
 
-class Host(Protocol[B, V]):
+class Host(Protocol):
     """All that agreement needs of the rest of a peer."""
 
     @property
     def saves(self) -> bool:
         """False while anything that I have stored may be only in memory."""
 
-    def decode_block(self, data: bytes) -> B: ...
+    def decode_block(self, data: bytes) -> Block: ...
 
-    def extend(self, view: V, block: bytes) -> V:
+    def extend(self, view: View, block: bytes) -> View:
         """The view after a proposed block. Raise `Invalid` if it breaks a rule of the ledger."""
 
-    def accepts(self, candidate: Candidate[B, V]) -> bool:
+    def accepts(self, candidate: Candidate) -> bool:
         """The checks that need my model and my disk."""
 
     def verify(self, signed: Signed, statement: Statement) -> None:
@@ -67,9 +64,9 @@ class Host(Protocol[B, V]):
         """A good certificate has changed my round, my lock or the decision."""
 
 
-class Agreement(Generic[B, V]):
+class Agreement:
     def __init__(
-        self, view: V, identity: Identity, host: Host[B, V], record: WalRecord | None, doubt: int
+        self, view: View, identity: Identity, host: Host, record: WalRecord | None, doubt: int
     ) -> None:
         """`record` is the last record that I have saved, and `doubt` goes into the next."""
         self._view, self._identity, self._host = view, identity, host
@@ -82,7 +79,7 @@ class Agreement(Generic[B, V]):
         self.blocks = {digest(block): block for block in record.blocks}
         self._voted = dict.fromkeys(self.blocks, record.round)
         """The last round in which I may have voted for each block."""
-        self.candidate: Candidate[B, V] | None = None
+        self.candidate: Candidate | None = None
         self.decided: Certified | None = None
         self.divided_round = -1
         """The last round whose leader has proposed two blocks."""

@@ -11,8 +11,6 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import Scope
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules import course, ledger
-from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.types.blocks import Block
 from swarmgrad.protocol.types.commits import Certificate, Proposal
 from swarmgrad.protocol.types.messages import Submission, WantPetition
 from swarmgrad.protocol.types.run import PeerId
@@ -28,7 +26,7 @@ class Leader:
         router: Router,
         scope: Scope,
         stopwatch: Stopwatch,
-        agreement: Agreement[Block, View],
+        agreement: Agreement,
         parent: Certificate | None,
         on_change: Callable[[], None],
     ) -> None:

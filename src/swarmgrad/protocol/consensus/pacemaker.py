@@ -6,8 +6,6 @@ from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import Scope
 from swarmgrad.protocol.net.routing import Router
-from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.types.blocks import Block
 from swarmgrad.protocol.types.commits import Vote
 from swarmgrad.protocol.types.run import PeerId
 
@@ -29,7 +27,7 @@ class Pacemaker:
         ctx: Context,
         router: Router,
         scope: Scope,
-        agreement: Agreement[Block, View],
+        agreement: Agreement,
         on_overdue: Callable[[], None],
     ) -> None:
         self._ctx, self._view, self._router, self._scope = ctx, ctx.view, router, scope

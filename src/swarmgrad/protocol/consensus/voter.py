@@ -10,8 +10,7 @@ from swarmgrad.protocol.core import Scope
 from swarmgrad.protocol.core_jobs import SaveRecord, WalRecord
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.types.blocks import Block, decode_block
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Certified, Phase, Vote
 from swarmgrad.protocol.types.records import Signed, Statement
 from swarmgrad.protocol.types.run import PeerId
@@ -38,15 +37,13 @@ class Voter:
         self.heard: set[PeerId] = set()
         """The voters whose votes I have counted at this height."""
         self.decode_block, self.extend = decode_block, ledger.apply
-        self.agreement: Agreement[Block, View] = Agreement(
-            ctx.view, ctx.options.identity, self, record, doubt
-        )
+        self.agreement: Agreement = Agreement(ctx.view, ctx.options.identity, self, record, doubt)
 
     @property
     def saves(self) -> bool:
         return self._ctx.held_after is None
 
-    def accepts(self, candidate: Candidate[Block, View]) -> bool:
+    def accepts(self, candidate: Candidate) -> bool:
         """A quorum has already accepted the tick of a block that is proposed again."""
         is_time = self._ctx.now >= self._stopwatch.allowed_at(candidate.block.seconds)
         return is_time or candidate.proposal.justification is not None

@@ -11,12 +11,12 @@ from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import Scope
 from swarmgrad.protocol.core_jobs import CHUNK_BYTES, LayOut, ListData, ReadBlobs, Shelve
-from swarmgrad.protocol.data import demand, holders
+from swarmgrad.protocol.data import holders
 from swarmgrad.protocol.data.custody import Custody
 from swarmgrad.protocol.effects import Obtained
 from swarmgrad.protocol.lifecycle import Standing
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.rules import evidence
+from swarmgrad.protocol.rules import demand, evidence
 from swarmgrad.protocol.rules.events import Conviction
 from swarmgrad.protocol.rules.state import Work
 from swarmgrad.protocol.types.run import Dataset, PeerId, TaskSpec

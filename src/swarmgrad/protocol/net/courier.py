@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from itertools import count
 
 from swarmgrad.crypto.hashing import Blob, digest
+from swarmgrad.protocol import wire
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.effects import Send, expiry
 from swarmgrad.protocol.net.quota import Quota
@@ -148,7 +149,7 @@ class Courier:
         self._opened[signed.digest] = None
         if len(self._opened) > REMEMBERED_LETTERS:
             del self._opened[next(iter(self._opened))]
-        message = ctx.wire.decode_message(content.message)
+        message = wire.decode_message(content.message)
         require(not isinstance(message, Parcel), "a parcel in a letter")
         return message
 
@@ -156,7 +157,7 @@ class Courier:
         """An old letter may be a replay, so I take one only while its sender has no other way to blocks."""
         view = self._ctx.view
         needed = letter.height > view.height or relays_are_idle(view)
-        return needed and isinstance(self._ctx.wire.decode_message(letter.message), Meet)
+        return needed and isinstance(wire.decode_message(letter.message), Meet)
 
     def _on_receipt(self, relay: PeerId, parcel: Parcel, receipt: Receipt) -> None:
         ctx, peer, delivery = self._ctx, parcel.signed.signer, self._open.get(receipt.letter)

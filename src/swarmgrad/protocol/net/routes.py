@@ -5,13 +5,13 @@ many as make it unlikely that all are hostile.
 """
 
 from collections.abc import Callable, Collection, Set
-from functools import cache
+from functools import cache, lru_cache
 from itertools import islice
 from math import comb
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.protocol.interfaces import LedgerView
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import PeerId
 
 LOSS_ODDS = 0.05
@@ -94,9 +94,24 @@ class Star:
         return {peer for peer in self._hidden if (origin + peer) % TEAMS in mine}
 
 
-def relays_are_idle(view: LedgerView) -> bool:
+def relays_are_idle(view: View) -> bool:
     """No member that can be dialled takes part in blocks, so one that is still linked may have none to serve.
 
     A full disk does that. Whoever is behind must then punch a link to a member that has them.
     """
     return view.dialable & view.voters <= view.quiet
+
+
+@lru_cache(maxsize=4)
+def _star(
+    seated: frozenset[PeerId],
+    voters: frozenset[PeerId],
+    dialable: frozenset[PeerId],
+    hostile: int,
+    meshed: bool,
+) -> Star:
+    return Star(sorted(seated), voters, dialable, hostile, meshed=meshed)
+
+
+def routes_of(view: View) -> Star:
+    return _star(view.seated, view.voters, view.dialable, view.hostile, view.meshed)

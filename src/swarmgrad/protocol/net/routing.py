@@ -3,11 +3,12 @@
 from collections import deque
 from collections.abc import Collection
 
+from swarmgrad.protocol import wire
 from swarmgrad.protocol.core import Core
-from swarmgrad.protocol.interfaces import Routes
 from swarmgrad.protocol.net.batches import Batches
 from swarmgrad.protocol.net.quota import Quota
-from swarmgrad.protocol.net.routes import MIN_RELAYS
+from swarmgrad.protocol.net.routes import MIN_RELAYS, Star, routes_of
+from swarmgrad.protocol.rules import neighbours
 from swarmgrad.protocol.types.net_messages import Routed
 from swarmgrad.protocol.types.records import Record, Signed
 from swarmgrad.protocol.types.run import PeerId
@@ -25,7 +26,7 @@ def relay_cost(signed: Signed) -> int:
     return 1 + len(signed.body) // QUOTA_BYTES
 
 
-def stand_ins(ctx: Core, routes: Routes) -> frozenset[PeerId]:
+def stand_ins(ctx: Core, routes: Star) -> frozenset[PeerId]:
     """The dialable members without a vote, for as long as all the relays that I reach may be hostile.
 
     An honest one among them needs blocks to get its seat, and only it may be able to carry their votes.
@@ -45,12 +46,12 @@ class Router:
         self._quota = Quota(RELAY_QUOTA)
         self._polled: dict[tuple[PeerId, PeerId], deque[float]] = {}
         """When I passed on each unanswered poll, by its poller and the polled."""
-        self._known = ctx.view, ctx.training.routes(ctx.view)
+        self._known = ctx.view, routes_of(ctx.view)
 
     @property
-    def routes(self) -> Routes:
+    def routes(self) -> Star:
         if (view := self._ctx.view) is not self._known[0]:
-            self._known = view, self._ctx.training.routes(view)
+            self._known = view, routes_of(view)
         return self._known[1]
 
     def relays(self, peer: PeerId) -> list[PeerId]:
@@ -71,9 +72,7 @@ class Router:
         if peer not in view.membership.offering or peer not in view.seated:
             return []
         return sorted(
-            view.membership.offering
-            & ctx.links
-            & (ctx.links if view.meshed else ctx.training.neighbours(view, peer))
+            view.membership.offering & ctx.links & (ctx.links if view.meshed else neighbours.at(view, peer))
         )
 
     def is_dialled(self, peer: PeerId) -> bool:
@@ -81,9 +80,7 @@ class Router:
         ctx, view = self._ctx, self._ctx.view
         if view.dialable.isdisjoint((ctx.me, peer)) or self._stand_ins():
             return False
-        return peer in self.routes.links(ctx.me) or (
-            ctx.seated and peer in ctx.training.neighbours(view, ctx.me)
-        )
+        return peer in self.routes.links(ctx.me) or (ctx.seated and peer in neighbours.at(view, ctx.me))
 
     def refill(self) -> None:
         self._quota.refill()
@@ -123,10 +120,7 @@ class Router:
             return
         # Others decide how much a neighbour passes on, and how many polls it answers. Neither those nor
         # its own polls may use up the quota for its votes.
-        kind = type(ctx.wire.read_sent(routed.signed))
-        if kind in ctx.wire.only_in_letters:
-            # These travel in letters, which show who sent them. They would use up my room at the receiver.
-            return
+        kind = type(wire.read_sent(routed.signed))
         account = sender, own, kind if kind in (Poll, StatusReply) else None
         cost = relay_cost(routed.signed)
         if kind is StatusReply and own and (polls := self._polled.get((routed.to, sender))) and cost == 1:

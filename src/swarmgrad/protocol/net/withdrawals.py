@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.effects import Issued
+from swarmgrad.protocol.rules import admission
 from swarmgrad.protocol.types.entries import Invitations
 from swarmgrad.protocol.types.joining import Application
 from swarmgrad.protocol.types.messages import Submit
@@ -28,13 +29,17 @@ class Withdrawals:
     def version(self) -> object:
         """Changes whenever a guest may have lost its right."""
         ctx = self._ctx
-        return ctx.ledger.invitations_spent(ctx.view), ctx.membership.issued, len(self._notices)
+        known = ctx.view.state.admission
+        spent = len(known.used), len(known.withdrawn), known.void_below, known.expired
+        return spent, ctx.membership.issued, len(self._notices)
 
     def check_applicant(self, application: Application) -> None:
         """Raise `Invalid` unless the ledger would admit its author, even if it had all these withdrawals."""
-        ctx, own = self._ctx, self._ctx.membership.issued
-        keys, void_below = self._keys | own.withdrawn | own.revoked, max(self._void_below, own.void_below)
-        ctx.ledger.check_applicant(ctx.view, application, keys, void_below)
+        draft, own = self._ctx.view.draft(), self._ctx.membership.issued
+        known = draft.state.admission
+        known.withdrawn |= self._keys | own.withdrawn | own.revoked
+        known.void_below = max(known.void_below, self._void_below, own.void_below)
+        admission.check_applicant(draft, application)
 
     def hear(self, notice: Invitations) -> None:
         view, roll, news = self._ctx.view, self._ctx.view.membership, notice.news

@@ -1,18 +1,16 @@
-"""Whom a view trusts, and how a peer goes on from a later state. `protocol.proofs` proves such a state."""
-
-from collections.abc import Sequence
+"""Whom a view trusts, and how a peer goes on from a later state. `proofs` proves such a state."""
 
 from msgspec import Struct, msgpack
 
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.protocol.proofs import Proofs, digest_of
 from swarmgrad.protocol.quorums import tolerated
 from swarmgrad.protocol.rules import ledger, roll
+from swarmgrad.protocol.rules.proofs import check_base, digest_of
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.amendments import amended
-from swarmgrad.protocol.types.blocks import Block, decode_block
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.records import parse, require
 from swarmgrad.protocol.types.run import Member
 from swarmgrad.protocol.types.sync_messages import Base, Trust
@@ -29,13 +27,6 @@ class _Keys(Struct):
 
 
 _KEYS, _STATE = msgpack.Decoder(_Keys), msgpack.Decoder(State)
-
-
-def names_keys(block: Block, members: Sequence[Member]) -> bool:
-    return roll.chain_of(members[: block.seal.members]) == block.seal.keys
-
-
-PROOFS = Proofs(decode_block, names_keys)
 
 
 def trust_in(view: View) -> Trust:
@@ -67,7 +58,7 @@ def proved(view: View, known: Trust, offer: Base, data: bytes) -> View:
         require(decode_block(block).seal.state == digest(data), "its block names another state")
         return parse(_KEYS, data).roll.members
 
-    PROOFS.check_base(view, known, offer, members_at)
+    check_base(view, known, offer, members_at)
     return view_at(view, block, data)
 
 

@@ -4,6 +4,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import evidence, queue, tallies
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.state import Training
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import StepRecord
 from swarmgrad.protocol.types.entries import Model, Publication, Result, Step
 from swarmgrad.protocol.types.records import require
@@ -20,6 +21,11 @@ def progress(draft: Draft) -> int:
     if workload.total_batches:
         return draft.run.epochs_since * workload.step_batches + training.queue.counted
     return training.step * workload.step_batches
+
+
+def oldest_needed(view: View, step: int) -> int:
+    """The first step that a model at this one may have to go back to, for a trial or a restart."""
+    return min(step - 1, view.checkpoint[0])
 
 
 def enter(draft: Draft, step: Step) -> None:

@@ -26,7 +26,7 @@ _codec_of = lru_cache(maxsize=8)(Codec)
 
 
 class Membership(NamedTuple):
-    """The roll, in the form of `protocol.interfaces.Members`."""
+    """The roll, as links and downloads need it. The lists go by the members' numbers."""
 
     members: list[Member]
     seen: list[int]
@@ -41,7 +41,7 @@ class Membership(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class View:
-    """It satisfies `protocol.interfaces.LedgerView`, where most of these properties are explained."""
+    """What the committed blocks imply for the next one. A view never changes."""
 
     run: Run
     """With its amendments."""
@@ -75,18 +75,22 @@ class View:
 
     @property
     def step(self) -> int:
+        """The number of committed steps."""
         return self.state.training.step
 
     @property
     def checkpoint(self) -> tuple[int, bytes]:
+        """The latest step with a published checkpoint, and the digest of its manifest."""
         return self.state.training.checkpoint
 
     @property
     def opened(self) -> int:
+        """The height at which the present try began. Rations and blobs in memory age by it."""
         return self.state.training.opened_at + 1
 
     @property
     def revision(self) -> int:
+        """The revision of the rules that the next block follows."""
         return self.state.revision
 
     @property
@@ -119,6 +123,7 @@ class View:
 
     @cached_property
     def willing(self) -> frozenset[PeerId]:
+        """The members who can be dialled or can punch links."""
         return self.dialable | self.membership.offering
 
     @property
@@ -131,6 +136,7 @@ class View:
 
     @property
     def voters_since(self) -> int:
+        """The block that seated them. They cannot speak for earlier heights."""
         return self.state.seated_at
 
     @cached_property
@@ -140,21 +146,30 @@ class View:
 
     @cached_property
     def quiet(self) -> frozenset[PeerId]:
+        """The voters who have left, or are no longer heard."""
         return self.voters & self.membership.away
 
     @property
     def meshed(self) -> bool:
+        """Whether the swarm is small enough for every pair of seated members to keep a link."""
         return len(self.seated) <= self.rules.mesh_peers
+
+    @property
+    def successors(self) -> list[frozenset[PeerId]]:
+        """The other voters who have taken over, if this height has been committed elsewhere."""
+        return [self.next_voters] if self.next_voters != self.voters else []
 
     def awaits_seat(self, peer: PeerId) -> bool:
         is_member = 0 <= peer < len(self.state.roll.members)
         return is_member and peer not in self.seated and roll.is_here(self.state, peer)
 
     def has_left(self, peer: PeerId) -> bool:
+        """Whether a member has left for good, or has expired."""
         return peer in self.state.roll.former
 
     @property
     def hostile(self) -> int:
+        """The most voters that may be hostile."""
         return self.state.seats.hostile
 
     @property
@@ -184,6 +199,7 @@ class View:
         return self._leaders[round % len(self._leaders)]
 
     def codec(self, columns: int | None = None) -> Codec:
+        """How a vector is cut and packed, by default into the columns of the present plan."""
         columns = columns or (self.plan.columns if self.plan else 1)
         rule = rule_named(self.rules.aggregation, self.rules.aggregation_digest)
         return _codec_of(self.run.calibration.floats, columns, self.run.precision, rule)

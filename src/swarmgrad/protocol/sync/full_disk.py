@@ -6,8 +6,8 @@ from math import inf
 from swarmgrad.errors import DiskError
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import HoldWrites, ReleaseWrites
-from swarmgrad.protocol.interfaces import LedgerView
 from swarmgrad.protocol.own_membership import can_do_without
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import PeerId
 
 RELEASE_SECONDS = 2.0
@@ -26,7 +26,7 @@ class FullDisk:
         """Whether a write is waiting for room. I can then neither vote nor relay blocks."""
         return self._ctx.now < self._failed_at + RELEASE_SECONDS
 
-    def saved(self, view: LedgerView) -> None:
+    def saved(self, view: View) -> None:
         self._saved = view
 
     def on_failure(self, unsaved: set[PeerId]) -> None:

@@ -6,12 +6,12 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.petitions import UNSIGNED, Petition
 from swarmgrad.protocol.rules.state import Try
 from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.training import messages as wire
 from swarmgrad.protocol.training.crew import CrewJob
 from swarmgrad.protocol.training.exchange import Exchange
 from swarmgrad.protocol.training.shares import ShareCollector
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.training.uplink import Uplink
+from swarmgrad.protocol.types import training_messages as wire
 from swarmgrad.protocol.types.entries import Model, Step, Tally, TimeUp
 from swarmgrad.protocol.types.run import PeerId
 

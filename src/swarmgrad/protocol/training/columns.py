@@ -8,13 +8,13 @@ from collections.abc import Callable
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.training.jobs import ComputeSlice, Unsteady
-from swarmgrad.protocol.training.messages import Part, Proof, SliceShare
 from swarmgrad.protocol.training.shares import ShareCollector
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.types.entries import Result, Slice
 from swarmgrad.protocol.types.jobs import Plan
 from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.training_messages import Part, Proof, SliceShare
 
 
 def is_within_reach(stage: Stage, member: PeerId, column: int, waits: int) -> bool:

@@ -6,12 +6,12 @@ from swarmgrad.protocol.effects import Milestone
 from swarmgrad.protocol.rules import tallies
 from swarmgrad.protocol.rules.state import Work
 from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate, Outcome, TaskFailed, Unable, Unsteady
-from swarmgrad.protocol.training.messages import UpdateShare
 from swarmgrad.protocol.training.shares import ShareCollector
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.entries import Result, Shares, Tally
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.training_messages import UpdateShare
 
 
 class CrewJob:

@@ -7,13 +7,13 @@ from swarmgrad.protocol.core_jobs import SaveBlobs
 from swarmgrad.protocol.training import columns
 from swarmgrad.protocol.training.intake import Intake
 from swarmgrad.protocol.training.jobs import Computed, OpenInput
-from swarmgrad.protocol.training.messages import Input, Part, Proof
 from swarmgrad.protocol.training.offers import Offers
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.training.uplink import Uplink
 from swarmgrad.protocol.types.entries import Slice
 from swarmgrad.protocol.types.jobs import Plan
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.training_messages import Input, Part, Proof
 
 
 class Exchange:

@@ -3,9 +3,9 @@
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
-from swarmgrad.protocol.training.messages import MAX_PARTS, Ask, Got, Offer, Part, Take
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Got, Offer, Part, Take
 
 
 class _Order(NamedTuple):

@@ -7,10 +7,10 @@ from collections.abc import Callable, Iterable
 from math import ceil
 from typing import NamedTuple
 
-from swarmgrad.protocol.training.messages import MAX_PARTS, Ask, Got, Offer, Part, Take
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.training.uplink import BACKLOG_SECONDS, Uplink
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Got, Offer, Part, Take
 
 SHARERS = 4
 """One offer is for at most this fraction of the uplink's room, so that a slow receiver cannot fill it."""

@@ -11,10 +11,10 @@ from swarmgrad.protocol.effects import expiry
 from swarmgrad.protocol.rules.state import Try, Work
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.training.jobs import Unable, Unsteady
-from swarmgrad.protocol.training.messages import Input, Message, Part, Proof
 from swarmgrad.protocol.training.timing import Timing
 from swarmgrad.protocol.types.records import Record
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.training_messages import Input, Message, Part, Proof
 
 
 class Batches(Protocol):

@@ -6,19 +6,18 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import ModelState
 from swarmgrad.protocol.petitions import UNSIGNED, Petition
-from swarmgrad.protocol.rules import course, evidence, steps
+from swarmgrad.protocol.rules import course, evidence, neighbours, steps
 from swarmgrad.protocol.rules.state import Try
 from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.training import neighbours
 from swarmgrad.protocol.training.attempt import Attempt
 from swarmgrad.protocol.training.jobs import TimeBatch, Unable, Unsteady
-from swarmgrad.protocol.training.messages import Message
 from swarmgrad.protocol.training.shares import ShareCollector
 from swarmgrad.protocol.training.stage import Stage, TrainingHost
 from swarmgrad.protocol.training.timing import Timing
 from swarmgrad.protocol.training.uplink import Uplink
 from swarmgrad.protocol.types.entries import Draw, Entry, Model, Publication, Tally, TimeUp
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.training_messages import Message
 
 EARLY_MESSAGES = 8
 """So many of each member's messages are kept until the block comes that they follow."""

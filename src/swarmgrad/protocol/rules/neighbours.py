@@ -1,16 +1,24 @@
 """Which members exchange the parts of a try. Links are costly to make, so few change from try to try."""
 
 from collections.abc import Collection, Iterator
-from functools import partial
+from functools import lru_cache, partial
 from itertools import chain, islice
 
 from swarmgrad.protocol.rules import leaders
 from swarmgrad.protocol.rules.ring import Crew
 from swarmgrad.protocol.rules.state import Try
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import PeerId
 
 SUPPLIERS, COMPANIONS = 3, 2
 """A voter outside the crews links to so many crew members, and to so many other such voters."""
+
+
+@lru_cache(maxsize=16)
+def at(view: View, peer: PeerId) -> frozenset[PeerId]:
+    """In the view's present try."""
+    current = view.state.training.current
+    return of(peer, current, view.seated, view.state.rings.seed) if current else frozenset()
 
 
 def of(me: PeerId, attempt: Try, voters: Collection[PeerId], seed: bytes) -> frozenset[PeerId]:
@@ -45,11 +53,11 @@ def _with_followers(me: PeerId, attempt: Try, voters: Collection[PeerId], seed: 
     workers = {member for crew in attempt.crews for member in crew}
     followers = set(voters) - workers
     circle = sorted(workers | followers, key=partial(leaders.rank, seed))
-    for at, follower in enumerate(circle):
+    for place, follower in enumerate(circle):
         if follower in followers:
             linked: list[PeerId] = []
             for group, count in (workers, SUPPLIERS), (followers, COMPANIONS):
-                after = (circle[(at + step) % len(circle)] for step in range(1, len(circle)))
+                after = (circle[(place + step) % len(circle)] for step in range(1, len(circle)))
                 linked += islice(filter(group.__contains__, after), count)
             if follower == me:
                 yield from linked
