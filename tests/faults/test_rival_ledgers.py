@@ -111,7 +111,7 @@ def certify(swarm, real, signers, **changes):
         )
         return Certificate(0, bitmap.pack(signers), signature)
 
-    return Commit(block, None, proof(Phase.PRECOMMIT))
+    return Commit(block, proof(Phase.PRECOMMIT))
 
 
 @pytest.mark.parametrize("height", [1, 3])

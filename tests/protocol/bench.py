@@ -145,7 +145,7 @@ class Bench:
             raise AssertionError("an entry was left out")
         message = self.domain.vote(view.height, round, Phase.PRECOMMIT, digest(data))
         votes = self.sum(view.voters & set(view.voters if voters is None else voters), message)
-        self.commits.append(Commit(data, None, Certificate(round, votes.signers, votes.signature)))
+        self.commits.append(Commit(data, Certificate(round, votes.signers, votes.signature)))
         self.view = ledger.accept(view, self.commits[-1])
         self.events += self.view.events
         return decode_block(data)

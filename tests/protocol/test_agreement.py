@@ -16,8 +16,8 @@ from swarmgrad.protocol.types.commits import Certified, Phase, Proposal
 from swarmgrad.protocol.types.signing import NO_SUBJECT
 
 ME = 0
-PHASES = {"prepared": Phase.EMPTY, "committed": Phase.PRECOMMIT, "timeout": Phase.TIMEOUT}
-VOTES = {Phase.EMPTY: "prevote", Phase.PRECOMMIT: "precommit", Phase.TIMEOUT: "leave"}
+PHASES = {"prepared": Phase.PREVOTE, "committed": Phase.PRECOMMIT, "timeout": Phase.TIMEOUT}
+VOTES = {Phase.PREVOTE: "prevote", Phase.PRECOMMIT: "precommit", Phase.TIMEOUT: "leave"}
 
 
 class Bench:
@@ -78,7 +78,7 @@ class Bench:
         )
 
     def propose(self, name, round, justified_in=None, signer=None):
-        proof = None if justified_in is None else self.certified(Phase.EMPTY, name, justified_in)
+        proof = None if justified_in is None else self.certified(Phase.PREVOTE, name, justified_in)
         proposal = Proposal(1, round, self.blocks[name], proof)
         signed = self.court.sign(self.view.leader(round) if signer is None else signer, proposal)
         self.agreement.on_proposal(signed, proposal)

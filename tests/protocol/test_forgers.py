@@ -19,7 +19,7 @@ LIAR = 6
 
 def forgery(view):
     certificate = Certificate(99, bitmap.pack(view.grid.voters), bytes(48))
-    return Certified(view.height, Phase.EMPTY, bytes(32), certificate, None, LIAR)
+    return Certified(view.height, Phase.PREVOTE, bytes(32), certificate, LIAR)
 
 
 def forge_before_each_relayed_tile(monkeypatch, liar, victims):

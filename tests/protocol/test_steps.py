@@ -180,7 +180,7 @@ def test_a_block_needs_its_seal_and_a_quorum():
     with pytest.raises(Invalid, match="too few signers"):
         ledger.accept(
             before,
-            Commit(bench.commits[-1].block, None, replace(bench.commits[-1].certificate, signers=b"\7")),
+            Commit(bench.commits[-1].block, replace(bench.commits[-1].certificate, signers=b"\7")),
         )
 
 

@@ -34,7 +34,7 @@ def prove():
         block = encode(replace(swarm.checker.blocks[0], **fields))
         vote = view.domain.vote(fields["height"], 0, phase, digest(block))
         signature = view.verifier.bls_combine([KEYS[peer].bls_sign(vote) for peer in group])
-        return Commit(block, None, Certificate(0, bitmap.pack(named or group), signature))
+        return Commit(block, Certificate(0, bitmap.pack(named or group), signature))
 
     def handover(group, voters, height=50, named=None):
         seal = Seal(bitmap.pack(voters), b"", bytes(32), digest_of(MEMBERS[: max(voters) + 1]))
@@ -94,7 +94,7 @@ def test_a_made_up_key_cannot_cancel_the_known_ones(prove, monkeypatch):
     [
         ("other members", {"members": MEMBERS[::-1]}),
         ("other members", {"members": MEMBERS[:3]}),
-        ("forged", {"phase": Phase.EMPTY}),
+        ("forged", {"phase": Phase.PREVOTE}),
         ("forged", {"named": [3, 4, 5, 6]}),
         ("out of order", {"since": 101}),
         ("out of order", {"order": lambda commits: commits[::2]}),

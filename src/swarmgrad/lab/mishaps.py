@@ -182,7 +182,7 @@ class Mishaps:
 
     def ambush(self) -> Remedy:
         """Let the next certificate reach only a few, and cut those off. This is when locks matter."""
-        sim, phase = self._sim, self._random.choice([Phase.EMPTY, Phase.PRECOMMIT])
+        sim, phase = self._sim, self._random.choice([Phase.PREVOTE, Phase.PRECOMMIT])
 
         def certifies(_: Host, effect: fx.Effect) -> bool:
             sent = effect.message if isinstance(effect, fx.Send) else None

@@ -130,7 +130,7 @@ class Flood(_Persistent):
             self.send(victims, net.Routed(view.leader(0), vote))
             certificate = Certificate(0, bitmap.pack(view.voters), signature)
             for height in view.height + 1, view.height:
-                self.send(victims, Certified(height, Phase.PRECOMMIT, subject, certificate, None, ctx.me))
+                self.send(victims, Certified(height, Phase.PRECOMMIT, subject, certificate, ctx.me))
 
 
 class Greedy(_Persistent):

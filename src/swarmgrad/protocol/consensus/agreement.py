@@ -27,12 +27,6 @@ class Candidate:
     block: Block
     after: View
 
-    @property
-    def prevote_phase(self) -> Phase:
-        if not self.block.audited:
-            return Phase.EMPTY
-        return Phase.REPEATED if self.proposal.justification else Phase.AUDITED
-
 
 class Host(Protocol):
     """All that agreement needs of the rest of a peer."""
@@ -121,13 +115,11 @@ class Agreement:
 
     @property
     def commit(self) -> Commit | None:
-        """The decided block with its proofs, once I have them all."""
-        decided, lock = self.decided, self.lock
+        """The decided block with its certificate, once I have both."""
+        decided = self.decided
         if decided is None or (block := self.blocks.get(decided.subject)) is None:
             return None
-        audit = decided.audit or (lock.proof_of_audit if lock and lock.subject == decided.subject else None)
-        complete = audit or not self._host.decode_block(block).audited
-        return Commit(block, audit, decided.certificate) if complete else None
+        return Commit(block, decided.certificate)
 
     def on_block(self, block: bytes) -> None:
         """A quorum has vouched for the block that a certificate names, so it may come from anybody."""
@@ -169,8 +161,7 @@ class Agreement:
     def on_certified(self, certified: Certified) -> None:
         phase = certified.phase
         if phase is Phase.PRECOMMIT:
-            # Anybody can strip a commit of its proof of audit, so a later copy may add that.
-            news = self.decided is None or bool(certified.audit and not self.decided.audit)
+            news = self.decided is None
         elif phase is Phase.TIMEOUT:
             news = certified.round >= self.round
         else:
@@ -199,7 +190,7 @@ class Agreement:
         free = candidate and (lock is None or lock.subject == candidate.subject)
         if candidate and free and self._prevoted < self.round and self._host.accepts(candidate):
             self._prevoted = self._voted[candidate.subject] = self.round
-            self._save(lambda: self._host.send_vote(self._ballot(candidate.prevote_phase, candidate.subject)))
+            self._save(lambda: self._host.send_vote(self._ballot(Phase.PREVOTE, candidate.subject)))
         if lock and lock.round == self.round and self._precommitted < self.round:
             self._precommitted = self.round
             self._save(lambda: self._host.send_vote(self._ballot(Phase.PRECOMMIT, lock.subject)))

@@ -85,7 +85,7 @@ class Voter:
             self.heard.add(signed.signer)
             if certificate := tally.add(signed.signer, vote.signature):
                 agreement.on_certified(
-                    Certified(view.height, vote.phase, vote.subject, certificate, None, self._ctx.me)
+                    Certified(view.height, vote.phase, vote.subject, certificate, self._ctx.me)
                 )
 
     def _subject(self, phase: Phase) -> bytes | None:
@@ -94,7 +94,7 @@ class Voter:
         match phase:
             case Phase.TIMEOUT:
                 return NO_SUBJECT
-            case Phase.EMPTY if candidate:
+            case Phase.PREVOTE if candidate:
                 return candidate.subject
             case Phase.PRECOMMIT if lock and lock.round == self.agreement.round:
                 return lock.subject

@@ -139,15 +139,9 @@ def check_certificates(view: View, commits: Iterable[Commit], voters: bytes) -> 
     """
     for commit in commits:
         block = decode_block(commit.block)
-        require((commit.audit is not None) == block.audited, "a misplaced proof of audit")
-        for phase, proof in (Phase.PRECOMMIT, commit.certificate), (Phase.AUDITED, commit.audit):
-            if proof:
-                signers = bitmap.unpack(proof.signers)
-                enough = len(signers) == len(bitmap.among(voters, signers)) >= quorum(bitmap.count(voters))
-                require(
-                    enough and signers[-1] < len(view.membership.members),
-                    "a block lacks a quorum of its voters",
-                )
-                vote = view.domain.vote(block.height, proof.round, phase, digest(commit.block))
-                view.certificates.check_bls(signers, vote, proof.signature)
+        proof, signers = commit.certificate, _signers(commit)
+        enough = len(signers) == len(bitmap.among(voters, signers)) >= quorum(bitmap.count(voters))
+        require(enough and signers[-1] < len(view.membership.members), "a block lacks a quorum of its voters")
+        vote = view.domain.vote(block.height, proof.round, Phase.PRECOMMIT, digest(commit.block))
+        view.certificates.check_bls(signers, vote, proof.signature)
         voters = bitmap.pack(seated_by(commit))

@@ -86,11 +86,6 @@ class Block(Record, frozen=True):
     seal: Seal
 
     @property
-    def audited(self) -> bool:
-        """No vote vouches for a step, since a `Step` entry carries its own signatures."""
-        return False
-
-    @property
     def certifiers(self) -> bytes:
         return self.seal.last_voters or self.seal.voters
 
