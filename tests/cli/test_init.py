@@ -85,7 +85,6 @@ def test_the_only_copy_of_the_data_is_on_disk_before_the_run_exists(init, tmp_pa
         (RUN + "[rules]\nstep_batches = 0", "rules.step_batches"),
         (RUN + "[rules]\nstep_batchs = 3", "did you mean 'step_batches'"),
         (RUN + "[rules]\nopen_ended = true", "there is no key 'open_ended'"),
-        (RUN + "local_steps = 4\n[rules]\njob_batches = 2", "remove job_batches"),
         (RUN.split("[task]")[0] + "[task]\nname = 'hf'", "needs a model"),
         (
             RUN.split("[task]")[0] + "[task]\nname = 'hf'\nmodel = './absent'",

@@ -63,7 +63,6 @@ def check(run: Run, state: State, motion: Motion) -> None:
     fits = len(sizes) <= MAX_EDITIONS and sum(sizes) <= MAX_EDITIONS_BYTES
     require(fits or motion.change == NO_CHANGE, "the ledger has no room for more amendments")
     new, step = proposed(run, state, motion), training.step
-    require(not new.task.has_rounds or new.rules.workload.job_batches == 1, "a job of several local rounds")
     earliest = step if record.paused_at else min(step + NOTICE_STEPS, _last_step(run))
     require(_last_step(new) >= earliest, f"the run cannot end before step {earliest:,}")
     if motion.at is not None:

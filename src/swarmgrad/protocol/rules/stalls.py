@@ -41,7 +41,13 @@ def _lack_of_members(view: View) -> Stall:
     state, rules = view.state, view.rules
     members = roll.members(state)
     needed = max(rules.min_peers, seats.floor(rules, Census(roll.planned_size(rules, state), frozenset())))
-    may_begin_without = len(state.seats.voters) >= seats.floor(rules, state.roll.census)
+    floor = seats.floor(rules, state.roll.census)
+    may_begin_without = len(state.seats.voters) >= floor
+    if rules.min_peers <= len(members) < floor:
+        return Stall(
+            f"{len(members)} of the {floor} peers that the run needs have joined, since it counts all who are "
+            "expected. If they will not come, the organizer runs `swarmgrad invite --withdraw-unused`"
+        )
     if rules.min_peers <= len(members) < needed and may_begin_without and roll.newcomers(state):
         return Stall(
             f"{len(members)} peers have joined, and the run begins once no other has come for a minute. "
