@@ -34,6 +34,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Crews on a ring](ring-rules.md) | What are the rules of format 7, and do they make steps under attack? | current |
 | [Old attacks on the new rules](old-attacks.md) | Which rule of format 7 answers each earlier attack, and which test shows it? | current |
 | [Offers](offers.md) | How do inputs and slices travel among crews, and what does a member state of its speed? | current |
+| [The size of a step](step-size.md) | How many batches does a step get, and when does a run end? | current |
 | [Slices and radii](slices.md) | How little can format 7 cut from true gradients, and still bound a forged step? | current |
 | [Ticking agreement](ticking-agreement.md) | How does a peer of format 7 agree on blocks, when no vote waits for a gradient? | current |
 | [Interfaces](interfaces.md) | How do two formats share the network, the loader and the sync code? | current |

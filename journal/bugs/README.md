@@ -9,10 +9,8 @@ A limit has an argument that no fix is possible.
 - [In a run by steps, only the peer that drew a failed batch reports it](data-left-out-in-silence.md)
 - [A widened task compares in float32 after a library's cast by `dtype`](single-times-lose-their-digits.md)
 - [Under faults, batches count in part or at another weight](batches-count-unevenly.md)
-- [A run is not held to the epochs of an amendment](amended-epochs-unchecked.md)
 - [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
-- [At revision 1, an amendment from a pause can pause the run again](amendment-outlasts-a-lifted-pause.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
 - [Training resumes slowly after faults](slow-resumption.md)

@@ -66,7 +66,8 @@ def news_of_rules(view: View) -> str:
     count = sum(state.roll.profiles[voter].revision > latest for voter in view.voters)
     if count <= view.hostile:
         return ""
-    return f"later rules begin once {revisions.voters_needed(state):,} voters know them, and {count:,} do"
+    needed = revisions.voters_needed(view.run, state)
+    return f"later rules begin once {needed:,} voters know them, and {count:,} do"
 
 
 def what_to_install(view: View) -> str:

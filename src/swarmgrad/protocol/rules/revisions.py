@@ -4,9 +4,11 @@ To change a rule, raise `KNOWN`, and let the rule ask for `State.revision`.
 """
 
 from swarmgrad.protocol.quorums import quorum
+from swarmgrad.protocol.rules import roll
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.records import require
+from swarmgrad.protocol.types.run import Run
 
 KNOWN = 1
 """The latest revision that this release can follow."""
@@ -16,16 +18,21 @@ def require_known(state: State) -> None:
     require(state.revision <= KNOWN, "the run has gone over to the rules of a later swarmgrad")
 
 
-def voters_needed(state: State) -> int:
-    """So many leave a quorum even if the hostile lie about their release, unless they could then veto."""
-    voters, hostile = len(state.seats.voters), state.seats.hostile
-    return max(quorum(voters), min(quorum(voters) + hostile, voters - hostile))
+def voters_needed(run: Run, state: State) -> int:
+    """So many leave a quorum even if the hostile lie about their release. At the floor they could veto.
+
+    So fewer do, unless an organizer on the roll lacks the later rules. It could pause the run in any case.
+    """
+    voters, hostile, listed = len(state.seats.voters), state.seats.hostile, state.roll
+    behind = (member for member in roll.members(state) if listed.profiles[member].revision <= state.revision)
+    is_wary = any(listed.members[member].key == run.inviter for member in behind)
+    return max(quorum(voters), min(quorum(voters) + hostile, voters - hostile * (not is_wary)))
 
 
 def review(draft: Draft) -> None:
     """Call this at each checkpoint. Rules that enough voters know at two in a row begin after the second."""
     state = draft.state
     known = sorted(state.roll.profiles[voter].revision for voter in state.seats.voters)
-    common = known[-voters_needed(state)]
+    common = known[-voters_needed(draft.run, state)]
     state.revision = max(state.revision, min(state.coming_revision, common))
     state.coming_revision = common if common > state.revision else 0

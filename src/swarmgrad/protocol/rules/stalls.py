@@ -45,8 +45,8 @@ def _lack_of_members(view: View) -> Stall:
     may_begin_without = len(state.seats.voters) >= floor
     if rules.min_peers <= len(members) < floor:
         return Stall(
-            f"{len(members)} of the {floor} peers that the run needs have joined, since it counts all who are "
-            "expected. If they will not come, the organizer runs `swarmgrad invite --withdraw-unused`"
+            f"{len(members)} of the {floor} peers that the run needs have joined, since it counts all "
+            "who are expected. If they will not come, the organizer runs `swarmgrad invite --withdraw-unused`"
         )
     if rules.min_peers <= len(members) < needed and may_begin_without and roll.newcomers(state):
         return Stall(
