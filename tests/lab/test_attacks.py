@@ -60,6 +60,7 @@ def test_liars_are_caught_on_sizes_alone_and_in_a_shuffled_ring(name):
 
 def test_a_liar_that_sits_out_its_notices_never_trains_again_after_the_third(monkeypatch):
     monkeypatch.setattr(evidence, "NOTICE_TRIES", (3, 6, evidence.NOTICE_TRIES[-1]))
+    monkeypatch.setattr(workers, "FORGIVING_STEPS", 4)
     skirmish = Skirmish("sign-flip", 8, steps=30, settings={"patient": True}, floats=3000).run()
     state = skirmish.checker.view.state
     assert not skirmish.banned and state.workers.notices[7].convictions == 3

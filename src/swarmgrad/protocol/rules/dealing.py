@@ -1,10 +1,10 @@
 """How a try opens: the crews are cut from the ring, and each gets a job."""
 
 from swarmgrad.numeric.pieces import Shape
-from swarmgrad.protocol.rules import calls, queue, steps, tallies
+from swarmgrad.protocol.rules import calls, queue, steps
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.ring import Crew
-from swarmgrad.protocol.rules.state import Try, Work
+from swarmgrad.protocol.rules.state import State, Try, Work
 from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.run import PeerId
 
@@ -16,10 +16,15 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
         return None
     # Each setback doubles what a crew can lose, until the whole ring is one crew.
     slack = draft.rules.slack + 2 ** min(training.setbacks, len(ring.members).bit_length()) - 1
-    working = calls.within_pace(ring, free)
-    if not (crews := ring.cut(working, least, slack)):
+    working, disputes = calls.within_pace(ring, free), _disputes(draft.state)
+    # Whoever has lost a dispute sits out this try, or liars would spoil each other's trials.
+    suspects = frozenset[PeerId]().union(*(work.missed for work in disputes))
+    if not (crews := ring.cut(working.keys() - suspects, least, slack) or ring.cut(working, least, slack)):
         return None
-    trials = _trials(draft, crews)
+    trials = [
+        Work(work.job, work.name, crew, is_trial=True)
+        for work, crew in zip(disputes, crews[::-1], strict=False)
+    ]
     busy = {trial.crew for trial in trials}
     works = _new_works(draft, [crew for crew in crews if crew not in busy])
     return Try(
@@ -42,18 +47,16 @@ def foresee(draft: Draft, tries: int) -> list[Work]:
     return works
 
 
-def _trials(draft: Draft, crews: list[Crew]) -> list[Work]:
-    """A crew that could not agree on a root hands its job to another crew, whose root settles it."""
-    state, trials, available = draft.state, list[Work](), crews[::-1]
-    for work in state.training.previous.works if state.training.previous else ():
-        roots = [claim for claim in work.claims if claim.result.kind == "root"]
-        is_disputed = len(roots) > 1 and work.certified is None and not work.is_trial
-        if is_disputed and work.job.edition == state.amendments.enacted and len(trials) < len(crews) // 2:
-            involved = tallies.has_signed(work)
-            if crew := next((crew for crew in available if involved.isdisjoint(crew)), None):
-                available.remove(crew)
-                trials.append(Work(work.job, work.name, crew, is_trial=True))
-    return trials
+def _disputes(state: State) -> list[Work]:
+    """The last try's jobs on whose root their crews could not agree. Another crew's root will settle each."""
+    return [
+        work
+        for work in (state.training.previous.works if state.training.previous else ())
+        if work.certified is None
+        and not work.is_trial
+        and work.job.edition == state.amendments.enacted
+        and sum(claim.result.kind == "root" for claim in work.claims) > 1
+    ]
 
 
 def _new_works(draft: Draft, crews: list[Crew]) -> list[Work]:
