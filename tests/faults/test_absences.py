@@ -35,7 +35,7 @@ def test_nobody_waits_for_the_dead_step_after_step(power):
     swarm.advance(3)
     normal = swarm.advance(8)
     swarm.crash(swarm.hosts[5], power=power)
-    swarm.advance(5)
+    swarm.advance(8)  # It has then missed both its job and its turn to lead.
     assert swarm.advance(8) < 1.25 * normal
 
 

@@ -39,7 +39,7 @@ def test_an_archive_fetches_the_steps_that_it_jumped(killed_again, monkeypatch):
         swarm.restart([host])
     swarm.advance(20, [host])
     assert lacking(swarm, host) == []
-    swarm.expect(lambda: swarm.contributed(host), 1)
+    assert swarm.contributed(host)
 
 
 def test_an_archive_takes_part_although_the_others_have_pruned_what_it_lacks():
@@ -53,8 +53,15 @@ def test_an_archive_takes_part_although_the_others_have_pruned_what_it_lacks():
     assert gap == list(range(1, len(gap) + 1)) and 0 < len(gap) <= 80
 
     wants = swarm.sent(Want)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 1
     swarm.wait(20)
-    old = {digest for block in swarm.checker.blocks if block.step in gap for digest in block.work.digests}
+    old = {
+        digest
+        for block in swarm.checker.blocks
+        if block.work and block.step in gap
+        for digest in block.work.digests
+    }
     asked = [want.digest for _, _, want in wants if want.digest in old]
     assert 0 < len(set(asked)) <= swarm.view.state.training.previous.columns
     assert len(asked) <= 50 * len(set(asked))
@@ -69,13 +76,13 @@ def test_an_archive_fetches_what_a_snapshot_has_passed_once_another_returns(monk
     sleeper, whole = swarm.join(Profile()), swarm.join(Profile())
     assert swarm.run_until(lambda: swarm.contributed(sleeper) and swarm.contributed(whole), 60)
     swarm.leave([sleeper], 30)
-    swarm.advance(200, [whole])
+    swarm.advance(180, [whole])
     for host in swarm.hosts:
-        host.profile.gradient_seconds = 1
+        host.profile.gradient_seconds = 4
     swarm.advance(3, [whole])
     swarm.leave([whole], 30)
     if twist == "newcomer":
-        sleeper = swarm.join(Profile(gradient_seconds=1))
+        sleeper = swarm.join(Profile(gradient_seconds=4))
     else:
         swarm.start(sleeper)
     assert swarm.run_until(lambda: swarm.noted("snapshot", sleeper) and swarm.contributed(sleeper), 120)

@@ -9,7 +9,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.core_jobs import Queue
 
-SLOW = 1200
+SLOW = 120
 ROUNDS = {"floats": 64, "local_steps": 2}
 
 

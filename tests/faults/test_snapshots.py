@@ -16,6 +16,7 @@ from swarmgrad.node.compute.history import commits, is_of_another_run
 from swarmgrad.node.setup.invitations import _trust
 from swarmgrad.protocol import core_jobs, wire
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.petitions import UNSIGNED
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.proofs import TRUST_DAYS
 from swarmgrad.protocol.sync import snapshots
@@ -24,6 +25,7 @@ from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.commits import Certificate, Phase, Vote
+from swarmgrad.protocol.types.entries import Publication
 from swarmgrad.protocol.types.net_messages import Want
 from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.sync_messages import (
@@ -194,12 +196,14 @@ def answer_with(host, change):
     host.engine.perform = lambda job: change(job, perform(job))
 
 
-def forged(swarm, liar, true, *, sealed=True, signers=(), named=None, **changes):
+def forged(swarm, liar, true, *, sealed=True, signers=(), named=None, step=None):
     """A true offer, with a state in which the liar is the only voter."""
     base, child = (decode_block(commit.block) for commit in true.commits[:2])
     state = bases.state_at(liar.store, base.height).draft()
     state.next_seats = structs.replace(state.next_seats, voters=frozenset([liar.number]))
-    state.training = structs.replace(state.training, **changes)
+    if step:
+        claimed = structs.replace(base.model, step=step)
+        base = structs.replace(base, entries=(Publication(claimed, UNSIGNED),))
     first = encode(structs.replace(base, seal=ledger.seal_of(state))) if sealed else true.commits[0].block
     second, proof = encode(structs.replace(child, parent=digest(first))), true.commits[1].certificate
     if signers:
@@ -575,10 +579,18 @@ def test_the_first_block_of_a_snapshot_needs_a_quorum_too(monkeypatch, seats):
     swarm, liar, sleeper = asleep_for(monkeypatch, 20, checkpoint_steps=1)
     swarm.leave([swarm.hosts[6]], 30)
     swarm.start(swarm.hosts[6])
+    swarm.expect(lambda: 6 in swarm.view.voters)
     swarm.advance(12)
-    later = swarm.checker.blocks[sleeper.store.height() + 2 : -4]
-    first = next(block for block in reversed(later) if bool(block.seal.last_voters) == seats)
-    offer, domain = true_offer(liar, first.height + 4, first.height), liar.peer.ctx.view.domain
+    later = swarm.checker.blocks[sleeper.store.height() + 2 : -8]
+    first = next(block for block in reversed(later) if block.work and not block.seal.last_voters)
+    if seats:
+        first = next(block for block in reversed(later) if block.seal.last_voters)
+    base = next(
+        block
+        for block in swarm.checker.blocks[first.height :]
+        if block.checkpoint and block.step > first.step
+    )
+    offer, domain = true_offer(liar, base.height, first.height), liar.peer.ctx.view.domain
 
     def alone(commit):
         if decode_block(commit.block).height != first.height:

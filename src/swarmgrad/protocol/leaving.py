@@ -1,5 +1,6 @@
 """When a peer may stop: after its notice, at the end of the run, or once the ledger has rejected it."""
 
+from collections import defaultdict
 from math import inf
 
 from swarmgrad.protocol.context import Context
@@ -10,7 +11,7 @@ from swarmgrad.protocol.follower import Follower
 from swarmgrad.protocol.lifecycle import Course, Turn, Wait
 from swarmgrad.protocol.lingering import QUIET_SECONDS, SERVING_SECONDS, Lingerer
 from swarmgrad.protocol.network import Network
-from swarmgrad.protocol.rules import clock, seats
+from swarmgrad.protocol.rules import seats
 
 LEAVE_SECONDS = 60.0
 """The longest wait for the ledger, for the others to get my last step, and for my own disk."""
@@ -34,8 +35,10 @@ class Leaving:
         self.lingerer = Lingerer(ctx, network.server, follower)
         self.wait: Wait | None = None
         self._reason, self._told = "", set[Wait]()
-        self._since = self._waiting_since = 0.0
-        """When my present course began, and when my present wait did."""
+        self._began = self._since = self._reviewed_at = 0.0
+        """When my present course began, and from when its time runs."""
+        self._waited = defaultdict[Wait, float](float)
+        self._height = 0
         self._last = 0, 0
         """The height and the step that the others must have before I go."""
 
@@ -64,6 +67,10 @@ class Leaving:
                 self.leave(Leave())
         if ctx.outdated and is_durable:
             self.turn(Turn.OUTDATED)
+        if ctx.life.course is Course.LEAVING and is_durable and self._height != ctx.view.height:
+            self._height = ctx.view.height
+            self._waited[Wait.LINK] = self._waited[Wait.PAUSE] = 0
+            self.review()
 
     def turn(self, turn: Turn) -> None:
         ctx, own, before = self._ctx, self._ctx.membership, self._ctx.life.course
@@ -79,29 +86,30 @@ class Leaving:
         elif before is Course.SERVING:
             self.lingerer.end()
         ctx.turn(turn, self.wait if own.for_good and before is Course.LEAVING else None)
-        self._since, self._last = ctx.now, (ctx.view.last_height, ctx.view.step)
+        self._began = self._since = self._reviewed_at = ctx.now
+        self._last = ctx.view.last_height, ctx.view.step
 
     def review(self) -> None:
         """Call this on each heartbeat."""
         ctx, course = self._ctx, self._ctx.life.course
-        self.check()
         if course in (Course.STAYING, Course.STOPPED) or (course is Course.SERVING and ctx.options.stay):
             return
         ctx.effects.append(Inquire())
-        if (wait := self._awaited(course)) is not self.wait:
-            self.wait, self._waiting_since = wait, ctx.now
+        self.wait = wait = self._awaited(course)
+        elapsed, self._reviewed_at = ctx.now - self._reviewed_at, ctx.now
         if wait is None:
             self.turn(Turn.DONE)
             self.review()
         elif course is Course.LEAVING and ctx.membership.for_good:
-            if ctx.now >= self._waiting_since + self._patience(wait):
+            self._waited[wait] += elapsed
+            if self._waited[wait] >= self._patience(wait):
                 self.turn(Turn.GAVE_UP)
         elif course is not Course.SERVING and ctx.now >= self._since + LEAVE_SECONDS:
             self.turn(Turn.OVERDUE)
         if (
             wait
             and wait not in self._told
-            and (wait is Wait.DATA or ctx.now >= self._since + NOTICEABLE_SECONDS)
+            and (wait is Wait.DATA or ctx.now >= self._began + NOTICEABLE_SECONDS)
         ):
             self._told.add(wait)
             ctx.note("stopping", wait=wait.name.lower())
@@ -125,12 +133,17 @@ class Leaving:
         """Once no block can come, I have nothing to wait for."""
         ctx, state, asked_at = self._ctx, self._ctx.view.state, self._ctx.membership.asked_at
         is_cut_off = not ctx.links - ctx.watchers and ctx.now >= self._since + QUIET_SECONDS
-        if is_cut_off or self._network.links.is_stalled:
+        if is_cut_off or self._network.links.lacks_quorum:
             return None
         if ctx.me == NOBODY:
             # An older application no longer counts as a sign of life, so no seats are handed to its author.
             return Wait.REQUEST if asked_at >= state.ticks[-2:][0].height else None
-        return self._wait_of_a_member()
+        if (wait := self._wait_of_a_member()) is Wait.SEAT:
+            # A handover whose blocks still come would stop without my vote, so it gets another minute.
+            self._since = min(
+                max(self._since, ctx.committed_at - LEAVE_SECONDS / 2), self._began + LEAVE_SECONDS
+            )
+        return wait
 
     def _wait_to_resign(self) -> Wait | None:
         ctx, view, links = self._ctx, self._ctx.view, self._network.links
@@ -143,7 +156,7 @@ class Leaving:
             return wait
         if not ctx.links and view.voters != {ctx.me}:
             return Wait.LINK
-        return Wait.PAUSE if links.is_stalled and self._follower.is_abreast else wait
+        return Wait.PAUSE if links.lacks_quorum and self._follower.is_abreast else wait
 
     def _wait_of_a_member(self) -> Wait | None:
         ctx, own, view, state = self._ctx, self._ctx.membership, self._ctx.view, self._ctx.view.state
@@ -158,7 +171,7 @@ class Leaving:
 
     def _wait_for_witnesses(self) -> Wait | None:
         """No block can take my notice. But an old ledger may not know that I have joined, or will."""
-        ctx, view, asked_at = self._ctx, self._ctx.view, self._ctx.membership.asked_at
+        ctx, view = self._ctx, self._ctx.view
         if ctx.me != NOBODY:
             return None
         if not self._follower.is_abreast:
@@ -166,8 +179,7 @@ class Leaving:
         level = self._follower.sync.level_with(self._network.links.wanted & view.voters)
         if level < min(view.tolerated + 1, MOST_WITNESSES, len(view.dialable & view.voters)):
             return Wait.WITNESSES
-        is_pending = asked_at > view.last_height or clock.is_recent(view.state, asked_at)
-        return Wait.REQUEST if asked_at and is_pending and not ctx.has_ended else Wait.MEMBERSHIP
+        return Wait.REQUEST if ctx.membership.may_be_admitted and not ctx.has_ended else Wait.MEMBERSHIP
 
     def _wait_to_pass_on(self) -> Wait | None:
         """The voters who stay may lack my last block, the last step, or data that only I hold."""
@@ -182,7 +194,7 @@ class Leaving:
         if not lacking or len(linked) - len(lacking) >= ctx.view.quorum:
             return None
         # They may only pretend to lack something, and my owner's limits may call for this break.
-        if not self._reason and ctx.now < self._waiting_since + SERVING_SECONDS:
+        if not self._reason and ctx.now < self._began + SERVING_SECONDS:
             self._since = max(self._since, self.lingerer.wanted_at(lacking))
         return Wait.LAST_STEP
 

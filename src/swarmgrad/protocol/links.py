@@ -37,6 +37,8 @@ class Links:
         self.addresses = Addresses(ctx)
         self._request = Connect(frozenset(), [], searching=False)
         self._hosts: set[PeerId] = set()
+        self.lacks_quorum = False
+        """Too few voters answer for any block."""
         self._reason, self._is_lost = "", False
         """Why the run is paused, and whether other links might end that."""
         self._step = -1, 0.0
@@ -110,6 +112,7 @@ class Links:
         if self.is_stalled or (is_out and not ctx.has_ended):
             missing |= ctx.down & view.voters & view.dialable if not sought else set()
             reason = self._cause(complaint, poll, missing)
+        self.lacks_quorum = len(view.voters - missing) < view.quorum
         self._is_lost = bool(reason) or self.is_stalled
         if self.is_stalled and not reason:
             missing |= silent if ctx.seated else view.voters - ctx.links

@@ -59,6 +59,11 @@ class OwnMembership:
         return self._ctx.options.address if self.reached else ""
 
     @property
+    def may_be_admitted(self) -> bool:
+        """Whether a block could still take an application that I have sent."""
+        return self.asked_at >= max(1, self._ctx.view.state.ticks[0].height)
+
+    @property
     def offering(self) -> bool:
         """Whether I offer to punch links, since I cannot be dialled."""
         known = self._ctx.me in self._ctx.view.membership.offering if self.punches is None else self.punches

@@ -8,7 +8,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import NOBODY
 from swarmgrad.protocol.effects import Issued, Wishes
-from swarmgrad.protocol.rules import amending, clock, ledger
+from swarmgrad.protocol.rules import amending, ledger
 from swarmgrad.protocol.rules.state import Admission
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.commits import Commit
@@ -103,7 +103,7 @@ class Attendance:
         if ctx.me == NOBODY:
             own = ctx.membership
             # If a leader may still hold my application, only joining first lets me leave for good at once.
-            is_pending = own.for_good and own.asked_at > 0 and clock.is_recent(view.state, own.asked_at)
+            is_pending = own.for_good and own.may_be_admitted
             wants_to_join = view.last_height and (is_pending or not own.leaving)
             application = wants_to_join and own.application(own.address, view.last_height)
             return [application] if application else []

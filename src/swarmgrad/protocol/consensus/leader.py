@@ -15,6 +15,8 @@ from swarmgrad.protocol.types.commits import Certificate, Proposal
 from swarmgrad.protocol.types.messages import Submission, WantPetition
 from swarmgrad.protocol.types.run import PeerId
 
+HANDOVER_SECONDS = 1.0
+"""News of seats waits for no tick, but for so long after a block, since members can come and go at will."""
 ROUND_TRIP_SHARE = 1 / 4
 """This share of a round's patience is ample for one round trip."""
 
@@ -39,7 +41,7 @@ class Leader:
         )
         self.pool = Pool(ctx, ctx.view)
         self._round = self._proposed = -1
-        self._ready_at = self._ask_at = -inf
+        self._ready_at = self._ask_at = self._alarm = -inf
 
     def on_submission(self, sender: PeerId, submission: Submission) -> None:
         for message, signature in submission.shares:
@@ -68,9 +70,18 @@ class Leader:
                 self._propose(Proposal(self._view.height, round, block, lock))
             return
         seconds = 0 if course.is_complete(self._view.state) else self._stopwatch.seconds(round)
-        if seconds or self.pool.is_urgent:
+        if seconds or self.pool.is_urgent or self._is_time_for_seats():
             block = ledger.build(self._view, round, self._parent, seconds, self.pool.candidates())
             self._propose(Proposal(self._view.height, round, block, None))
+
+    def _is_time_for_seats(self) -> bool:
+        ctx, due = self._ctx, self._ctx.committed_at + HANDOVER_SECONDS
+        if ctx.has_ended or not self.pool.changes_seats:
+            return False
+        if ctx.now < due != self._alarm:
+            self._alarm = due
+            self._scope.at(due, self._on_change)
+        return ctx.now >= due
 
     def _propose(self, proposal: Proposal) -> None:
         self._proposed = proposal.round

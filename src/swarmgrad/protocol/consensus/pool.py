@@ -15,8 +15,6 @@ from swarmgrad.protocol.types.entries import Announcement, Draw, Entry, Presence
 from swarmgrad.protocol.types.records import Forged
 from swarmgrad.protocol.types.run import PeerId
 
-HURRIED_BLOCKS = 8
-"""News of seats hurries only so many blocks after a tick, since members can come and go at will."""
 MESSAGES_PER_SENDER = 6
 """An honest member signs its presence, two deadlines, a step and a hash at most."""
 
@@ -104,22 +102,17 @@ class Pool:
         return seats.are_changing(self._view.rules, self._view.state)
 
     @property
-    def _changes_seats(self) -> bool:
-        state = self._view.state
-        if state.height >= state.ticks[-1].height + HURRIED_BLOCKS:
-            return False
+    def changes_seats(self) -> bool:
         return any(isinstance(event, Change) for event in self._draft.events) or self._are_seats_changing
 
     @property
     def is_urgent(self) -> bool:
-        """Anything else waits for a tick. Otherwise attackers could use up the leaders' turns at will."""
+        """Anything else waits. Otherwise attackers could use up the leaders' turns at will."""
         before, after = self._view.state, self._draft.state
         call, current = after.rings.call, after.training.current
         if call and (call.closing or len(call.draws) == len(call.drawers)):
             return True
         if after.training.published != before.training.published:
-            return True
-        if self._changes_seats:
             return True
         if current and before.training.current:
             return current.closing is not None or current.phase != before.training.current.phase

@@ -4,6 +4,9 @@ from bisect import bisect_right
 from collections.abc import Callable, Collection
 from fractions import Fraction
 
+FAIR_SHARE = Fraction(9, 10)
+"""Equal machines state slightly different times, and that should leave none of them without work."""
+
 
 def rate(crews: int, step_batches: int, pace_ms: int) -> Fraction:
     """The batches that so many crews compute in a millisecond. Crews without a batch add nothing."""
@@ -25,7 +28,7 @@ def choose(
     rate_of: Callable[[int, int], Fraction],
     least: int = 1,
 ) -> int:
-    """The stated time that gives the best rate. There must be more times than hostile members.
+    """The longest stated time that gives nearly the best rate. There must be more times than hostile members.
 
     `rate_of` gives the rate of a ring with so many members at some pace. A crew has at `least` so many.
     """
@@ -34,4 +37,6 @@ def choose(
     allowed = times[: max(hostile + 1, least, bisect_right(times, longest(times, hostile, setbacks)))]
     # Attackers cannot become most of the ring by claiming the quickest machines.
     candidates = set(allowed[min(2 * hostile, len(allowed) - 1) :])
-    return max(candidates, key=lambda pace: (rate_of(bisect_right(times, pace), pace), pace))
+    rates = {pace: rate_of(bisect_right(times, pace), pace) for pace in candidates}
+    fair = FAIR_SHARE * max(rates.values())
+    return max(pace for pace in candidates if rates[pace] >= fair)
