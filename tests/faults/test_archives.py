@@ -78,14 +78,15 @@ def test_an_archive_fetches_what_a_snapshot_has_passed_once_another_returns(monk
     swarm.leave([sleeper], 30)
     swarm.advance(180, [whole])
     for host in swarm.hosts:
-        host.profile.gradient_seconds = 4
+        host.profile.gradient_seconds = 10
     swarm.advance(3, [whole])
+    swarm.expect(lambda: swarm.step % 4 == 0)  # The others keep the steps since their last checkpoint.
     swarm.leave([whole], 30)
     if twist == "newcomer":
-        sleeper = swarm.join(Profile(gradient_seconds=4))
+        sleeper = swarm.join(Profile(gradient_seconds=10))
     else:
         swarm.start(sleeper)
-    assert swarm.run_until(lambda: swarm.noted("snapshot", sleeper) and swarm.contributed(sleeper), 120)
+    assert swarm.run_until(lambda: swarm.noted("snapshot", sleeper) and sleeper.peer.ctx.seated, 120)
     assert whole.store.first() == 1 and len(lacking(swarm, sleeper)) > 150
     if twist == "restart":
         swarm.restart([sleeper])

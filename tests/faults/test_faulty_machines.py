@@ -48,7 +48,7 @@ def test_one_wrong_update_costs_a_notice_at_most_and_its_member_trains_again(pee
     swarm, host = with_a_faulty_host(peers)
     errors = [1]
     spoil_updates(host, lambda _: errors.pop() if errors else 0)
-    assert_no_harm(swarm, 14)
+    assert_no_harm(swarm, 26)
     assert not errors and swarm.contributed(host)
 
 
@@ -56,7 +56,10 @@ def test_one_wrong_update_costs_a_notice_at_most_and_its_member_trains_again(pee
     "options", [{"floats": 64}, {"floats": 64, "local_steps": 4}], ids=["steps", "rounds"]
 )
 def test_a_machine_that_never_repeats_itself_stops_training_and_goes_on_voting(options):
-    swarm, host = with_a_faulty_host(options=options)
+    swarm, host = with_a_faulty_host(3, options=options)
+    for other in swarm.hosts[1:]:
+        other.profile.gradient_seconds *= 3  # Or it would be too slow for a crew while it computes twice.
+    swarm.advance(4)
     noise = count(1)
     spoil_updates(host, lambda _: next(noise))
     assert_no_harm(swarm)
@@ -67,10 +70,10 @@ def test_a_machine_that_never_repeats_itself_stops_training_and_goes_on_voting(o
 
 @pytest.mark.parametrize("fate", ["runs on", "restarts", "loses its disk"])
 def test_a_machine_that_always_errs_alike_ends_on_notice_for_good(fate):
-    swarm, host = with_a_faulty_host()
+    swarm, host = with_a_faulty_host(5)
     for convictions in 1, 2, 3:
         spoil_updates(host, lambda _: 1)
-        swarm.expect(lambda n=convictions: swarm.view.state.workers.notices.get(0, [0])[-1] == n, 200)
+        swarm.expect(lambda n=convictions: swarm.view.state.workers.notices.get(0, [0])[-1] == n, 60)
         if fate != "runs on":
             swarm.restart([host], wipe=fate == "loses its disk")
     spoil_updates(host, lambda _: 1)

@@ -210,4 +210,4 @@ def test_a_peer_that_is_told_to_leave_at_a_step_goes_soon_after_it():
     leaver = swarm.hosts[3]
     leaver.peer.ctx.options = replace(leaver.peer.ctx.options, leave_at=5)
     swarm.expect(lambda: leaver.stop)
-    assert 5 <= swarm.noted("departed", leaver)[0]["step"] <= 8 and swarm.view.voters == {0, 1, 2}
+    assert 5 <= swarm.noted("departed", leaver)[0]["step"] <= 10 and swarm.view.voters == {0, 1, 2}

@@ -141,7 +141,7 @@ def test_a_commit_with_a_spoilt_proof_is_dropped_without_an_alarm():
     swarm.advance(3, swarm.hosts[1:])
     height = swarm.hosts[0].peer.ctx.view.height
     real = next(commits(swarm.hosts[1].store, height))
-    stripped = structs.replace(real, audit=real.certificate)
+    stripped = structs.replace(real, certificate=structs.replace(real.certificate, round=9))
     for sender, commit in enumerate([stripped, certify(swarm, real, [1, 2], seconds=1)], 1):
         swarm.feed(swarm.hosts[0], fx.Received(sender, Commits(height, (commit,))))
     assert not swarm.noted("unfollowed")

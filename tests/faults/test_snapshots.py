@@ -577,9 +577,8 @@ def test_a_liar_that_sends_true_states_slowly_keeps_nobody_from_the_blocks(monke
 @pytest.mark.parametrize("seats", [False, True], ids=["an ordinary block", "one that changes the voters"])
 def test_the_first_block_of_a_snapshot_needs_a_quorum_too(monkeypatch, seats):
     swarm, liar, sleeper = asleep_for(monkeypatch, 20, checkpoint_steps=1)
-    swarm.leave([swarm.hosts[6]], 30)
-    swarm.start(swarm.hosts[6])
-    swarm.expect(lambda: 6 in swarm.view.voters)
+    swarm.join(Profile())
+    swarm.expect(lambda: 7 in swarm.view.voters)
     swarm.advance(12)
     later = swarm.checker.blocks[sleeper.store.height() + 2 : -8]
     first = next(block for block in reversed(later) if block.work and not block.seal.last_voters)

@@ -15,7 +15,7 @@ from swarmgrad.protocol.types.commits import Certificate, Proposal
 from swarmgrad.protocol.types.messages import Submission, WantPetition
 from swarmgrad.protocol.types.run import PeerId
 
-HANDOVER_SECONDS = 1.0
+HANDOVER_SECONDS = 0.5
 """News of seats waits for no tick, but for so long after a block, since members can come and go at will."""
 ROUND_TRIP_SHARE = 1 / 4
 """This share of a round's patience is ample for one round trip."""

@@ -18,6 +18,15 @@ def is_on_notice(state: State, member: PeerId, try_number: int) -> bool:
     return notice is not None and notice.first <= try_number <= notice.last
 
 
+def computes_twice(state: State, member: PeerId) -> bool:
+    """For as long again as its notice has lasted, honest code signs only what it has got twice.
+
+    That halves its speed, which would keep it out of most crews for good if it never ended.
+    """
+    notice = state.workers.notices.get(member)
+    return notice is not None and state.training.tries - notice.last <= notice.last + 1 - notice.first
+
+
 def _may_train(state: State, member: PeerId) -> bool:
     return member in state.roll.census.members and not is_on_notice(state, member, state.training.tries + 1)
 

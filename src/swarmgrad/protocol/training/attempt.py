@@ -26,6 +26,10 @@ class Attempt:
         self._model: Model | None = None
         self._phase, self._phase_began, self._overdue_phase = "", stage.ctx.now, ""
 
+    @property
+    def is_working(self) -> bool:
+        return self._job is not None and self._phase == "jobs"
+
     def on_block(self, view: View, attempt: Try) -> None:
         stage = self.stage
         stage.view, stage.attempt = view, attempt

@@ -6,7 +6,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import ModelState
 from swarmgrad.protocol.petitions import UNSIGNED, Petition
-from swarmgrad.protocol.rules import course, evidence, neighbours, steps
+from swarmgrad.protocol.rules import course, evidence, neighbours, steps, workers
 from swarmgrad.protocol.rules.state import Try
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.training.attempt import Attempt
@@ -67,8 +67,11 @@ class Trainer:
         if (call := view.state.rings.call) and call.height != self._call:
             height = self._call = call.height
             ctx.forever.after(self._timing.for_call, lambda: self._on_call_deadline(height))
-        is_idle = self._attempt is None or ctx.me not in self._attempt.stage.crew_of
-        if self._model and (is_idle or not self.batch_ms) and training.step >= self._timing_step:
+        attempt = self._attempt
+        is_idle = attempt is None or ctx.me not in attempt.stage.crew_of
+        # A job gives me a time by itself, and one more batch would hold up the next step.
+        lacks_time = not self.batch_ms and not (attempt and attempt.is_working)
+        if self._model and (is_idle or lacks_time) and training.step >= self._timing_step:
             self._timing_step = training.step + RETIMING_STEPS
             if not (self._is_unsteady or self._is_unable):
                 ctx.forever.run(TimeBatch(), self._on_timed)
@@ -106,7 +109,7 @@ class Trainer:
         if isinstance(seconds, Unable):
             self._on_trouble(seconds)
         elif seconds is not None:
-            self._timing.record_batch(seconds)
+            self._timing.record_batch(seconds * (1 + workers.computes_twice(self._view.state, self._ctx.me)))
             self._host.changed()
 
     def _on_trouble(self, trouble: Unsteady | Unable) -> None:
