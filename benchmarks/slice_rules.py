@@ -178,7 +178,7 @@ def task_of(scene):
 @functools.cache
 def codec_of(floats, step):
     """The number of columns changes in every step."""
-    return Codec(floats, min((1, 4, 2, 15, 3)[step], Shape.of(floats, 1).pieces), Precision(8, 8, 8))
+    return Codec(floats, min((1, 4, 2, 15, 3)[step], Shape.of(floats, 1).pieces), Precision(8, 8))
 
 
 def updates(scene, weights, seed, step):

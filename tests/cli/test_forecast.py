@@ -241,7 +241,7 @@ def test_the_worth_is_within_30_percent_of_a_real_race(thousands, seconds, share
     expected = Expectation(peers=16, upload_mbit=60, gradient_seconds=seconds, plain_share=share)
     tensors = [TensorSpec("w", (thousands, 1000), "trained")]
     race = Forecast(expected, "internet", Rules(), task, tensors, step_batches=5)
-    assert race.worth(length, rounds, Precision(2, 2, 2)) == pytest.approx(sooner, rel=0.3)
+    assert race.worth(length, rounds, Precision(2, 2)) == pytest.approx(sooner, rel=0.3)
 
 
 @pytest.mark.parametrize("rounds", ["local_steps = 1", "local_steps = 8"])

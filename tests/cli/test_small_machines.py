@@ -77,7 +77,7 @@ def test_the_pretraining_example_fits_a_gaming_pc(collective, monkeypatch):
     collective.found(task=task, checkpoint_steps=example["rules"]["checkpoint_steps"])
     run, floats = Home(collective.folder / "organizer").run(), 1_317_277_696
     calibration = replace(run.calibration, floats=floats, trainable=floats)
-    run = replace(run, calibration=calibration, precision=Precision(2, 2, 2))
+    run = replace(run, calibration=calibration, precision=Precision(2, 2))
     libraries, first_weights = 1_500_000_000, 2 * floats
     monkeypatch.setattr(capacity, "free_memory", lambda: 16 * 10**9 - libraries)
     settings = capacity.fit_memory(run, Settings(device="cuda"))

@@ -43,7 +43,7 @@ SHOWN = {
         strict
     """,
     "calibration.": "floats trainable radius initial_loss",
-    "precision.": "input_bits tile_bits slice_bits",
+    "precision.": "input_bits slice_bits",
     "rules.": """
         slack least_signers admission sign_ups_per_day min_peers planned_peers max_invitations hostile_percent
         expiry_days aggregation aggregation_digest checkpoint_steps mesh_peers sources max_left_out

@@ -12,7 +12,7 @@ from swarmgrad.numeric.radii import Radii
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
 FLOATS = 1000
-CODEC = Codec(FLOATS, 2, Precision(4, 4, 4))
+CODEC = Codec(FLOATS, 2, Precision(4, 4))
 
 
 def slices_of(step, _=()):

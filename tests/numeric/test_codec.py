@@ -8,7 +8,7 @@ from swarmgrad.numeric import pieces
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 
-FINE = Precision(8, 8, 8)
+FINE = Precision(8, 8)
 NO_LIMIT = 1e30
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
@@ -45,14 +45,14 @@ def test_some_columns_are_packed_as_they_are_among_all():
 
 
 def test_columns_share_out_every_coordinate_once():
-    codec, vector = Codec(5000, 7, Precision(4, 4, 4)), np.arange(1, 5001, dtype=np.float32)
+    codec, vector = Codec(5000, 7, Precision(4, 4)), np.arange(1, 5001, dtype=np.float32)
     taken = np.concatenate([codec.take(j, vector) for j in range(7)])
     assert np.array_equal(np.sort(taken[taken > 0]), vector)
 
 
 @pytest.mark.parametrize("columns", [4, 33])
 def test_a_short_vector_is_still_spread_over_the_columns(columns):
-    codec, vector = Codec(1000, columns, Precision(4, 4, 4)), np.ones(1000, np.float32)
+    codec, vector = Codec(1000, columns, Precision(4, 4)), np.ones(1000, np.float32)
     assert max(codec.take(j, vector).sum() for j in range(columns)) <= 1.1 * 1000 / min(
         columns, pieces.FEWEST
     )
@@ -95,7 +95,7 @@ def test_rounding_noise_is_as_documented(bits, variance):
 
 @pytest.mark.parametrize("shape", SHAPES)
 def test_at_every_stage_small_values_keep_their_sign_and_about_their_size_and_zeros_stay_zero(shape):
-    codec, gradient = Codec(4096, 1, Precision(4, 4, 4)), SHAPES[shape](4096)
+    codec, gradient = Codec(4096, 1, Precision(4, 4)), SHAPES[shape](4096)
     inputs = pack_all(codec, [gradient] * 6)
     final = codec.slice(0, inputs, [1] * 6, NO_LIMIT, b"")
     small = (gradient != 0) & (abs(gradient) <= np.quantile(abs(gradient[gradient != 0]), 0.1))
@@ -106,12 +106,12 @@ def test_at_every_stage_small_values_keep_their_sign_and_about_their_size_and_ze
 
 
 def test_bits_that_are_left_open_follow_the_vectors_length():
-    assert Precision(tile_bits=5).for_floats(1000) == Precision(8, 5, 8)
-    assert Codec(10**6, 2, Precision()).bits == Codec(10**6, 2, Precision(4, 4, 4)).bits
+    assert Precision(slice_bits=5).for_floats(1000) == Precision(8, 5)
+    assert Codec(10**6, 2, Precision()).bits == Codec(10**6, 2, Precision(4, 4)).bits
 
 
 def test_any_array_of_the_right_shape_is_a_gradient():
-    codec, gradient = Codec(300, 2, Precision(4, 4, 4)), normal(300)
+    codec, gradient = Codec(300, 2, Precision(4, 4)), normal(300)
     unaligned = np.frombuffer(b"x" + gradient.tobytes(), np.float32, offset=1)
     for other in unaligned, gradient.astype(np.float64), gradient.repeat(2)[::2]:
         assert codec.encode(other, b"") == codec.encode(gradient, b"")
@@ -119,20 +119,20 @@ def test_any_array_of_the_right_shape_is_a_gradient():
 
 def test_offsets_past_32_bits_do_not_wrap():
     """One column ends five floats short, which only a right offset can tell."""
-    codec = Codec(2**32 + 2**23 - 5, 2880, Precision(4, 4, 4))
+    codec = Codec(2**32 + 2**23 - 5, 2880, Precision(4, 4))
     last = (codec.floats - 1) // 128 % codec.shape.pieces
     values = codec.decode("input", last, b"\x77" * codec.size("input"))
     assert codec.shape.pieces == 2880 and values[-128:-5].all() and not values[-5:].any()
 
 
 def test_values_that_are_not_finite_count_as_zero():
-    codec, dirty, clean = Codec(300, 2, Precision(4, 4, 4)), normal(300), normal(300)
+    codec, dirty, clean = Codec(300, 2, Precision(4, 4)), normal(300), normal(300)
     dirty[[0, 150, 299]], clean[[0, 150, 299]] = [np.nan, np.inf, -np.inf], 0
     assert list(map(bytes, codec.encode(dirty, b"s"))) == list(map(bytes, codec.encode(clean, b"s")))
 
 
 def test_zero_stays_zero():
-    codec = Codec(300, 1, Precision(4, 4, 4))
+    codec = Codec(300, 1, Precision(4, 4))
     final = codec.slice(0, pack_all(codec, [np.zeros(300, np.float32)] * 3), [1] * 3, 1.0, b"")
     assert not codec.decode("slice", 0, final).any()
 
@@ -166,7 +166,7 @@ def test_the_aggregate_stays_within_half_the_radius():
 
 @given(st.data(), st.integers(1, 600), st.sampled_from([0.0, 1e-30, 1.0, 1e300]))
 def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
-    codec = Codec(floats, 2, Precision(*(data.draw(st.integers(3, 8)) for _ in range(3))))
+    codec = Codec(floats, 2, Precision(*(data.draw(st.integers(3, 8)) for _ in range(2))))
 
     def hostile(stage):
         size = codec.size(stage)
@@ -195,9 +195,9 @@ def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
         lambda codec: codec.slice(0, [bytes(codec.size("input"))], [1], float("nan"), b""),
         lambda codec: codec.slice(0, [bytes(codec.size("input"))], [2**64], 1.0, b""),
         lambda codec: codec.take(-1, normal(100)),
-        lambda codec: Codec(0, 2, Precision(4, 4, 4)),
+        lambda codec: Codec(0, 2, Precision(4, 4)),
     ],
 )
 def test_wrong_sizes_are_refused(misuse):
     with pytest.raises(ValueError):
-        misuse(Codec(100, 2, Precision(4, 4, 4)))
+        misuse(Codec(100, 2, Precision(4, 4)))

@@ -47,7 +47,7 @@ def pack(codec, vectors):
 @pytest.mark.parametrize("count", [2, 7, 33, 99])
 @pytest.mark.parametrize("radius", [30.0, 200.0, 1e9])
 def test_a_slice_agrees_with_byzfl(centered_clipping, bits, count, radius):
-    codec, vectors = Codec(FLOATS, 1, Precision(bits, bits, bits)), gradients(count, signal=1)
+    codec, vectors = Codec(FLOATS, 1, Precision(bits, bits)), gradients(count, signal=1)
     vectors[: count // 6] *= -1000
     oracle, centre = centered_clipping(), np.zeros(FLOATS)
     for _ in range(3):

@@ -20,7 +20,7 @@ norm = np.linalg.norm
 
 
 def codec_of(floats, columns, bits=8, rule=None):
-    return Codec(floats, columns, Precision(bits, bits, bits), rule)
+    return Codec(floats, columns, Precision(bits, bits), rule)
 
 
 def noise(*shape, seed=0):

@@ -186,7 +186,7 @@ def test_the_run_file_sets_the_length_and_both_optimizers(tmp_path):
     local = run.task.local_optimizer
     assert (run.task.local_steps, local.name, local.learning_rate) == (3, "muon", 0.002)
     assert run.optimizer == replace(OUTER, momentum=0.5, average_decay=0.5)
-    assert run.precision == Precision(8, 8, 8)
+    assert run.precision == Precision(8, 8)
 
 
 @pytest.mark.parametrize(

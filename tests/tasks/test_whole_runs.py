@@ -12,6 +12,7 @@ from swarmgrad.node.compute.evaluation import Evaluator
 from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.protocol.effects import Milestone, Reached
+from swarmgrad.protocol.types.run import Workload
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 from swarmgrad.tasks.founding.flags import find_flags
 
@@ -62,6 +63,7 @@ def main(setup):
     loaders = DataLoader(data, 64, shuffle=True), DataLoader(Subset(data, range(256)), 256)
     return ScriptTask(setup, model, loss, *loaders, optimizer, epochs=20, average_decay=0.999)
 """
+FULL_STEPS = {"workload": Workload(2, 2)}
 
 
 @pytest.fixture
@@ -74,7 +76,7 @@ def swarm_of(install, tmp_path, monkeypatch):
         (tmp_path / "run.toml").write_text('name = "n"\n[task]\nname = "whole:main"')
         charter = RunFile(tmp_path / "run.toml").charter(tmp_path / "shards")
         monkeypatch.setattr(simulation, "default_optimizer", lambda *_: charter.optimizer)
-        return WatchedSwarm(1, task="whole:main", options={"arithmetic": "plain"})
+        return WatchedSwarm(1, task="whole:main", options={"arithmetic": "plain"}, rules=FULL_STEPS)
 
     return start
 

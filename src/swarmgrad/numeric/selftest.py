@@ -17,9 +17,9 @@ from swarmgrad.numeric.trees import top_and_paths
 EXPECTED = "8d097fece2456407", "c5a1944b087110fb", "992e3e36289a33ee"
 EXPECTED_TOP = "871187cd08701bbc"
 _CASES = (
-    (Precision(3, 4, 8), OptimizerSpec(warmup_steps=2, decay_steps=4)),
-    (Precision(2, 2, 2), OptimizerSpec("sgd", nesterov=True)),
-    (Precision(2, 2, 2), OptimizerSpec("sgd", nesterov=True, short_momentum=True)),
+    (Precision(3, 8), OptimizerSpec(warmup_steps=2, decay_steps=4)),
+    (Precision(2, 2), OptimizerSpec("sgd", nesterov=True)),
+    (Precision(2, 2), OptimizerSpec("sgd", nesterov=True, short_momentum=True)),
 )
 _FIRST_RADIUS, _SCALES = 30.0, (1, 2.0**-6, 2.0**10, 1)
 """The updates of the four steps fit the radii, fall far short of them, and are clipped and projected."""
@@ -57,7 +57,7 @@ def transcript(codec: Codec, spec: OptimizerSpec) -> str:
 
 def top_of_pieces() -> str:
     """Of the tree over 19 pieces, each of three chunks of BLAKE3."""
-    codec = Codec(100_000, 1, Precision(4, 4, 4), cut=lambda floats, _: Shape(floats, 1, 19, BLOCK_FLOATS))
+    codec = Codec(100_000, 1, Precision(4, 4), cut=lambda floats, _: Shape(floats, 1, 19, BLOCK_FLOATS))
     return top_and_paths(codec.leaves(0, [blake3().digest(codec.size("input"))]), ())[0][:8].hex()
 
 

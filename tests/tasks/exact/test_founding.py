@@ -200,20 +200,20 @@ def test_a_custom_tasks_gradients_get_eight_bits_since_nobody_has_measured_what_
     found_run, install
 ):
     install("wide.py", WIDE.replace("SCALE", "1"))
-    assert found_run("wide:make").precision == Precision(8, 8, 8)
-    assert found_run("synthetic", floats=20_000).precision == Precision(4, 8, 8)
+    assert found_run("wide:make").precision == Precision(8, 8)
+    assert found_run("synthetic", floats=20_000).precision == Precision(8, 8)
 
 
 def test_so_do_its_rounds(found_run, install):
     install("wide.py", WIDE.replace("SCALE", "1").replace("(Task):", "(Task):\n    bit_reproducible = True"))
-    assert found_run("wide:make", local_steps=2).precision == Precision(8, 8, 8)
-    assert found_run("synthetic", floats=20_000, local_steps=2).precision == Precision(2, 2, 2)
+    assert found_run("wide:make", local_steps=2).precision == Precision(8, 8)
+    assert found_run("synthetic", floats=20_000, local_steps=2).precision == Precision(2, 2)
 
 
 def test_init_refuses_fewer_bits_for_running_statistics(install, tmp_path, capsys):
     install("wide.py", WIDE.replace("SCALE", "1").replace("(Task):", "(Task):\n    buffer_floats = 4"))
     file = tmp_path / "run.toml"
-    file.write_text('name = "n"\nsteps = 9\n[task]\nname = "wide:make"\n[precision]\ntile_bits = 4')
+    file.write_text('name = "n"\nsteps = 9\n[task]\nname = "wide:make"\n[precision]\nslice_bits = 4')
     assert main(["init", str(file), f"--home={tmp_path / 'home'}", "--address=127.0.0.1:7433"]) == 2
     assert "need 8 bits" in capsys.readouterr().err
 

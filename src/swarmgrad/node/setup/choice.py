@@ -32,9 +32,9 @@ def best_length(forecast: Forecast, gradients: int) -> int:
     too_few = forecast.joined > 1 and rounds.step_batches < FEWEST_JOINED_ROUNDS
     if longest < 2 or too_few or not forecast.gradient_seconds:
         return 1
-    fitted = Precision(FITTED_BITS, FITTED_BITS, FITTED_BITS)
+    fitted = Precision(FITTED_BITS, FITTED_BITS)
     worth, length = max((rounds.worth(n, gradients // n, fitted), n) for n in range(2, longest + 1))
-    single = forecast.worth(1, gradients, Precision(8, 8, 8))
+    single = forecast.worth(1, gradients, Precision(8, 8))
     return length if worth >= UNCERTAINTY * single else 1
 
 
