@@ -103,7 +103,7 @@ def test_an_archive_fetches_what_a_snapshot_has_passed_once_another_returns(monk
     assert lacking(swarm, sleeper) == lacking(swarm, whole) and len(lacking(swarm, whole)) < 20
     view = ledger.genesis(swarm.run, swarm.run_id, swarm.view.verifier)
     for commit in commits(sleeper.store):
-        view = ledger.accept(view, commit)[1]
+        view = ledger.accept(view, commit)
     assert view.state.height == sleeper.store.height()
 
 

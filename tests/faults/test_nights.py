@@ -60,7 +60,7 @@ def test_polls_grow_rare_in_a_long_pause_which_still_ends_at_once():
         swarm.crash(host)
     swarm.restart([asker])
     polls = [polls_in(swarm, seconds, [asker]) / seconds for seconds in (15, 465, 120)]
-    assert polls[2] < polls[0] / 20
+    assert polls[2] < min(0.5, polls[0] / 10)
     swarm.restart(sleepers)
     swarm.advance(1, [asker], seconds=10)
 

@@ -237,6 +237,8 @@ class Follower:
             and (said.height + 1 >= mine or self._may_read(sender, said.height))
         ):
             self.sync.send_commits(sender, said.height)
+            if said.height + sync.MAX_COMMITS < mine:
+                ctx.stragglers.on_request(sender)
         self.learn(sender, said, repair=is_request and not wants_blocks and ctx.serves(sender))
 
     def learn(self, peer: PeerId, said: sync.Status, *, repair: bool = False) -> None:

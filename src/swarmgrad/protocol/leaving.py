@@ -15,6 +15,8 @@ from swarmgrad.protocol.rules import seats
 
 LEAVE_SECONDS = 60.0
 """The longest wait for the ledger, for the others to get my last step, and for my own disk."""
+NOTICE_SECONDS, HEIR_SECONDS = 4.0, 45.0
+"""A leaver that the run needs stays for the first, and for the second while others are getting ready."""
 NOTICEABLE_SECONDS = 8.0
 """The log names what I still wait for after so long."""
 PATIENCE = {Wait.MEMBERSHIP: QUIET_SECONDS, Wait.LINK: 15.0, Wait.PAUSE: 15.0, Wait.WITNESSES: 15.0}
@@ -143,7 +145,19 @@ class Leaving:
             self._since = min(
                 max(self._since, ctx.committed_at - LEAVE_SECONDS / 2), self._began + LEAVE_SECONDS
             )
-        return wait
+        return wait or (Wait.HEIR if self._expects_heirs else None)
+
+    @property
+    def _expects_heirs(self) -> bool:
+        """The run stops when I go, unless members who are just coming back can take the seats."""
+        ctx, view, roll = self._ctx, self._ctx.view, self._ctx.view.state.roll
+        if ctx.me not in view.voters or ctx.has_ended or len(view.voters - view.quiet) >= view.quorum:
+            return False
+        # Unlike a leaver that lingers, these have called since the ledger last heard of them.
+        calls = any(ctx.linked[peer] > roll.announced[peer] for peer in ctx.links & view.membership.away)
+        has_come = any(roll.announced[p] > roll.announced[ctx.me] for p in roll.census.members - view.voters)
+        is_expected = calls or has_come or ctx.admitted - ctx.watchers
+        return ctx.now < self._began + (HEIR_SECONDS if is_expected else NOTICE_SECONDS)
 
     def _wait_to_resign(self) -> Wait | None:
         ctx, view, links = self._ctx, self._ctx.view, self._network.links
@@ -185,6 +199,8 @@ class Leaving:
         """The voters who stay may lack my last block, the last step, or data that only I hold."""
         ctx, (height, step) = self._ctx, self._last
         linked = ctx.links & ctx.view.voters
+        if ctx.now > self._began + QUIET_SECONDS:
+            linked = set(filter(ctx.is_lively, linked))
         lacking = self.lingerer.lacking(linked, height, step)
         self._follower.greet(lacking)
         if self._hands_over_data():

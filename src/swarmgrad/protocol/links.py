@@ -79,11 +79,11 @@ class Links:
             ctx.effects.append(request)
 
     def _returned(self, peers: set[PeerId]) -> frozenset[bytes]:
-        """The keys of those who have lately said that they are ready, and are not linked."""
+        """The keys of those who have lately announced themselves, and are not linked."""
         view, roll = self._ctx.view, self._ctx.view.state.roll
         unlinked, since = peers & view.dialable - self._ctx.links, view.state.ticks[-2:][0].height
-        ready = unlinked.intersection(view.state.workers.ready)
-        return frozenset(roll.members[peer].key for peer in ready if roll.announced[peer] > since)
+        here = unlinked - view.membership.away
+        return frozenset(roll.members[peer].key for peer in here if roll.announced[peer] > since)
 
     def on_whereabouts(self, sender: PeerId, signed: Signed, notice: Whereabouts) -> None:
         """It is passed on even if the ledger is not stalled, since the next block may need this link."""

@@ -7,7 +7,7 @@ from swarmgrad.protocol.types.run import PeerId
 
 REST_SECONDS = 0.5
 TRYING_SECONDS = 10.0
-"""Most have a seat after fetching for so long. One that has asked for nothing in as long has stopped."""
+"""One that has asked for nothing in so long has stopped. Most have a seat in half that time."""
 MOST_SECONDS, TIME_SHARE = 120.0, 0.1
 """The longest that a lone voter rests for stragglers at a stretch, and its share of the time in the end."""
 
@@ -23,7 +23,12 @@ class Stragglers:
 
     def on_request(self, peer: PeerId) -> None:
         ctx = self._ctx
-        if ctx.view.voters == {ctx.me} and ctx.serves(peer) and peer not in ctx.watchers:
+        if (
+            ctx.view.voters == {ctx.me}
+            and not ctx.view.awaits_seat(peer)
+            and ctx.serves(peer)
+            and peer not in ctx.watchers
+        ):
             self._fetching[peer] = self._fetching.get(peer, (ctx.now,))[0], ctx.now
 
     def rest_seconds(self) -> float:
@@ -32,9 +37,12 @@ class Stragglers:
         self._fetching = {
             peer: times
             for peer, times in self._fetching.items()
-            if peer in ctx.links and peer not in ctx.view.seated and ctx.now < times[1] + TRYING_SECONDS
+            if peer in ctx.links
+            and peer not in ctx.view.seated
+            and not ctx.view.awaits_seat(peer)
+            and ctx.now < times[1] + TRYING_SECONDS
         }
-        outrun = any(last > first + TRYING_SECONDS for first, last in self._fetching.values())
+        outrun = any(last > first + TRYING_SECONDS / 2 for first, last in self._fetching.values())
         allowed = self._repaid_at < ctx.now + MOST_SECONDS / TIME_SHARE and ctx.view.voters == {ctx.me}
         if outrun and allowed and self._rested_at != ctx.committed_at:
             self._rested_at = ctx.committed_at

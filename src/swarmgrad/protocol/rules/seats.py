@@ -43,11 +43,11 @@ def _seats_for(rules: Rules, state: State, census: Census) -> Seats | None:
         census.members.difference(listed.banned, chosen),
         key=lambda member: (member in listed.former, -listed.heard[member], member not in seated, member),
     )
-    return Seats(chosen.union(spares[: max(0, choice.count - len(chosen))]), roll.hostile(rules, census))
+    return Seats(chosen.union(spares[: max(0, choice.seats - len(chosen))]), roll.hostile(rules, census))
 
 
 class _Choice(NamedTuple):
-    count: int
+    seats: int
     staying: frozenset[PeerId]
     kept: frozenset[PeerId]
     """The leavers that keep their seats for now."""
@@ -61,7 +61,7 @@ def _choose(rules: Rules, state: State, census: Census) -> _Choice | None:
     # While the run has two members, no step may rest on one key and one disk.
     least = max(floor(rules, census), min(2, len(eligible - state.roll.former)))
     leavers = [voter for voter in state.next_seats.voters & eligible if _is_leaving(state, voter)]
-    choices = []
+    choices: list[_Choice] = []
     for staying in (here, answering) if leavers else (here,):
         count = max(least, len(staying))
         # Seats are never handed to members that may just have died, so these must have been heard of late.
