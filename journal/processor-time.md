@@ -171,3 +171,12 @@ Attesters could skip each input's digest, since the root covers every byte that 
 Checking that a gradient is finite while it is packed would save 1.3 ms for each, and was not built.
 
 What is left is in the design. Attesting, with its bytes and signatures, is about half of a step, so shorter lines for tiles would gain most. Among 1,000, each voter's check of every pledge would take 55 ms.
+
+## Signatures that were checked twice in format 7
+
+A count in four real peers showed 18 pairings for each peer and step, and half of them repeated an earlier one: a tally, a slice's certificate or a block's certificate is checked when it arrives, and again in the block that holds it. `Verifier` now remembers its last 2,048 answers by the sum of the keys, the message and the signature. We ran `swarmgrad local --peers 4 --steps 80 --task synthetic --floats 1000` alternately, on a busy machine.
+
+| | CPU for each peer and step, ms | Median step, s |
+|---|---|---|
+| Before | 80, 82, 79 | 0.160, 0.183, 0.149 |
+| With the cache | 62, 63, 60 | 0.128, 0.103, 0.101 |
