@@ -6,10 +6,7 @@ A limit has an argument that no fix is possible.
 
 ## Open
 
-- [In a run by steps, only the peer that drew a failed batch reports it](data-left-out-in-silence.md)
 - [A widened task compares in float32 after a library's cast by `dtype`](single-times-lose-their-digits.md)
-- [Under faults, batches count in part or at another weight](batches-count-unevenly.md)
-- [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
@@ -30,8 +27,6 @@ A limit has an argument that no fix is possible.
 - [Some scripts failed at `init` with a misleading message](misleading-script-errors.md)
 - [A newcomer may never catch up](newcomer-never-catches-up.md)
 - [Founding made a script delete its newest checkpoints, and its false clock can hang a gradient](false-date-deletes-files.md)
-- [A rare batch can stop a peer](rare-batch-stops-a-peer.md)
-- [A redraw forgave every debt](redraw-forgives-debts.md)
 - [With very few dialable members, each is linked to everybody](relays-link-to-everybody.md)
 - [Rot in a task's files can reach a signed gradient](rot-reaches-a-gradient.md)
 - [BLS signing is not strictly constant in time](signing-time-varies.md)

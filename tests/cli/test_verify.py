@@ -15,16 +15,20 @@ from safetensors.numpy import save_file
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
-from swarmgrad.node.compute.history import SNAPSHOT
+from swarmgrad.node.compute import bases
+from swarmgrad.node.compute.history import SNAPSHOT, commits
 from swarmgrad.node.events import EventLog, recent_events
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.bans import recompute
+from swarmgrad.node.inspect.bans import Ban, Dispute, recompute
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.verification import verify
 from swarmgrad.node.storage.store import Store
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.events import Conviction
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import decode_commit
+from swarmgrad.protocol.types.jobs import Plan
 from swarmgrad.protocol.types.records import encode
 
 STEPS = 70
@@ -32,7 +36,7 @@ STEPS = 70
 
 @pytest.fixture(scope="module")
 def original(shared_collective):
-    """An honest peer's folder, from a run with a ban for a wrong gradient and one for a wrong sum."""
+    """An honest peer's folder, from a run with two bans. One liar began with a wrong sum."""
     folder = shared_collective.folder / "swarm"
     attacks = [word for name in ("sign-flip", "bad-slice") for word in ("--attack", f"{name}:1")]
     options = ["--task", "synthetic", "--floats", 600, "--peers", 14, "--steps", STEPS, "--dir", folder]
@@ -120,14 +124,14 @@ def test_a_changed_record_is_a_fault(home, cli, table):
     assert "damaged" in cli("verify", home, fails=True)
 
 
-@pytest.mark.parametrize("forgery", ["seal", "entries", "certificate"])
+@pytest.mark.parametrize("forgery", ["seal", "tick", "certificate"])
 def test_a_forged_record_with_a_right_checksum_is_a_fault(home, cli, forgery):
     with closing(Store(home)) as store:
         commit, other = map(decode_commit, store.records(store.height() - 5, 2))
         block = decode_block(commit.block)
         forged = {
             "seal": replace(commit, block=encode(replace(block, seal=replace(block.seal, state=bytes(32))))),
-            "entries": replace(commit, block=encode(replace(block, entries=block.entries[1:]))),
+            "tick": replace(commit, block=encode(replace(block, seconds=block.seconds + 10))),
             "certificate": replace(commit, certificate=other.certificate),
         }
         store.append(block.height, encode(forged[forgery]))
@@ -244,10 +248,32 @@ def test_a_checkpoint_taken_over_two_steps_needs_the_second_ones_aggregate(colle
     assert "step 8 is missing" in cli("verify", home, fails=True)
 
 
-def test_each_kind_of_ban_is_proved_by_computing_its_job_again(home, cli):
+def test_each_ban_is_proved_by_computing_its_job_again(home, cli):
+    assert cli("verify", home).count("recomputed the gradient, and the one that it signed is wrong") == 2
+
+
+def test_a_wrong_sum_can_be_computed_again_too(original):
+    with closing(Reader(Home(original))) as reader:
+        view, disputes = reader.genesis(), []
+        for commit in commits(reader.store):
+            before, view = view, ledger.apply(view, commit.block, is_committed=True)
+            disputes += [
+                Dispute.of(each, before, view) for each in view.events if isinstance(each, Conviction)
+            ]
+        dispute = next(each for each in disputes if isinstance(each.work, Plan))
+        recompute(ban := Ban(13, 0, dispute), reader, reader.history.model_at(dispute.step))
+    assert not ban.obstacle
+
+
+def test_a_ban_in_a_pruned_ledger_is_checked_by_its_signature(home, cli):
+    heights = [ban.height for ban in verify(Home(home)).bans]
+    with closing(Store(home)) as store:
+        store.prune(bases.heights(store)[-1] - 4, set(heights[:1]))
+        store.delete_packs("aggregate", 65)
+        store.delete_packs("checkpoint", 64)
     said = cli("verify", home)
-    for subject in "gradient", "sum":
-        assert said.count(f"recomputed the {subject}, and the one that it signed is wrong") == 1
+    assert f"block {heights[0]}: checked its signature, but did not recompute" in said
+    assert f"block {heights[1]}: this peer never held that block" in said
 
 
 def test_a_ban_for_the_result_that_this_machine_gets_is_a_fault(original):

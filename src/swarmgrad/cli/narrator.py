@@ -19,7 +19,7 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.usage import expected_steps
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import NOBODY
-from swarmgrad.protocol.rules import amending, roll, stalls
+from swarmgrad.protocol.rules import amending, course, roll, stalls
 from swarmgrad.protocol.types.run import name_peers
 from swarmgrad.terminal import inert
 
@@ -125,7 +125,7 @@ class Narrator:
                 return f"Watching {run.name[:100]!r}, without taking part."
             address = f"at {ctx.options.address}" if ctx.options.address else "behind NAT"
             return f"Running a peer of {run.name[:100]!r} {address}."
-        is_early = name in ("resumed", "joined") and not ctx.view.state.training.last_step
+        is_early = name in ("resumed", "joined") and not course.may_train(run.rules, ctx.view.state)
         if is_early and (cause := stalls.cause(ctx.view).reason):
             return f"Waiting: {cause}."
         if name in ("resumed", "joined") and ctx.me in roll.newcomers(ctx.view.state):

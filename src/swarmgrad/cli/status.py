@@ -108,13 +108,13 @@ def _members(overview: Overview) -> Iterator[tuple[str, str]]:
     standings = Counter(row.standing for row in overview.peers)
     counts = ", ".join(f"{count} {standing}" for standing, count in standings.most_common())
     yield "Members", f"{counts}; the organizer can admit {overview.invitations_left:,} more"
-    needs = f"a step needs {overview.quorum:,} votes"
-    yield "Safety", f"the run is safe while at most {overview.hostile:,} of them cheat; {needs}"
-    advice = "" if overview.dialable > overview.hostile else ": ask volunteers to open a port"
-    yield (
-        "Ports",
-        f"open at {overview.dialable:,} of the voters, and {overview.hostile + 1:,} should be{advice}",
-    )
+    safety = "there are too few members to be safe against one that cheats"
+    if overview.hostile:
+        safety = f"the run is safe if at most {overview.hostile:,} of them cheat"
+    yield "Safety", f"{safety}; a step needs {overview.quorum:,} of their votes"
+    needed = f"the run needs {overview.hostile + 1:,}"
+    advice = "" if overview.dialable > overview.hostile else ": ask volunteers to open one"
+    yield "Ports", f"{overview.dialable:,} of the voters can be reached at an open port; {needed}{advice}"
 
 
 def _amendments(overview: Overview) -> Iterator[str]:
