@@ -67,7 +67,9 @@ def test_a_failed_batch_is_remembered_across_a_restart(collective, write_run):
     assert first[0] == 2 and train(collective) == first
     assert (usage["failed"], count.never) == (1, {5})
     for text in first[1], *said:
-        assert "failed on 1 batch. Its number is 5." in text and "KeyError: 'a rare class'" in text
+        assert all(
+            words in text for words in ("failed on 1 batch.", "Its number is 5.", "KeyError: 'a rare class'")
+        )
 
 
 @pytest.mark.parametrize("length", ["epochs = 1", "steps = 60"])

@@ -170,7 +170,8 @@ class Narrator:
     @property
     def _step_seconds(self) -> float | None:
         """A median, which a pause does not spoil."""
-        times = (event["time"] for event in self._applied if event["time"] >= self._resumed_at)
+        new = (event for event in self._applied if event["event"] == "applied")
+        times = (event["time"] for event in new if event["time"] >= self._resumed_at)
         gaps = [later - earlier for earlier, later in pairwise(times)]
         return median(gaps) if gaps else None
 
