@@ -22,8 +22,8 @@ def swarmgrad(*words):
 def one_epoch(tmp_path):
     """Trains for as many steps as calm peers need. Returns the command's result, its usage and the count."""
 
-    def train(peers, steps, scenario="", attacks=(), rules=""):
-        (tmp_path / "data").write_text(str(peers * steps))
+    def train(peers, steps, scenario="", attacks=(), rules="", spare_batches=0):
+        (tmp_path / "data").write_text(str(peers * steps + spare_batches))
         optimizer = "".join(f"{key} = {json.dumps(value)}\n" for key, value in OPTIMIZER.items())
         workload = f"[rules]\nstep_batches = {peers}\njob_batches = 8\n{rules}"
         (tmp_path / "scenario.toml").write_text(f"[optimizer]\n{optimizer}{workload}{scenario}")
@@ -63,7 +63,7 @@ def test_each_batch_counts_once_whole_and_at_one_weight_under_kills_pauses_and_a
 @pytest.mark.parametrize(("allowed", "code"), [(0, 2), (1, 2), (2, 0)])
 def test_batches_that_raise_are_named_and_fail_the_run_unless_it_allows_so_many(one_epoch, allowed, code):
     rules = f"max_left_out = {allowed}\n" if allowed else ""
-    result, usage, count = one_epoch(2, 30, f"[task]\nfailing = [5, 30]\n", rules=rules)
+    result, usage, count = one_epoch(2, 29, "[task]\nfailing = [5, 30]\n", rules=rules, spare_batches=2)
     assert result.returncode == code
     assert (usage["left_out_numbers"], count.false_figures(usage)) == ([5, 30], [])
     said = result.stderr if code else result.stdout
