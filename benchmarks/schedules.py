@@ -11,6 +11,7 @@ import time
 import traceback
 from collections import Counter
 from functools import partial
+from math import inf
 
 from swarmgrad.lab.amendments import AmendingSchedule
 from swarmgrad.lab.lifetimes import Lifetime
@@ -66,6 +67,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--count", type=int, default=200)
+    parser.add_argument("--seconds", type=float, default=inf, help="stop after so long")
     parser.add_argument("--processes", type=int, default=8)
     parser.add_argument("--kind", choices=KINDS, default="usual")
     parser.add_argument("--show", type=int, metavar="SEED")
@@ -83,6 +85,8 @@ def main() -> None:
             healings.append(healing)
             if failure:
                 print(failure, flush=True)
+            if time.monotonic() > start + options.seconds:
+                break
     print(f"{totals['failed']} of {totals['schedules']} failed, in {time.monotonic() - start:.0f} s")
     print("Schedules with each event, and blocks in all:", dict(sorted(totals.items())))
     healings.sort()

@@ -36,6 +36,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Offers](offers.md) | How do inputs and slices travel among crews, and what does a member state of its speed? | current |
 | [The size of a step](step-size.md) | How many batches does a step get, and when does a run end? | current |
 | [Slices and radii](slices.md) | How little can format 7 cut from true gradients, and still bound a forged step? | current |
+| [The old faults, against the new peer](faults-on-the-ring.md) | What failed when format 7 met the fault tests of format 6, and what is worse than before? | current |
 | [Ticking agreement](ticking-agreement.md) | How does a peer of format 7 agree on blocks, when no vote waits for a gradient? | current |
 | [Interfaces](interfaces.md) | How do two formats share the network, the loader and the sync code? | current |
 | [Topology](topology.md) | A grid, or a flat butterfly? | current |

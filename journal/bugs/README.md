@@ -6,6 +6,7 @@ A limit has an argument that no fix is possible.
 
 ## Open
 
+- [Enrolment passed for a sign of life, and for a vote (I7, F2)](last-arrival-seats-the-dead.md)
 - [A widened task compares in float32 after a library's cast by `dtype`](single-times-lose-their-digits.md)
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)

@@ -5,6 +5,7 @@ import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.engine import Engine
+from swarmgrad.protocol.training.jobs import ComputeUpdate
 
 
 def test_promise_1_a_corrupted_model_is_found_and_replaced():
@@ -80,3 +81,23 @@ def test_the_voter_that_completes_a_quorum_takes_a_tick_that_is_long_overdue(see
     assert swarm.run_until(lambda: swarm.view.height > view.height, 60)
     # It must sit out the first two rounds.
     assert swarm.checker.blocks[-1].round == next(r for r in range(2, 20) if view.leader(r) not in (1, 2, 3))
+
+
+def test_nothing_is_computed_for_a_try_whose_block_is_not_committed():
+    """Otherwise the honest could be made to sign for jobs of a block that then loses its round."""
+    swarm = WatchedSwarm(7, hostile=[3], attack="two-blocks")
+
+    def check(host, effect):
+        job = getattr(effect, "job", None)
+        if isinstance(job, ComputeUpdate) and host is not swarm.hosts[3]:
+            jobs.append(job.name)
+            assert job.name in dealt
+
+    def note_dealt(*_):
+        attempt = swarm.view.state.training.current
+        dealt.update(work.name for work in (attempt.works if attempt else ()))
+
+    jobs, dealt = [], set()
+    swarm.observers += note_dealt, check
+    swarm.advance(12)
+    assert len(jobs) >= 12 * 5

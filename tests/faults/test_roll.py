@@ -3,12 +3,15 @@
 import pytest
 
 from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import horizon, upkeep
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.lifecycle import Wait
 from swarmgrad.protocol.rules import clock, roll
+
+UNNOTICED = pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a crash shows only after a tick")
 
 
 def join_hostile(swarm, count, attack="bide"):
@@ -249,11 +252,12 @@ def five_of_six_invited():
     return swarm
 
 
-def test_the_last_arrival_seats_nobody_who_has_crashed():
+@pytest.mark.parametrize("ticks", [2, pytest.param(0, marks=UNNOTICED)])
+def test_the_last_arrival_seats_nobody_who_has_crashed(ticks):
     swarm = five_of_six_invited()
     for host in swarm.hosts[1:4]:
         swarm.crash(host)
-    swarm.wait(2 * clock.MIN_TICK_SECONDS)
+    swarm.wait(ticks * clock.MIN_TICK_SECONDS)
     swarm.advance(40, [swarm.join(Profile())])
     assert len(swarm.view.membership.members) == 7
 

@@ -46,7 +46,7 @@ class Checker:
         self.trained: dict[PeerId, int] = {}
         """The last step that has counted each member's work."""
         self.corrupted: set[int] = set()
-        """Hosts whose model was tampered with. Their hashes are excused until they load a checkpoint."""
+        """Hosts whose model was tampered with. Their hashes are excused until they are right again."""
         self.faulty: set[int] = set()
         """Honest hosts that may compute wrongly. They may be convicted, and still must not be banned."""
         self.rolled_back: set[int] = set()
@@ -99,7 +99,9 @@ class Checker:
         if note.event == "applied" and host.number not in self.corrupted:
             self._check_hash(fields["step"], fields["state_hash"], who)
             _expect(fields["step"] <= self.view.step, f"{who} applied a step that is not committed")
-        elif note.event == "loaded":
+        elif note.event == "loaded" or (
+            note.event == "applied" and self._hashes.get(fields["step"]) == fields["state_hash"]
+        ):
             self.corrupted.discard(host.number)
         elif note.event == "resumed":
             saved = self._lives[host.number][1]
