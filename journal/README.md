@@ -144,6 +144,8 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Scaling figures](scaling-figures.md) | What did very large runs cost before local rounds? | review or measurement |
 | [Cost model](cost-model.md) | What does a step cost at sizes that we cannot run? | review or measurement |
 | [The wide-area benchmark](wide-area.md) | How far can the simulator be trusted, and what bounds 1,000 peers? | review or measurement |
+| [The results of format 6](results-of-format-6.md) | What did the last release before crews measure? | review or measurement |
+| [Attackers for crews](attacking-crews.md) | How do the attackers work now, and what did they find? | current |
 | [Earlier speeds](earlier-speeds.md) | How fast were the versions that checked only samples? | review or measurement |
 | [What the simulator charges for](simulated-costs.md) | What does a real peer spend, and how near does the simulator come? | review or measurement |
 | [Processor time](processor-time.md) | Where does the CPU go, and how near is `all_reduce`? | review or measurement |

@@ -1,7 +1,7 @@
 # Beats: seats that follow the clock
 
 This builds "Blocks during a step" of [the lifecycle](lifecycle.md). Before it, 60 simulated members who slept half of each day took 3 of 37 steps of rounds, and then stood for 42 hours.
-Today's figures are in [Results](../docs/results.md#sleep).
+Today's figures are in [Results](results-of-format-6.md#sleep).
 
 ## What lasts how long
 

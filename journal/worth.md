@@ -1,6 +1,6 @@
 # What a swarm is worth
 
-Four real peers on home links took 379 s to a loss that one core reached in 25 s. `benchmarks/sooner.py` now measures that race, and [Results](../docs/results.md#sooner-than-one-core) has its figures.
+Four real peers on home links took 379 s to a loss that one core reached in 25 s. `benchmarks/sooner.py` now measures that race, and [Results](results-of-format-6.md#sooner-than-one-core) has its figures.
 Everything below is one seed. The machine was busy, so times are the processor's and good to about 20%. Losses are held out, on PyTorch's Python sources, and a batch has 1,024 tokens.
 
 ## The bound
