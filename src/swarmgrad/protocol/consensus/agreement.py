@@ -110,6 +110,11 @@ class Agreement:
         return self._precommitted == self.round
 
     @property
+    def is_spoiled(self) -> bool:
+        """Whether my round's leader has proposed a block that is not valid."""
+        return self._heard_round == self.round and self.candidate is None
+
+    @property
     def lacks_block(self) -> bool:
         return any(proof and proof.subject not in self.blocks for proof in (self.lock, self.decided))
 

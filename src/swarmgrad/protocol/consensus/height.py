@@ -103,7 +103,7 @@ class Height:
             ctx.missed_turns.pop(self.leader, None)
         if ctx.me in self._view.voters and self._recovery.may_vote(agreement.round):
             agreement.vote()
-        self._pacemaker.review(is_due=self._is_due, is_hopeless=self._is_hopeless)
+        self._pacemaker.review(is_due=self._is_due, is_hopeless=agreement.is_spoiled or self._is_hopeless)
         return None
 
     def end(self) -> None:
@@ -173,6 +173,7 @@ class Height:
             if self.quota.spend(sender):
                 self._ask([sender])
         elif isinstance(statement, Proposal):
+            self.dirty = True
             self.agreement.on_proposal(signed, statement)
         elif isinstance(statement, Vote):
             self._voter.on_vote(signed, statement)
