@@ -50,7 +50,7 @@ def agree(peers):
     hashes = {}
     for event in (event for peer in peers for event in peer.events("applied")):
         assert hashes.setdefault(event["step"], event["state_hash"]) == event["state_hash"]
-    troubles = "suspended", "banned", "diverged", "mishandled", "unfit", "ignored"
+    troubles = "convicted", "banned", "diverged", "mishandled", "unfit", "ignored"
     assert not [event for peer in peers for name in troubles for event in peer.events(name)]
     return hashes
 

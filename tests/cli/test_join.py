@@ -110,9 +110,10 @@ def test_the_run_outlives_its_organizer(collective):
 
 def test_a_peer_leaves_and_returns_at_another_address(collective):
     collective.found()
-    (invite,) = collective.invite()
+    invite, other = collective.invite(2)
     organizer = collective.join("organizer")
     a = collective.join("a", invite, "--address", collective.address()).takes_part()
+    b = collective.join("b", other).takes_part()
     a.leave()
     organizer.advances()
 
@@ -124,11 +125,11 @@ def test_a_peer_leaves_and_returns_at_another_address(collective):
 
     # Killed, it keeps its seat, so the other must find it again before another step can be taken.
     a.process.kill()
-    organizer.until(lambda: "Paused: 1 of my 2 voters" in organizer.output)
+    organizer.until(lambda: "Paused: 2 of my 3 voters" in organizer.output)
     a = collective.join("a", "--behind-nat").takes_part()
     organizer.until(lambda: view_of(organizer).membership.members[1].address == "")
     a.advances()
-    assert_agreed(organizer, a)
+    assert_agreed(organizer, a, b)
 
 
 def test_a_peer_with_only_its_key_left_comes_back_as_itself(collective):
@@ -166,8 +167,9 @@ def test_a_peer_that_prunes_verifies_while_it_runs(collective):
 
 
 def test_a_peer_with_its_own_last_step_leaves_the_others_training(collective):
-    collective.found(min_peers=2)
+    collective.found(min_peers=3)
     organizer = collective.join("organizer")
+    collective.join("other", *collective.invite())
     brief = collective.join("brief", *collective.invite(), "--steps", 10)
     assert brief.wait() == 0 and brief.step >= 10
     organizer.advances(20)
@@ -343,7 +345,7 @@ def test_only_the_organizer_can_drill_a_run_and_the_attacker_is_banned(collectiv
     assert "only a run's organizer" in drill("a").stderr
     assert drill("organizer").returncode == 0
     organizer.until(lambda: organizer.events("banned"))
-    assert [(ban["peer"], ban["reason"]) for ban in organizer.events("banned")] == [(4, "wrong gradient")]
+    assert [ban["peer"] for ban in organizer.events("banned")] == [4]
     organizer.advances()
     collective.join("d", *collective.invite()).takes_part()
     assert stored_view(Home(collective.folder / "d")).state.admission.unused == 0

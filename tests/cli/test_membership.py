@@ -101,11 +101,11 @@ def test_one_of_two_voters_gets_over_a_lost_folder_with_a_new_line_alone(collect
 def test_stopping_keeps_a_member_on_the_roll_and_leave_takes_it_off(collective):
     collective.found()
     organizer = collective.join("organizer")
-    a = collective.join("a", *collective.invite()).takes_part()
+    a, _ = (collective.join(name, *collective.invite()).takes_part() for name in "ab")
     assert "a peer is running" in collective.command("leave", "--home", a.home).stderr
     a.leave()
     organizer.advances()
-    assert len(roll.members(state_of(organizer))) == 2
+    assert len(roll.members(state_of(organizer))) == 3
     assert "has left the run" in collective.succeed("leave", "--home", a.home)
-    assert len(roll.members(state_of(organizer))) == 1
+    assert len(roll.members(state_of(organizer))) == 2
     organizer.advances()
