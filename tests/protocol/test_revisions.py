@@ -1,7 +1,7 @@
 """How a run goes over to the rules of a later release."""
 
 import pytest
-from msgspec import UNSET, Struct, UnsetType, msgpack
+from msgspec import UNSET, UnsetType, defstruct
 
 from swarmgrad.protocol.rules import revisions
 from swarmgrad.protocol.rules.state import Seats
@@ -12,12 +12,12 @@ from .bench import Bench
 NEXT = revisions.KNOWN + 1
 
 
-def test_a_later_releases_unset_field_changes_no_seal():
-    class Later(Struct):
-        old: set[int]
-        new: dict[int, float] | UnsetType = UNSET
-
-    assert canonical(Later({2, 1})) == msgpack.encode({"old": [1, 2]})
+@pytest.mark.parametrize("known", [1, 15, 16])
+def test_a_later_releases_unset_field_changes_no_seal(known):
+    """A map of over 15 entries has a longer header."""
+    fields = [(f"old{number}", int, 0) for number in range(known)]
+    later = defstruct("Later", [*fields, ("new", int | UnsetType, UNSET)])
+    assert canonical(later()) == canonical(defstruct("Earlier", fields)()) != canonical(later(new=0))
 
 
 @pytest.mark.parametrize(
