@@ -11,7 +11,7 @@ from swarmgrad.protocol.follower import Follower
 from swarmgrad.protocol.lifecycle import Course, Turn, Wait
 from swarmgrad.protocol.lingering import QUIET_SECONDS, SERVING_SECONDS, Lingerer
 from swarmgrad.protocol.network import Network
-from swarmgrad.protocol.rules import seats
+from swarmgrad.protocol.rules import revisions, seats
 
 LEAVE_SECONDS = 60.0
 """The longest wait for the ledger, for the others to get my last step, and for my own disk."""
@@ -87,7 +87,8 @@ class Leaving:
             self.lingerer.begin()
         elif before is Course.SERVING:
             self.lingerer.end()
-        ctx.turn(turn, self.wait if own.for_good and before is Course.LEAVING else None)
+        reason = revisions.what_to_install(ctx.view.state) if turn is Turn.OUTDATED else ""
+        ctx.turn(turn, self.wait if own.for_good and before is Course.LEAVING else None, reason)
         self._began = self._since = self._reviewed_at = ctx.now
         self._last = ctx.view.last_height, ctx.view.step
 

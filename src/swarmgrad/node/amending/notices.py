@@ -1,7 +1,5 @@
 """A run's amendments and upgrades in words, for `status`, `join` and `amend`."""
 
-from collections import Counter
-
 from msgspec import Struct
 
 from swarmgrad.node.succession.changes import changed_settings, changes_by
@@ -60,7 +58,7 @@ def news_of_rules(view: View) -> str:
     state = view.state
     if (latest := max(state.revision, state.coming_revision)) > revisions.KNOWN:
         when = "stops at the next checkpoint" if state.revision <= revisions.KNOWN else "cannot go on"
-        return f"this peer {when}, since the run has new rules: {what_to_install(view)}"
+        return f"this peer {when}, since the run has new rules: {revisions.what_to_install(state)}"
     if state.coming_revision:
         return f"revision {latest} of the rules begins at the next checkpoint"
     count = sum(state.roll.profiles[voter].revision > latest for voter in view.voters)
@@ -68,11 +66,3 @@ def news_of_rules(view: View) -> str:
         return ""
     needed = revisions.voters_needed(view.run, state)
     return f"later rules begin once {needed:,} voters know them, and {count:,} do"
-
-
-def what_to_install(view: View) -> str:
-    """Members say which versions they run, and the commonest is named. Nobody says where to get it."""
-    number, profiles = view.state.coming_revision or view.state.revision, view.state.roll.profiles
-    versions = Counter(said.version for said in profiles if said.revision >= number and said.version)
-    named = "".join(f"swarmgrad {version} or " for version, _ in versions.most_common(1))
-    return f"install {named}a later release, which knows revision {number} of the rules"

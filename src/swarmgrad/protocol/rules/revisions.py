@@ -3,6 +3,8 @@
 To change a rule, raise `KNOWN`, and let the rule ask for `State.revision`.
 """
 
+from collections import Counter
+
 from swarmgrad.protocol.quorums import quorum
 from swarmgrad.protocol.rules import roll
 from swarmgrad.protocol.rules.draft import Draft
@@ -36,3 +38,11 @@ def review(draft: Draft) -> None:
     common = known[-voters_needed(draft.run, state)]
     state.revision = max(state.revision, min(state.coming_revision, common))
     state.coming_revision = common if common > state.revision else 0
+
+
+def what_to_install(state: State) -> str:
+    """Members say which versions they run, and the commonest is named. Nobody says where to get it."""
+    number, profiles = state.coming_revision or state.revision, state.roll.profiles
+    versions = Counter(said.version for said in profiles if said.revision >= number and said.version)
+    named = "".join(f"swarmgrad {version} or " for version, _ in versions.most_common(1))
+    return f"install {named}a later release, which knows revision {number} of the rules"
