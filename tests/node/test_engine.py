@@ -173,3 +173,13 @@ def test_a_run_by_batches_follows_its_schedule_by_batches(local_steps, monkeypat
     models = [model.parameters.copy() for model in swarm.hosts[0].engine.history.models_from(0)]
     moves = np.linalg.norm(np.diff(models, axis=0), axis=1)
     assert moves[39] < moves[20] / 2 and moves[20] > moves[8] / 4
+
+
+def test_a_quick_machine_that_fails_its_batches_keeps_no_slower_pair_from_training():
+    swarm = WatchedSwarm(3, options={"floats": 300})
+    swarm.hosts[2].profile.gradient_seconds *= 3
+    swarm.advance(10)
+    assert swarm.view.crews in (((0, 1),), ((1, 0),))
+    swarm.hosts[0].engine._update_once = lambda job, _: TaskFailed([0], "a rare operator")
+    swarm.advance(5)
+    assert not swarm.view.state.training.queue.left_out

@@ -6,6 +6,8 @@ from fractions import Fraction
 
 FAIR_SHARE = Fraction(9, 10)
 """Equal machines state slightly different times, and that should leave none of them without work."""
+SETBACKS_TO_WIDEN = 2
+"""After so many, the slower members are admitted too, since the quickest may be the faulty ones."""
 
 
 def rate(crews: int, step_batches: int, pace_ms: int) -> Fraction:
@@ -35,6 +37,8 @@ def choose(
     times = sorted(times_ms)
     # A member that would miss the deadline is admitted only if there is no crew without it.
     allowed = times[: max(hostile + 1, least, bisect_right(times, longest(times, hostile, setbacks)))]
+    if setbacks >= SETBACKS_TO_WIDEN:
+        return allowed[-1]
     # Attackers cannot become most of the ring by claiming the quickest machines.
     candidates = set(allowed[min(2 * hostile, len(allowed) - 1) :])
     rates = {pace: rate_of(bisect_right(times, pace), pace) for pace in candidates}
