@@ -67,4 +67,4 @@ def test_batches_that_raise_are_named_and_fail_the_run_unless_it_allows_so_many(
     assert result.returncode == code
     assert (usage["left_out_numbers"], count.false_figures(usage)) == ([5, 30], [])
     said = result.stderr if code else result.stdout
-    assert "failed on 2 batches. Their numbers are 5, 30." in said and "KeyError: 'a rare class'" in said
+    assert all(words in said for words in ("failed on 2 batches", "are 5, 30.", "KeyError: 'a rare class'"))

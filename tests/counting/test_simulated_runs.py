@@ -147,6 +147,16 @@ def test_a_batch_that_fails_just_before_the_last_step_is_named_too(one_epoch, mo
         usage.require_enough()
 
 
+def test_missing_data_fails_a_run_by_steps_unless_it_was_only_late_at_the_end(one_epoch):
+    finish(swarm := one_epoch(4, 10, by_steps=True))
+    queue = swarm.view.state.training.queue
+    queue.postponed = [queue.next - 1]
+    usage_of(swarm.view).require_enough()
+    queue.postponed.append(3)
+    with pytest.raises(UserError, match=r"before a second try at 1 batch\. Nobody sent the data of 1 batch"):
+        usage_of(swarm.view).require_enough()
+
+
 def test_a_task_that_fails_on_batch_after_batch_ends_the_run_whatever_it_allows(one_epoch, monkeypatch):
     (swarm := one_epoch(2, 200, rules={"max_left_out": 1000})).advance(5)
     fail(
