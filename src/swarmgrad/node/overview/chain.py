@@ -97,8 +97,9 @@ class Chain:
 
     @property
     def step_batches(self) -> float:
-        """The mean of the last few steps."""
-        return fmean(step.batches for step in self._latest) if self._recent else 0.0
+        """The mean of the last few steps. Each local step of a round reads one."""
+        mean = fmean(step.batches for step in self._latest) if self._recent else 0.0
+        return mean * self.view.run.task.local_steps
 
     def crews(self) -> Crews:
         training = self.view.state.training
@@ -141,7 +142,7 @@ class Chain:
                 batch_seconds=profile.batch_ms / 1000 or None,
                 jobs=jobs[peer],
                 used=counted[peer] / jobs[peer] if jobs[peer] else None,
-                batches=view.state.workers.credit.get(peer, 0),
+                batches=view.state.workers.credit.get(peer, 0) * view.run.task.local_steps,
                 name=profile.name,
                 team=profile.team,
             )
