@@ -11,7 +11,7 @@ their lines needed any of that, but no second kind of peer could have imported t
 ## What a format supplies
 
 The shared parts get a `Core` ([core.py](../src/swarmgrad/protocol/core.py)), and know the format only through
-[interfaces.py](../src/swarmgrad/protocol/interfaces.py). `protocol/format6.py` and `format7/adapters.py` implement it.
+`interfaces.py`. `protocol/format6.py` and `format7/adapters.py` implement it.
 
 | Interface | Holds | Read by |
 |---|---|---|

@@ -63,7 +63,7 @@ The first, second and fourth were checked against the old code on random grids, 
 job queues and medians (c6cac2e), and a leader that checks no report that repeats its column's majority (595c0bb).
 
 All of that raised goodput by less than runs differ: 277 and 308 a second before, and 302 and 322 after. The leader spent 1.2 to 2 s of processor time on a
-height, and everybody waited for it. [Adding up votes on their way](../src/swarmgrad/protocol/consensus/collector.py) then gave 364.
+height, and everybody waited for it. Adding up votes on their way then gave 364.
 
 Neither change shows in `far-attacked`. Over 20 steps 89778c5 made 69 a second in one run, and b8e0847 made 66 in two, each with a step of about 25 s as the attack began.
 Earlier, 70c8c36 had made 73 over 30 steps on other machines. The release made 55 and 71 here, and 70 there.

@@ -26,7 +26,8 @@ def credits_in(reader: Stored) -> Credits:
         record = inheritance.bequest(view.run, reader.run_id, view.state)
     else:
         record = reader.origin(reader.steps, reader.run.task, reader.run.seed)
-    earned = ((peer, count) for peer, count in record.credit.items() if peer not in record.banned)
+    each = reader.run.task.local_steps
+    earned = ((peer, count * each) for peer, count in record.credit.items() if peer not in record.banned)
     return record.step, [
         Contributor(peer, record.names.get(peer, ("", ""))[0], count) for peer, count in earned
     ]

@@ -107,7 +107,7 @@ function figures(seen) {
     [`${tokens ? "Tokens" : "Batches"} a second`, pace === null ? "–" : compact(pace * (tokens ?? 1)), "trained on by all together"],
     ["Awake", unknown ? "Unknown" : count(awake), `of ${plural(members, "member")}; ${count(standing("banned"))} banned`],
     ["Step time", seconds === null ? "–" : span(seconds), counted],
-    ["Crews", count(crews.count), crews.count ? `of ${sizes}, who check each other` : "none just now"],
+    ["Crews", count(crews.count), crews.count ? `of size ${sizes}, whose members check each other` : "none just now"],
   ].map(([name, value, note, extra = null]) =>
     element("div", "", element("dt", "", name), element("dd", "", element("b", "", value), quiet(note), extra)),
   );

@@ -39,7 +39,7 @@ LAGGING_STEPS = 4
 """A slow peer's model is often a little behind its ledger. Only beyond this is it said to be catching up."""
 FETCHING, STALLED = "fetching a checkpoint", "no step has come"
 
-_ROUTINE = ("applied", "replayed", "committed", "computed", "planned", "round", "downloaded")
+_ROUTINE = ("applied", "replayed", "committed", "computed", "planned", "phases", "round", "downloaded")
 _NOT_ROUTINE = re.compile(rb'\n(\{"event":"(?!%b).*)' % "|".join(_ROUTINE).encode())
 _CONDITIONS: dict[str, Condition] = {
     "started": "starting",
