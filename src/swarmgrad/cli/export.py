@@ -114,6 +114,7 @@ def _about_adapter(export: Path, *, merged: bool) -> str:
 
 def _latest(reader: Stored, task: Task | None, target: Path | None) -> tuple[bytes, Model, list[str]]:
     """The last good model, the id of its run, and what the user should know of it."""
+    latest: Model
     if isinstance(reader, Reader):
         view, latest, saved_step = reader.latest()
         last, usage = expected_steps(view), usage_of(view, [reader.home]).sentences()
