@@ -16,7 +16,7 @@ from swarmgrad.protocol.types.entries import (
     TimeUp,
 )
 from swarmgrad.protocol.types.joining import Application
-from swarmgrad.protocol.types.records import BlsSignature, Digest, Record, Statement
+from swarmgrad.protocol.types.records import Bitmap, BlsSignature, Digest, Record, Statement
 
 MAX_SUBMITTED, MAX_SHARES = 128, 8
 Request = Application | Announcement | Presence | Invitations | Amendment
@@ -31,6 +31,8 @@ class Submission(Statement, frozen=True):
     entries: Annotated[tuple[Entry, ...], Meta(max_length=MAX_SUBMITTED)]
     shares: Annotated[tuple[tuple[Digest, BlsSignature], ...], Meta(max_length=MAX_SHARES)]
     """My signatures on my presence and on petitions, each after the message that it signs."""
+    summed: Bitmap = b""
+    """If it names any voters, the shares are a collector's sums of their signatures, and not its own."""
 
 
 class WantPetition(Statement, frozen=True):
