@@ -183,3 +183,21 @@ def test_a_quick_machine_that_fails_its_batches_keeps_no_slower_pair_from_traini
     swarm.hosts[0].engine._update_once = lambda job, _: TaskFailed([0], "a rare operator")
     swarm.advance(5)
     assert not swarm.view.state.training.queue.left_out
+
+
+def test_nobody_vouches_for_a_certified_slice_of_another_size():
+    """Two liars are a whole crew here, so the ring is captured."""
+    swarm = WatchedSwarm(4, options={"floats": 300})
+    swarm.advance(3, swarm.hosts)
+    swarm.observers.clear()  # The promises do not hold against so many liars.
+    liars = [swarm.hosts[peer] for peer in swarm.hosts[0].peer.ctx.view.crews[0]]
+    for engine in (host.engine for host in liars):
+        true = engine.perform
+        engine.perform = lambda job, true=true: (
+            Blob.of(b"short") if isinstance(job, ComputeSlice) else true(job)
+        )
+    swarm.wait(20)
+    for host in swarm.hosts:
+        stored = [host.store.pack_digests("aggregate", step) for step, _ in host.store.packs("aggregate")]
+        assert host in liars or not any(Blob.of(b"short").digest in names for names in stored)
+        assert swarm.step_of(host) >= host.peer.ctx.view.step - 1
