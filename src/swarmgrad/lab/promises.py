@@ -180,9 +180,9 @@ class Checker:
         sign = peer.ctx.sign
 
         def checked(statement: Statement) -> Signed:
-            if isinstance(statement, Vote):
+            if isinstance(statement, Vote) and not statement.summed:
                 self._check_vote(host, peer, statement)
-            elif isinstance(statement, Submission) and statement.shares:
+            elif isinstance(statement, Submission) and statement.shares and not statement.summed:
                 self._check_stored(host, peer)
             return sign(statement)
 

@@ -61,6 +61,8 @@ class Links:
             hidden = frozenset() if ctx.me in view.dialable else neighbours - view.dialable
             partners = (routes.partners(ctx.me) | hidden) - view.membership.away
             wanted |= routes.links(ctx.me) | neighbours | partners
+        elif view.awaits_seat(ctx.me) and not routes.star:
+            wanted |= routes.links(ctx.me)
         wanted |= self._puncher.want(partners, stalled=self.is_stalled)
         is_searching = not ctx.seated or self._is_lost or view.dialable.isdisjoint({ctx.me, *ctx.links})
         if is_searching:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.consensus.collector import Collector
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.data.loader import Loader
 from swarmgrad.protocol.links import Links
@@ -36,7 +37,9 @@ class Network:
     ) -> None:
         """`receive` takes what relays have brought, and `on_profile` follows news of how I can be reached."""
         self._ctx, self._receive, self._on_profile = ctx, receive, on_profile
-        self.router, self.fetcher, self.guests = Router(ctx), Fetcher(ctx), GuestAdmission(ctx)
+        self._collector = Collector(ctx)
+        self.router, self.fetcher = Router(ctx, self._collector.take), Fetcher(ctx)
+        self.guests = GuestAdmission(ctx)
         self.server = Server(ctx, self.guests.lasting_name)
         self.reachability = Reachability(ctx, self._on_address)
         self._courier = Courier(ctx, self.router)
@@ -132,6 +135,7 @@ class Network:
         ctx.effects.append(fx.Expire(fx.expiry(ctx.view.opened, planned=False)))
         self.fetcher.sweep()
         self.router.refill()
+        self._collector.on_commit()
         self._courier.on_commit()
         ctx.attempt(self.loader.review)
         self.links.update()

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from math import inf
 
 from swarmgrad.protocol.consensus.agreement import Agreement
+from swarmgrad.protocol.consensus.collector import summed_voters
 from swarmgrad.protocol.consensus.pacemaker import patience
 from swarmgrad.protocol.consensus.pool import Pool
 from swarmgrad.protocol.consensus.stopwatch import Stopwatch
@@ -44,8 +45,9 @@ class Leader:
         self._ready_at = self._ask_at = self._alarm = -inf
 
     def on_submission(self, sender: PeerId, submission: Submission) -> None:
+        summed = summed_voters(self._view, submission.summed)
         for message, signature in submission.shares:
-            self.pool.add_share(sender, message, signature)
+            self.pool.add_share(sender, message, signature, summed)
         for entry in submission.entries:
             self.pool.add(entry)
 

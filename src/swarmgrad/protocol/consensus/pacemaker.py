@@ -69,7 +69,10 @@ class Pacemaker:
         collector = view.leader(self._turn)
 
         def send(vote: Vote) -> None:
-            self._router.to(collector, ctx.sign(vote), detour=True)
+            if self._router.routes.star:
+                self._router.to(collector, ctx.sign(vote), detour=True)
+            else:
+                self._router.to_leader(collector, ctx.sign(vote), again=True)
 
         if ctx.me in view.voters:
             self._agreement.time_out(send)

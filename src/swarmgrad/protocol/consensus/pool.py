@@ -7,6 +7,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol import petitions
 from swarmgrad.protocol.consensus.tally import Tally as Signatures
 from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.petitions import Petition
 from swarmgrad.protocol.rules import ledger, seats
 from swarmgrad.protocol.rules.events import Change
@@ -17,6 +18,8 @@ from swarmgrad.protocol.types.run import PeerId
 
 MESSAGES_PER_SENDER = 6
 """An honest member signs its presence, two deadlines, a step and a hash at most."""
+MESSAGES_PER_COLLECTOR = 512
+"""Every liar in its groups can make an honest collector add up signatures on made-up messages."""
 
 
 class Pool:
@@ -27,6 +30,7 @@ class Pool:
         self._entries: list[Entry] = []
         self._signatures: dict[bytes, Signatures] = {}
         self._messages_of: Counter[PeerId] = Counter()
+        self._begun = Quota(MESSAGES_PER_COLLECTOR)
         self._petitions: dict[bytes, Petition] = {}
         self._entered: set[bytes] = set()
         """The messages of the petitions that are among the entries."""
@@ -38,21 +42,25 @@ class Pool:
             for message in list(self._petitions):
                 self._complete(message)
 
-    def add_share(self, sender: PeerId, message: bytes, signature: bytes) -> None:
-        """A member's signature on a petition, or on its presence. The caller knows who has sent it."""
+    def add_share(
+        self, sender: PeerId, message: bytes, signature: bytes, summed: frozenset[PeerId] = frozenset()
+    ) -> None:
+        """A signature on a petition or a presence, or a collector's sum of such. The sender is known."""
         view, is_presence = self._view, message in self._presences
         is_member = 0 <= sender < len(view.state.roll.members)
         if not (is_member if is_presence else sender in view.voters):
             return
-        if self._messages_of[sender] >= MESSAGES_PER_SENDER:
+        if not (summed or self._messages_of[sender] < MESSAGES_PER_SENDER):
+            return
+        if message not in self._signatures and summed and not self._begun.spend(sender):
             return
         if message not in self._signatures:
             self._signatures[message] = Signatures(
                 self._ctx, message, 0, lambda signers: not is_presence and len(signers) >= view.quorum
             )
-        if (signatures := self._signatures[message]).wants(sender):
-            self._messages_of[sender] += 1
-            signatures.add(sender, signature)
+        if (signatures := self._signatures[message]).wants(sender, summed):
+            self._messages_of[sender] += not summed
+            signatures.add(sender, signature, summed)
             self._complete(message)
 
     def add_petition(self, petition: Petition) -> None:

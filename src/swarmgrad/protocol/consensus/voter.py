@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from swarmgrad.protocol.consensus.agreement import Agreement, Candidate
+from swarmgrad.protocol.consensus.collector import summed_voters
 from swarmgrad.protocol.consensus.stopwatch import Stopwatch
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.context import Context
@@ -56,11 +57,11 @@ class Voter:
 
     def send_vote(self, vote: Vote) -> None:
         self._last_vote = vote
-        self.repeat_vote()
+        self.repeat_vote(again=False)
 
-    def repeat_vote(self) -> None:
+    def repeat_vote(self, *, again: bool = True) -> None:
         if (vote := self._last_vote) and vote.round == self.agreement.round:
-            self._router.to(self._view.leader(vote.round), self._ctx.sign(vote))
+            self._router.to_leader(self._view.leader(vote.round), self._ctx.sign(vote), again=again)
 
     def on_proposal(self, signed: Signed, rival: Signed | None) -> None:
         self._router.spread(signed.signer, signed)
@@ -69,7 +70,7 @@ class Voter:
         self._on_change()
 
     def on_certified(self, certified: Certified) -> None:
-        self._router.spread(certified.origin, certified)
+        self._router.spread(certified.origin, certified, vital=certified.phase is not Phase.PREVOTE)
         self._on_change()
 
     def on_vote(self, signed: Signed, vote: Vote) -> None:
@@ -80,10 +81,12 @@ class Voter:
             self._subject(vote.phase),
         ):
             return
-        if (tally := self._tally(vote)).wants(signed.signer):
+        if (tally := self._tally(vote)).certificate:
+            return
+        if tally.wants(signed.signer, summed := summed_voters(view, vote.summed)):
             view.check_signed(signed)
-            self.heard.add(signed.signer)
-            if certificate := tally.add(signed.signer, vote.signature):
+            self.heard |= summed | {signed.signer}
+            if certificate := tally.add(signed.signer, vote.signature, summed):
                 agreement.on_certified(
                     Certified(view.height, vote.phase, vote.subject, certificate, self._ctx.me)
                 )

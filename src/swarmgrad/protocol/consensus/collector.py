@@ -1,0 +1,126 @@
+"""A relay in a large swarm adds up the signatures of a group, so that no leader hears from every voter.
+
+It takes no part in agreement for that, and may be a block behind the voters whom it serves.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from math import inf
+
+from msgspec.structs import replace
+
+from swarmgrad.protocol.consensus.tally import Tally
+from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.net.routes import group_of
+from swarmgrad.protocol.quorums import quorum
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.commits import Certificate, Vote
+from swarmgrad.protocol.types.messages import Submission
+from swarmgrad.protocol.types.records import Statement, require
+from swarmgrad.protocol.types.run import PeerId
+
+SOON_SECONDS, LATE_SECONDS = 0.1, 0.3
+"""How long I hold new signatures if the group has reached its share of a quorum, and if it has not."""
+REPEAT_SECONDS = 1.0
+SUMS_PER_VOTER = 64
+"""The sums that one voter can make me begin at one height. A round needs about six."""
+
+
+def summed_voters(view: View, summed: bytes) -> frozenset[PeerId]:
+    """Sums that crossed groups could overlap the honest ones, and so keep those out of a certificate."""
+    voters = frozenset(bitmap.unpack(summed))
+    require(voters <= view.voters and len(set(map(group_of, voters))) <= 1, "a sum of no group's voters")
+    return voters
+
+
+@dataclass(eq=False)
+class _Sum:
+    height: int
+    leader: PeerId
+    tally: Tally
+    group_size: int
+    statement: Callable[[Certificate], Statement]
+    due: float = inf
+
+
+class Collector:
+    def __init__(self, ctx: Core) -> None:
+        self._ctx = ctx
+        self._sums: dict[int, dict[tuple[PeerId, int, bytes], _Sum]] = {}
+        """By height, and then by leader, group and signed message."""
+        self._begun: Counter[tuple[int, PeerId]] = Counter()
+
+    def take(self, leader: PeerId, voter: PeerId, statement: Statement) -> bool:
+        """The voter's link shows that the statement is its own. Returns whether nothing else is in it."""
+        view = self._ctx.view
+        if not isinstance(statement, Vote | Submission):
+            return False
+        if statement.summed or statement.height < view.height:
+            return True
+        voters = {view.height: view.voters, view.height + 1: view.next_voters}.get(statement.height, ())
+        if voter not in voters:
+            return False
+        add = partial(self._add, statement.height, leader, voter)
+        if isinstance(statement, Vote):
+            vote = replace(statement, lock=None)
+            message = view.domain.vote(vote.height, vote.round, vote.phase, vote.subject)
+            add(message, vote.signature, partial(_summed_vote, vote))
+            return True
+        for message, signature in statement.shares:
+            add(message, signature, partial(_summed_share, statement.height, message))
+        return not (statement.entries or statement.lock)
+
+    def _add(
+        self,
+        height: int,
+        leader: PeerId,
+        voter: PeerId,
+        message: bytes,
+        signature: bytes,
+        statement: Callable[[Certificate], Statement],
+    ) -> None:
+        ctx, sums, group = self._ctx, self._sums.setdefault(height, {}), group_of(voter)
+        if (key := (leader, group, message)) not in sums:
+            self._begun[height, voter] += 1
+            if self._begun[height, voter] > SUMS_PER_VOTER:
+                return
+            size = sum(group_of(other) == group for other in ctx.view.voters)
+            sums[key] = _Sum(height, leader, Tally(ctx, message, 0, lambda _: False), size, statement)
+        growing = sums[key]
+        if growing.tally.wants(voter):
+            growing.tally.add(voter, signature)
+            count, share = len(growing.tally.voters), quorum(growing.group_size)
+            is_awaited = count in (share, growing.group_size)
+            self._send_after(0 if is_awaited else SOON_SECONDS if count > share else LATE_SECONDS, growing)
+        else:
+            # A voter repeats itself if the leader may have missed its signature.
+            self._send_after(REPEAT_SECONDS, growing)
+
+    def _send_after(self, seconds: float, growing: _Sum) -> None:
+        ctx = self._ctx
+
+        def send() -> None:
+            if growing.due == due and growing.height >= ctx.view.height:
+                growing.due = inf
+                if total := growing.tally.total():
+                    ctx.send([growing.leader], ctx.sign(growing.statement(total)))
+
+        if (due := ctx.now + seconds) < growing.due:
+            growing.due = due
+            ctx.forever.at(due, send)
+
+    def on_commit(self) -> None:
+        height = self._ctx.view.height
+        self._sums = {at: sums for at, sums in self._sums.items() if at >= height}
+        self._begun = Counter({key: count for key, count in self._begun.items() if key[0] >= height})
+
+
+def _summed_vote(vote: Vote, total: Certificate) -> Vote:
+    return replace(vote, signature=total.signature, summed=total.signers)
+
+
+def _summed_share(height: int, message: bytes, total: Certificate) -> Submission:
+    return Submission(height, None, (), ((message, total.signature),), total.signers)
