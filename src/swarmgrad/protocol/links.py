@@ -115,7 +115,7 @@ class Links:
             missing |= ctx.down & view.voters & view.dialable if not sought else set()
             reason = self._cause(complaint, poll, missing)
         self.lacks_quorum = len(view.voters - missing) < view.quorum
-        self._is_lost = bool(reason) or self.is_stalled
+        self._is_lost = bool(reason) or self.is_stalled or is_out
         if self.is_stalled and not reason:
             missing |= silent if ctx.seated else view.voters - ctx.links
             reason = "too few voters vote for a block" if ctx.seated else "the voters make no block"

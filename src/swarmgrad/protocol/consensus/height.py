@@ -28,6 +28,7 @@ OfHeight = Proposal | Vote | Submission | WantPetition | GivePetition
 HASTY_ROUNDS = 4
 REQUESTS_PER_BEAT = 16
 """The statements, other than votes and proposals, that I take from one member between two heartbeats."""
+SUMS_PER_REQUEST = 8
 
 
 class Wants(NamedTuple):
@@ -36,6 +37,12 @@ class Wants(NamedTuple):
     entries: Sequence[Entry] = ()
     petitions: Sequence[Petition] = ()
     presence: bool = False
+
+
+def _cost(request: Submission | WantPetition | GivePetition) -> int:
+    """A collector speaks for some hundred voters, so its sums are cheap."""
+    is_sum = isinstance(request, Submission) and request.summed and not (request.entries or request.lock)
+    return 1 if is_sum else SUMS_PER_REQUEST
 
 
 class Height:
@@ -55,7 +62,7 @@ class Height:
         self._scope = ctx.forever.child()
         self._voter = Voter(ctx, router, self._scope, stopwatch, record, recovery.doubt, self.touch)
         self.agreement = self._voter.agreement
-        self.quota = Quota(REQUESTS_PER_BEAT)
+        self.quota = Quota(REQUESTS_PER_BEAT * SUMS_PER_REQUEST)
         self._bls_sign = cache(ctx.options.identity.bls_sign)
         self._wants = Wants()
         self._submitted: Submission | None = None
@@ -164,20 +171,20 @@ class Height:
                 for petition in wants.petitions:
                     self._leading.pool.add_petition(petition)
             else:
-                self._router.to(self.leader, self._ctx.sign(submission))
+                self._router.to_leader(self.leader, self._ctx.sign(submission))
 
     def on_statement(self, sender: PeerId, signed: Signed, statement: OfHeight) -> None:
         if signed.signer not in self._view.seated:
             return
         if isinstance(statement, Proposal | Vote) and statement.round > self.agreement.round:
-            if self.quota.spend(sender):
+            if self.quota.spend(sender, SUMS_PER_REQUEST):
                 self._ask([sender])
         elif isinstance(statement, Proposal):
             self.dirty = True
             self.agreement.on_proposal(signed, statement)
         elif isinstance(statement, Vote):
             self._voter.on_vote(signed, statement)
-        elif self.quota.spend((sender, signed.signer)):
+        elif self.quota.spend((sender, signed.signer), _cost(statement)):
             self._view.check_signed(signed)
             self._on_request(signed.signer, statement)
 
@@ -187,7 +194,7 @@ class Height:
             self.dirty = True
             return
         self.agreement.on_certified(proof)
-        if self.agreement.lacks_block and self.quota.spend(sender):
+        if self.agreement.lacks_block and self.quota.spend(sender, SUMS_PER_REQUEST):
             self._ask([sender])
 
     def _on_request(self, member: PeerId, request: Submission | WantPetition | GivePetition) -> None:
