@@ -19,7 +19,7 @@ LOSS_ODDS = 0.05
 """The chance that all of a message's first relays are hostile. A quorum can spare that many votes."""
 MIN_RELAYS, MAX_RELAYS = 2, 16
 TEAMS = 64
-"""In a star, pairs of peers share so many independent draws of relays, so that an unlucky one cuts off few."""
+"""In a star, pairs of peers share so many draws of relays, so that an unlucky draw cuts off few."""
 TRIAL_PARTNERS = 4
 """The peers on each side, in the ring of those behind NAT, with which a member learns if it can punch."""
 GROUPS = 32
