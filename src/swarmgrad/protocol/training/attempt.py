@@ -10,16 +10,15 @@ from swarmgrad.protocol.training.crew import CrewJob
 from swarmgrad.protocol.training.exchange import Exchange
 from swarmgrad.protocol.training.shares import ShareCollector
 from swarmgrad.protocol.training.stage import Stage
-from swarmgrad.protocol.training.uplink import Uplink
 from swarmgrad.protocol.types import training_messages as wire
 from swarmgrad.protocol.types.entries import Model, Step, Tally, TimeUp
 from swarmgrad.protocol.types.run import PeerId
 
 
 class Attempt:
-    def __init__(self, stage: Stage, uplink: Uplink) -> None:
+    def __init__(self, stage: Stage) -> None:
         stage.mark("opened")
-        self.stage, self._exchange = stage, Exchange(stage, uplink)
+        self.stage, self._exchange = stage, Exchange(stage)
         places = (at for at, work in enumerate(stage.attempt.works) if stage.ctx.me in work.crew)
         place = next(places, None)
         self._job = None if place is None else CrewJob(stage, place, self._exchange.on_computed)

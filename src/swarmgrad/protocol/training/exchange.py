@@ -9,7 +9,6 @@ from swarmgrad.protocol.training.intake import Intake
 from swarmgrad.protocol.training.jobs import Computed, OpenInput
 from swarmgrad.protocol.training.offers import Offers
 from swarmgrad.protocol.training.stage import Stage
-from swarmgrad.protocol.training.uplink import Uplink
 from swarmgrad.protocol.types.entries import Slice
 from swarmgrad.protocol.types.jobs import Plan
 from swarmgrad.protocol.types.run import PeerId
@@ -19,9 +18,9 @@ from swarmgrad.protocol.types.training_messages import Input, Part, Proof
 class Exchange:
     """Inputs travel before the ledger has certified their roots. Any that it then contradicts are dropped."""
 
-    def __init__(self, stage: Stage, uplink: Uplink) -> None:
+    def __init__(self, stage: Stage) -> None:
         self._stage = stage
-        self.offers = Offers(stage, uplink, self._is_for)
+        self.offers = Offers(stage, self._is_for)
         self.intake = Intake(stage, self._needs, self._makers)
         self.columns: columns.Columns | None = None
         """It is None until the plan is fixed."""

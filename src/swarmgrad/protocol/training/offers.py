@@ -8,7 +8,7 @@ from math import ceil
 from typing import NamedTuple
 
 from swarmgrad.protocol.training.stage import Stage
-from swarmgrad.protocol.training.uplink import BACKLOG_SECONDS, Uplink
+from swarmgrad.protocol.training.uplink import BACKLOG_SECONDS
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Got, Offer, Part, Take
 
@@ -22,14 +22,14 @@ class _Sent(NamedTuple):
 
 
 class Offers:
-    def __init__(self, stage: Stage, uplink: Uplink, is_for: Callable[[PeerId, Part], bool]) -> None:
+    def __init__(self, stage: Stage, is_for: Callable[[PeerId, Part], bool]) -> None:
         """`is_for` says whether a member has any use for a part that I hold, and whether I may pass it on."""
-        self._stage, self._uplink, self._is_for = stage, uplink, is_for
+        self._stage, self._uplink, self._is_for = stage, stage.timing.uplink, is_for
         self._news: dict[PeerId, dict[Part, None]] = {}
         """What I have yet to offer to each member. Those who have waited longest come first."""
         self._unanswered: dict[PeerId, _Sent] = {}
         self._given: dict[PeerId, set[Part]] = {}
-        uplink.clear()
+        self._uplink.clear()
 
     def announce(self, parts: Iterable[Part], peers: Iterable[PeerId] | None = None) -> None:
         """Line these parts up for some members, by default for all my neighbours."""

@@ -7,6 +7,7 @@ from statistics import median_low
 
 from swarmgrad.protocol.pace import Pace
 from swarmgrad.protocol.rules.state import Try
+from swarmgrad.protocol.training.uplink import Uplink
 
 JITTER_SECONDS = 0.5
 GUESSED_SECONDS_PER_BYTE = 1e-6
@@ -25,7 +26,7 @@ class Timing:
         self.setbacks = 0
         self.batch_ms = 0
         """What I state for a batch. It is 0 until I have timed one."""
-        self._guessed_vector_seconds = vector_bytes * GUESSED_SECONDS_PER_BYTE
+        self.uplink, self._vector_bytes = Uplink(), vector_bytes
         self._batch_seconds: deque[float] = deque(maxlen=5)
         self._job_batches = 1
 
@@ -36,8 +37,9 @@ class Timing:
     @property
     def wait(self) -> float:
         """Ample for a column's inputs to arrive and be added up, once the plan is fixed."""
-        usual = self.pace.typical("inputs", self._guessed_vector_seconds) + self.pace.typical("slice", 0)
-        usual = max(usual, self._untimed_seconds() / 2)
+        usual = self.pace.typical("inputs", 0) + self.pace.typical("slice", 0)
+        # Inputs begin to travel before the plan, so their times alone would hide how long the last ones take.
+        usual = max(usual, self._vector_bytes / self.uplink.rate, self._untimed_seconds() / 2)
         return (1.5 * usual + 2 * self.round_trip + JITTER_SECONDS) * (1 + self.setbacks)
 
     def for_jobs(self, attempt: Try) -> float:

@@ -14,7 +14,6 @@ from swarmgrad.protocol.training.jobs import TimeBatch, Unable, Unsteady
 from swarmgrad.protocol.training.shares import ShareCollector
 from swarmgrad.protocol.training.stage import Stage, TrainingHost
 from swarmgrad.protocol.training.timing import Timing
-from swarmgrad.protocol.training.uplink import Uplink
 from swarmgrad.protocol.types.entries import Draw, Entry, Model, Publication, Tally, TimeUp
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.training_messages import Message
@@ -32,7 +31,6 @@ class Trainer:
     def __init__(self, ctx: Core, host: TrainingHost, view: View) -> None:
         self._ctx, self._host, self._view = ctx, host, view
         self._timing = Timing(view.codec(1).size("input"), lambda: ctx.untimed_seconds)
-        self._uplink = Uplink()
         self._attempt: Attempt | None = None
         self._last_shares: list[ShareCollector] = []
         self._stepped: Stage | None = None
@@ -89,7 +87,7 @@ class Trainer:
             linked = neighbours.of(ctx.me, current, view.voters | view.next_voters, view.state.rings.seed)
             scope = ctx.forever.child()
             stage = Stage(ctx, self._host, self._timing, scope, view, current, linked, self._on_trouble)
-            self._attempt = Attempt(stage, self._uplink)
+            self._attempt = Attempt(stage)
         self._attempt.on_block(view, current)
         if self._model:
             self._attempt.on_model(self._model, computes=not self._is_unsteady)
