@@ -24,20 +24,23 @@ class Intake:
         self._orders: dict[Part, _Order] = {}
         self._offered_by: dict[Part, set[PeerId]] = {}
         self._taken_from: dict[Part, set[PeerId]] = {}
-        self._asked: set[PeerId] = set()
+        self._asked: dict[PeerId, set[Part]] = {}
 
     def on_offer(self, sender: PeerId, offer: Offer) -> None:
         stage, ctx = self._stage, self._stage.ctx
-        needed = [part for part in dict.fromkeys(offer.parts) if self._needs(part)]
+        asked, is_neighbour = self._asked.get(sender, ()), sender in stage.neighbours
+        # Honest members offer a stranger only what it has asked for.
+        needed = [p for p in dict.fromkeys(offer.parts) if (is_neighbour or p in asked) and self._needs(p)]
         for part in needed:
             self._offered_by.setdefault(part, set()).add(sender)
-        # A member that has failed to deliver is my last resort. So is one that I know nothing about.
-        is_trusted = sender in stage.neighbours and not ctx.detector.silence(sender, "part")
-        is_open = is_trusted or sender in self._asked
+        # A member that has failed to deliver is my last resort.
+        is_trusted = not ctx.detector.silence(sender, "part")
         free = [
             p
             for p in needed
-            if is_open and p not in self._orders and sender not in self._taken_from.get(p, ())
+            if (is_trusted or p in asked)
+            and p not in self._orders
+            and sender not in self._taken_from.get(p, ())
         ]
         ctx.random.shuffle(free)
         free.sort(key=lambda part: part.is_slice)
@@ -56,14 +59,15 @@ class Intake:
             if self._orders.get(part) is order:
                 self.give_up(part, source)
 
-        stage.scope.allow(patience, lambda: stage.ctx.sending(3 * order.bytes_ahead), check)
+        stage.after(lambda: max(patience, stage.ctx.sending(3 * order.bytes_ahead)), check)
 
     def give_up(self, part: Part, source: PeerId) -> None:
-        """The source has not delivered this part in time, or has delivered something else."""
+        """The source has not delivered this part in time, or another. So I give up all that it owes."""
         self._stage.ctx.detector.timed_out(source, "part")
-        if part in self._orders and self._orders[part].source == source:
-            del self._orders[part]
-        self.ask_for([part])
+        lost = [each for each, order in self._orders.items() if order.source == source]
+        for each in lost:
+            del self._orders[each]
+        self.ask_for(dict.fromkeys([part, *lost]))
 
     def accepts(self, sender: PeerId, part: Part) -> bool:
         """Whether I have taken this part from the sender. A late delivery still counts."""
@@ -94,12 +98,13 @@ class Intake:
         for part in parts:
             if self._needs(part) and part not in self._orders:
                 used = self._taken_from.get(part, set()) | {ctx.me}
-                sources = self._offered_by.get(part, set()) - used or set(self._makers(part)) - used
+                offerers = self._offered_by.get(part, set())
+                sources = offerers.union(self._makers(part)) - used
                 shuffled = ctx.random.sample(sorted(sources), len(sources))
                 if shuffled:
-                    source = min(shuffled, key=lambda peer: ctx.detector.silence(peer, "part"))
-                    self._offered_by.get(part, set()).discard(source)
+                    source = min(shuffled, key=lambda p: (ctx.detector.silence(p, "part"), p not in offerers))
+                    offerers.discard(source)
                     asks.setdefault(source, []).append(part)
         for source, wanted in asks.items():
-            self._asked.add(source)
+            self._asked.setdefault(source, set()).update(wanted)
             stage.send([source], Ask(stage.number, tuple(wanted[:MAX_PARTS])))

@@ -17,6 +17,9 @@ from swarmgrad.protocol.types.records import Record
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.training_messages import Input, Message, Part, Proof
 
+GAUGING_SECONDS = 4.0
+"""A host takes up to so long to tell how slow a clogged line is."""
+
 
 class Batches(Protocol):
     """Where a job's data comes from. `data.loader.Loader` explains the methods."""
@@ -64,7 +67,12 @@ class Stage:
 
     def after(self, seconds: Callable[[], float], action: Callable[[], None]) -> None:
         """For a wait on bytes. It grows if the lines turn out to be slower than I thought."""
-        self.scope.allow(seconds(), lambda: seconds() if self.ctx.untimed_seconds else 0, action)
+
+        def least() -> float:
+            is_clogged = self.timing.uplink.is_clogged
+            return max(seconds() if self.ctx.untimed_seconds else 0, GAUGING_SECONDS * is_clogged)
+
+        self.scope.allow(seconds(), least, action)
 
     def mark(self, phase: str) -> None:
         self.marks.setdefault(phase, self.ctx.now)

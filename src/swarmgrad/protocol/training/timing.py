@@ -14,6 +14,8 @@ GUESSED_SECONDS_PER_BYTE = 1e-6
 GUESSED_ROUND_TRIP_SECONDS = 0.2
 EXCHANGE_WAITS = 8
 TELLING_TRIES = 3
+NOTICED_SECONDS = 0.05
+"""No job is stated to take less."""
 STATED_MARGIN = 1.25
 """A member states so many times its usual time for a batch, so that it seldom has to state another."""
 
@@ -77,7 +79,8 @@ class Timing:
         # One slow job may be chance. Two in a row count at once, before they cost me further misses.
         computing = max(median_low(self._batch_seconds), min(list(self._batch_seconds)[-2:]))
         lateness = max(0, self.pace.typical("model", 0, TELLING_TRIES) - self.wait / 2)
-        needed_ms = 1000 * (computing + lateness / self._job_batches)
+        # Differences that no step would notice must not keep a member out of the crews.
+        needed_ms = 1000 * max(computing + lateness / self._job_batches, NOTICED_SECONDS / self._job_batches)
         if not needed_ms < self.batch_ms <= STATED_MARGIN**2 * needed_ms:
             self.batch_ms = max(1, ceil(STATED_MARGIN * needed_ms))
 

@@ -26,11 +26,18 @@ class Uplink:
     def __init__(self) -> None:
         self._flights: dict[Hashable, Flight] = {}
         self._confirmed = 0
+        self._delivered = 0
+        """The blobs of this try that have been confirmed."""
         self._rates: deque[float] = deque(maxlen=RATE_SAMPLES)
 
     @property
     def rate(self) -> float:
         return max(self._rates, default=FIRST_BYTES_PER_SECOND)
+
+    @property
+    def is_clogged(self) -> bool:
+        """Whether most blobs of this try are still unconfirmed. Attackers are too few to cause that."""
+        return sum(isinstance(name, tuple) for name in self._flights) > self._delivered
 
     def room(self, round_trip: float) -> float:
         """It is above zero while nothing is under way, however slow the uplink is."""
@@ -48,8 +55,10 @@ class Uplink:
     def confirm(self, name: Hashable, now: float) -> None:
         if flight := self._flights.pop(name, None):
             self._confirmed += flight.size
+            self._delivered += 1
             if now > flight.since:
                 self._rates.append((self._confirmed - flight.confirmed_before) / (now - flight.since))
 
     def clear(self) -> None:
         self._flights.clear()
+        self._delivered = 0
