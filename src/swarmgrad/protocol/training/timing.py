@@ -81,7 +81,7 @@ class Timing:
         lateness = max(0, self.pace.typical("model", 0, TELLING_TRIES) - self.wait / 2)
         # Differences that no step would notice must not keep a member out of the crews.
         needed_ms = 1000 * max(computing + lateness / self._job_batches, NOTICED_SECONDS / self._job_batches)
-        if not needed_ms < self.batch_ms <= STATED_MARGIN**2 * needed_ms:
+        if not needed_ms < self.batch_ms <= 1.1 * STATED_MARGIN * needed_ms:
             self.batch_ms = max(1, ceil(STATED_MARGIN * needed_ms))
 
 
