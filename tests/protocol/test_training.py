@@ -1,5 +1,7 @@
 """The crews, offers and columns of real trainers make steps, under faults and attacks on the exchange."""
 
+from statistics import median
+
 import pytest
 from msgspec.structs import replace
 
@@ -122,7 +124,7 @@ def test_quick_uplinks_carry_the_load_of_slow_ones():
     for member in slow:
         member.bytes_per_second /= 10
     steps_per_second(swarm, 10)
-    assert max(m.sent_bytes for m in slow) < min(m.sent_bytes for m in quick) / 2
+    assert max(m.sent_bytes for m in slow) < median(m.sent_bytes for m in quick) / 3
 
 
 def test_slow_machines_are_left_out_of_the_crews_and_still_get_the_slices():

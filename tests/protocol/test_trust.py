@@ -2,18 +2,15 @@
 
 import pytest
 from msgspec.structs import replace
-from swarmgrad.protocol.rules.state.seals import seal_of
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity, Verifier, _add_keys
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.proofs import digest_of
-from swarmgrad.protocol.rules.state import trust
+from swarmgrad.protocol.rules import ledger, roll, snapshots
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.canonical import canonical
-from swarmgrad.protocol.types.commits import Certificate, Commit, Phase, Seal
+from swarmgrad.protocol.types.commits import Certificate, Commit, Phase
 from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.protocol.types.sync_messages import Base
@@ -37,7 +34,13 @@ def prove():
         return Commit(block, Certificate(0, bitmap.pack(named or group), signature))
 
     def handover(group, voters, height=50, named=None):
-        seal = Seal(bitmap.pack(voters), b"", bytes(32), digest_of(MEMBERS[: max(voters) + 1]))
+        count = max(voters) + 1
+        seal = replace(
+            swarm.checker.blocks[0].seal,
+            voters=bitmap.pack(voters),
+            members=count,
+            keys=roll.chain_of(MEMBERS[:count]),
+        )
         return commit(group, named, height=height, seal=seal)
 
     def check(
@@ -46,13 +49,15 @@ def prove():
         """`signers` are those of the base, and of each block after it."""
         old = ledger.genesis(replace(swarm.run, founders=tuple(MEMBERS[:roll])), swarm.run_id, view.verifier)
         state, commits, parent = view.state.draft(), [], bytes(32)
-        state.height, state.membership.members = 100, members
+        state.height, state.roll.members = 100, members
         for height, group in enumerate(signers, first):
-            commits.append(commit(group, height=height, parent=parent, seal=seal_of(state), **how))
+            commits.append(commit(group, height=height, parent=parent, seal=ledger.seal_of(state), **how))
             parent = digest(commits[-1].block)
-        state.tip, known = digest(commits[0].block), trust.trust_in(view.run.rules, old.state)
+        known = snapshots.trust_in(old)
         offer = Base(tuple(order(commits)), handovers=tuple(handover(*each) for each in handovers))
-        assert trust.proved(view, replace(known, height=since), offer, sent(canonical(state))) == state
+        assert (
+            snapshots.proved(view, replace(known, height=since), offer, sent(canonical(state))).state == state
+        )
 
     return check
 

@@ -220,9 +220,9 @@ class Core:
         return self.heard.get(peer, -1) >= self.view.opened
 
     def suspects(self, peer: PeerId) -> bool:
-        """It has lately failed me more than once, or the ledger shows that it fails others."""
+        """The ledger shows that it lets others down."""
         known = self.view.state.workers.scores.get(peer, 0) > 1 or peer in self.view.quiet
-        return peer != self.me and (known or self.detector.failures(peer) > 1)
+        return peer != self.me and known
 
     def reach(self, milestone: Milestone, step: int, **fields: Any) -> None:
         """Tell the host, and only then the log, which must say nothing that a crash could take back."""
@@ -264,7 +264,6 @@ class Core:
         """Forget what the last commit made useless. A blob stays in memory for as long as it `is_due`."""
         self.committed_at = self.now
         self.blobs.sweep(self.view.opened, is_due)
-        self.detector.forget(self.exchanges)
         self.timers = [timer for timer in self.timers if timer[2].open]
         heapq.heapify(self.timers)
 

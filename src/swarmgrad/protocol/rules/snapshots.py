@@ -42,10 +42,10 @@ def trust_in(view: View) -> Trust:
 
 def view_at(view: View, block: bytes, data: bytes) -> View:
     """The view of the same run after this block, if `data` is the state that the block has sealed."""
-    seal = decode_block(block).seal
+    seal = (decoded := decode_block(block)).seal
     require(seal.state == digest(data), "its block names another state")
     state = parse(_STATE, data)
-    require(ledger.seal_of(state) == seal, "its block names another state")
+    require((state.height, ledger.seal_of(state)) == (decoded.height, seal), "its block names another state")
     run = amended(view.run, state.amendments.editions)
     return View(run, view.domain, view.verifier, state, digest(block))
 

@@ -68,7 +68,7 @@ def _lack_of_crews(view: View) -> Stall:
     if len(free) >= needed:
         return Stall()
     lacking = (census.members & roll.members(state)) - free.keys()
-    return _waiting_for(f"a crew needs {needed} members who can train, and {len(free)} can", lacking)
+    return _waiting_for(f"too few members can train: a crew needs {needed}, and {len(free)} can", lacking)
 
 
 def _failure(view: View, attempt: Try) -> Stall:
