@@ -102,7 +102,7 @@ def test_a_peer_signs_no_motion_once_its_basis_has_gone(organizer):
     def accept_with_a_late_wish(block):
         """The peer has heard of the motion just before the block that enacts the last one."""
         if host.peer.ctx.view.step == last and block.work:
-            attendance.wishes = fx.Wishes(motion)
+            host.peer.ctx.membership.wishes = fx.Wishes(motion)
         on_view(block)
         signed.extend(entry for entry in attendance.entries() if isinstance(entry, Amendment))
 

@@ -283,6 +283,16 @@ def test_a_peer_withholds_its_gradients_from_a_shunned_amendment_until_its_owner
     assert swarm.run_until(lambda: swarm.contributed(refuser), 300)
 
 
+def test_a_refuser_computes_nothing_under_an_amendment_that_ends_a_pause_without_notice():
+    swarm = WatchedSwarm(4)
+    paused(swarm)
+    swarm.wish(refuser := swarm.hosts[3], shuns=frozenset({2}))
+    before = len(swarm.noted("computed", refuser))
+    swarm.propose(new_rate(swarm))
+    swarm.advance(3)
+    assert 0 < before == len(swarm.noted("computed", refuser))
+
+
 def test_a_peer_that_catches_up_logs_each_amendment_at_its_own_step():
     swarm = WatchedSwarm(4)
     swarm.advance(2, swarm.hosts)

@@ -3,7 +3,7 @@
 from collections.abc import Set
 from typing import Protocol
 
-from swarmgrad.protocol.effects import Issued
+from swarmgrad.protocol.effects import Issued, Wishes
 from swarmgrad.protocol.options import Options
 from swarmgrad.protocol.quorums import quorum
 from swarmgrad.protocol.rules.view import View
@@ -43,7 +43,7 @@ class OwnMembership:
         """A block holds what I have signed since this start, so no past life of mine got past it."""
         self.needs_entry = False
         """My disk was lost, so I want such a block even if I have no news."""
-        self.issued = Issued()
+        self.issued, self.wishes = Issued(), Wishes()
         self.asked_at = 0
         """The height that my last application has named."""
         self.reached: bool | None = None
@@ -77,6 +77,10 @@ class OwnMembership:
     def learn(self, block: Block) -> None:
         if any(map(self._is_of_this_start, block.entries)):
             self.in_ledger, self.needs_entry = True, False
+
+    def shuns(self, edition: int) -> bool:
+        """Whether my owner has not accepted some amendment up to this one."""
+        return any(number <= edition for number in self.wishes.shuns)
 
     def application(self, address: str, height: int) -> Application | None:
         given = self._ctx.options.application

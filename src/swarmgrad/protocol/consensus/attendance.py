@@ -7,7 +7,7 @@ from math import inf
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import NOBODY
-from swarmgrad.protocol.effects import Issued, Wishes
+from swarmgrad.protocol.effects import Issued
 from swarmgrad.protocol.rules import amending, ledger
 from swarmgrad.protocol.rules.state import Admission
 from swarmgrad.protocol.types import bitmap
@@ -50,7 +50,6 @@ class Attendance:
         self._carried: dict[tuple[PeerId, type], Request] = {}
         self._knock_at = -inf
         self._amended_at = ctx.view.state.amendments.changed_at
-        self.wishes = Wishes()
         self.feasible = b""
         """The name of the pending amendment, once I have seen that any new data of it can be had."""
 
@@ -58,7 +57,7 @@ class Attendance:
     def profile(self) -> Profile:
         """What I would have the ledger say of me."""
         ctx, own, options = self._ctx, self._ctx.membership, self._ctx.options
-        state, wishes = ctx.view.state, self.wishes
+        state, wishes = ctx.view.state, own.wishes
         seconds = wishes.seconds and amending.is_pause_abandoned(ctx.view.run, state)
         return Profile(
             attendance="gone" if own.for_good else "away" if own.leaving or own.is_behind else "here",
@@ -81,7 +80,7 @@ class Attendance:
         pending, decided = record.pending, record.enacted
         if pending and pending.passed and pending.at is not None and pending.at <= view.step + 1:
             decided = record.proposed
-        return any(number <= decided for number in self.wishes.shuns)
+        return self._ctx.membership.shuns(decided)
 
     def learn(self) -> None:
         """Call this after each block."""
@@ -89,7 +88,7 @@ class Attendance:
         if ctx.view.state.amendments.changed_at > self._amended_at:
             # A motion names only differences, so it would mean another thing now. My host may renew it.
             self._amended_at = ctx.view.state.amendments.changed_at
-            self.wishes = replace(self.wishes, motion=None)
+            ctx.membership.wishes = replace(ctx.membership.wishes, motion=None)
         if ctx.me != NOBODY and ctx.view.state.roll.profiles[ctx.me].nonce == ctx.nonce:
             ctx.membership.in_ledger, ctx.membership.needs_entry = True, False
 
@@ -129,7 +128,7 @@ class Attendance:
     def _amendment(self) -> Amendment | None:
         """Only the organizer has a motion. It is sent for as long as the ledger could take it."""
         ctx, view = self._ctx, self._ctx.view
-        if (motion := self.wishes.motion) is None:
+        if (motion := ctx.membership.wishes.motion) is None:
             return None
         signature = ctx.options.identity.sign(view.domain.amendment(view.last_height, motion))
         return None if self._objection(entry := Amendment(view.last_height, motion, signature)) else entry

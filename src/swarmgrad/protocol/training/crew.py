@@ -42,7 +42,7 @@ class CrewJob:
         stage, work = self._stage, self._work
         stage.mark(what)
         self._awaited.remove(what)
-        if self._awaited:
+        if self._awaited or stage.ctx.membership.shuns(work.job.edition):
             return
         job = ComputeUpdate(work.job, work.name, stage.attempt.columns, stage.computes_twice, self._is_wanted)
         stage.scope.run(job, self._computed)
