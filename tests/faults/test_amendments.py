@@ -396,7 +396,8 @@ def test_work_from_just_before_new_data_is_judged_by_the_old(streaming, attack, 
     swarm.wish(swarm.hosts[0], motion=Motion(1, encode(Change(data=data)), at=15))
     assert swarm.run_until(lambda: swarm.checker.view.state.training.step == 40, 300)
     state = swarm.checker.view.state
-    assert state.workers.notices.keys() | state.roll.banned.keys() <= {7}
+    punished = state.workers.notices.keys() | state.roll.banned.keys()
+    assert punished == {7} if attack == "sign-flip" else punished <= {7}
 
 
 def test_other_held_out_data_keeps_the_place_in_the_epoch(streaming):
