@@ -33,12 +33,13 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | **The shape of a step** | | |
 | [Crews on a ring](ring-rules.md) | What are the rules of format 7, and do they make steps under attack? | current |
 | [Old attacks on the new rules](old-attacks.md) | Which rule of format 7 answers each earlier attack, and which test shows it? | current |
+| [Waits of an exchange](exchange-waits.md) | Why did calm swarms and slow lines flood themselves, and what ended that? | current |
 | [Offers](offers.md) | How do inputs and slices travel among crews, and what does a member state of its speed? | current |
 | [The size of a step](step-size.md) | How many batches does a step get, and when does a run end? | current |
 | [Slices and radii](slices.md) | How little can format 7 cut from true gradients, and still bound a forged step? | current |
 | [The old faults, against the new peer](faults-on-the-ring.md) | What failed when format 7 met the fault tests of format 6, and what is worse than before? | current |
 | [Ticking agreement](ticking-agreement.md) | How does a peer of format 7 agree on blocks, when no vote waits for a gradient? | current |
-| [Interfaces](interfaces.md) | How do two formats share the network, the loader and the sync code? | current |
+| [Interfaces](interfaces.md) | How do two formats share the network, the loader and the sync code? | reversed |
 | [Topology](topology.md) | A grid, or a flat butterfly? | current |
 | [Grid and agreement](grid-and-agreement.md) | Can one certificate prove both agreement and audit? | changed in part |
 | [Narrow columns](pieces.md) | How few tiles can a committee do with, and who should send them? | changed in part |
@@ -124,6 +125,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Native kernels](native-kernels.md) | What made the arithmetic fast, with the same bytes everywhere? | changed in part |
 | [Data path](data-path.md) | Where do the CPU and the memory go at 10M floats? | changed in part |
 | [Learning gap](learning-gap.md) | Why is a real swarm's loss a little higher? | review or measurement |
+| [Data for crews](crews-data.md) | How do crews get their batches, and what happens to those that are missing? | current |
 | [Streaming data](streaming-data.md) | Who gets which data, and how does an auditor get it? | changed in part |
 | [Left out](left-out.md) | How does a run account for its data, and when has it failed? | current |
 | [Exact arithmetic](exact-arithmetic.md) | How can strangers get the same gradient bytes, without paying much for it? | current |

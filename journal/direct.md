@@ -28,7 +28,7 @@ That makes 3.7 s, or 23 a second.
 
 ## The design
 
-[The specification](../docs/specification.md#where-few-train) has it. These were the choices.
+The specification has it. These were the choices.
 
 **A signed root, and no signed inputs.** Otherwise a line could send nothing until it had fifteen signatures of its trainer's, through hostile relays. But the root covers neither a column's padding nor an empty column's key,
 so any holder could have made its own version of an input, and split a committee. A member checks both.

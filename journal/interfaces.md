@@ -1,5 +1,7 @@
 # Interfaces
 
+**Reversed.** These layers went with format 6, and the shared parts now use the rules directly. 0286e299 is the last commit with the old step, and with both formats side by side.
+
 How can a peer of format 7 use the network, the data loader and the sync code of format 6 without a fork?
 
 ## The problem

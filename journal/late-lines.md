@@ -86,7 +86,7 @@ Sleepers, crashes and leavers do not, since their pledges are confirmed without 
 Two things do. A flaky machine's wrong root looks just like a lie, so the bound must charge it. Such a machine computes twice from then on, so each costs about one failure.
 And a step that needs new batches fails all its pledges, of which at most f voters' are charged. That takes six redraws in a row in place of three, or a pause for lack of fit members.
 
-[The lead](../docs/specification.md#late-lines) grows by about one and a half for ten times the failures. The account never forgets, and no refund is sound: a liar can wait as long as the run lasts. Where the late lead reaches the early one, pledging stops.
+The lead grows by about one and a half for ten times the failures. The account never forgets, and no refund is sound: a liar can wait as long as the run lasts. Where the late lead reaches the early one, pledging stops.
 
 ## Not shown
 
