@@ -27,8 +27,8 @@ We did not time the wait by the columns' certificates, because attackers can del
 | | uplinks fall from 100 to 1 Mbit/s | 81 s | 21 s |
 | A member that has failed is trusted only for the parts that it was asked for | 1 Mbit/s, three members offer everything and send nothing | 102 s | 40 s |
 
-The host needs up to 3 s to report a slow line. Before the second change, the waits of that time had already widened every column and ordered each
-part four times.
+The host needs up to 3 s to report a slow line. Before the second change, the waits of that time had already widened the columns and sent nearly
+six times the inputs that the step needed.
 
 ## Open
 

@@ -5,9 +5,15 @@ from fractions import Fraction
 from itertools import combinations
 
 import pytest
+from msgspec.structs import replace
 
+from swarmgrad.crypto.merkle import ROOT_BYTES
 from swarmgrad.protocol.rules import odds, order, pace
 from swarmgrad.protocol.rules.ring import Ring
+from swarmgrad.protocol.types.jobs import UpdateJob
+from swarmgrad.protocol.types.run import Dataset, TaskSpec
+
+from .bench import Bench
 
 
 def ring_of(size, hostile, allowance):
@@ -114,3 +120,14 @@ def test_each_epoch_holds_each_batch_once(batches):
     ]
     assert all(sorted(epoch) == list(range(batches)) for epoch in epochs)
     assert batches < 17 or sorted(epochs[0]) != epochs[0] != epochs[1]
+
+
+def test_a_scripts_batches_keep_their_order_and_no_two_positions_share_a_seed():
+    run, dataset = Bench(1).view.run, Dataset(bytes(ROOT_BYTES), 50, 8, 0)
+    plain = replace(run, task=TaskSpec("task", dataset=dataset))
+    script = replace(plain, task=replace(plain.task, strict=True, script_optimizer=run.optimizer))
+    job = UpdateJob(0, 0, tuple(range(100)))
+    assert [dataset.batch(seed).number for seed in order.seeds(script, job)] == 2 * list(range(50))
+    numbers = [dataset.batch(seed).number for seed in order.seeds(plain, job)[:50]]
+    assert sorted(numbers) == list(range(50)) != numbers
+    assert all(len(set(order.seeds(each, job))) == 100 for each in (run, plain, script))
