@@ -45,7 +45,7 @@ from swarmgrad.protocol.types.run import MAX_SHARD_BYTES
 LAST_STEP = {"synthetic": 21, "text": 5, "hf": 3, "custom": 4}
 
 
-every_format = pytest.mark.parametrize("release", [3, 4, 5])
+every_format = pytest.mark.parametrize("release", [3, 4, 5, 6])
 
 
 def peer(released, number, name="synthetic"):
@@ -228,19 +228,22 @@ def test_a_follower_of_format_3_without_the_data_is_told_the_radius(released):
 
 
 @every_format
-def test_a_folder_with_a_damaged_old_block_can_follow_a_member_that_loses_none_of_its_steps(released):
+def test_a_folder_with_a_damaged_old_block_can_follow_a_member_that_loses_none_of_its_steps(
+    released, release
+):
+    height = 21 if release == 6 else 2  # Format 6 needs no block from before its last stored state.
     late, early, damaged = peer(released, 0), peer(released, 3), peer(released, 1)
     with closing(sqlite3.connect(damaged.path / "ledger.sqlite")) as database, database:
-        database.execute("UPDATE ledger SET value = zeroblob(9) WHERE height = 2")
+        database.execute("UPDATE ledger SET value = zeroblob(9) WHERE height = ?", [height])
     damaged.events_file.unlink(missing_ok=True)
     migrate(late), migrate(early)
-    with pytest.raises(UserError, match=r"block 2 .* is damaged: follow a member"):
+    with pytest.raises(UserError, match=f"block {height} .* is damaged: follow a member"):
         migrate(damaged)
     with pytest.raises(UserError, match="to 21"):
         migrate(damaged, early.run_file.read_bytes())
     migrate(damaged, late.run_file.read_bytes(), trusted=True)
     assert damaged.run_blob() == late.run_blob()
-    with pytest.raises(Invalid, match=r"block 2 .* is damaged"):
+    with pytest.raises(Invalid, match=f"(block|record) {height} .* is damaged"):
         check_old_ledgers(damaged)
 
 
@@ -267,7 +270,7 @@ def test_a_forged_old_certificate_is_found(released):
         record = store.records(store.height(), 1)[0]
         # The record ends with its certificate's signature. That of another block is well formed, but wrong.
         store.append(store.height(), record[:-48] + store.records(1, 1)[0][-48:])
-    with pytest.raises(Invalid, match="lacks a valid certificate"):
+    with pytest.raises(Invalid, match="lacks a valid certificate|has a forged certificate"):
         check_old_ledgers(home)
 
 

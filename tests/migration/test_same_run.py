@@ -29,14 +29,14 @@ def peers(released, name, count):
     return [Home(released / name / "peers" / str(number)) for number in range(count)]
 
 
-@pytest.mark.parametrize("release", [3, 4, 5])
+@pytest.mark.parametrize("release", [3, 4, 5, 6])
 def test_voters_that_stopped_together_found_the_same_run(released):
     for home in (homes := peers(released, "synthetic", 3)):
         migrate(home)
     assert len({home.run_blob().digest for home in homes}) == 1 and homes[0].run().start == 21
 
 
-@pytest.mark.parametrize("release", [3, 4, 5])
+@pytest.mark.parametrize("release", [3, 4, 5, 6])
 def test_join_leaves_an_old_folder_as_it_is_and_names_the_command(released):
     (home,) = peers(released, "synthetic", 1)
     words = sys.executable, "-m", "swarmgrad", "join", "--home", home.path
@@ -46,7 +46,7 @@ def test_join_leaves_an_old_folder_as_it_is_and_names_the_command(released):
     assert "run `swarmgrad migrate`" in said and needs_migration(home)
 
 
-@pytest.mark.parametrize("release", [3, 4, 5])
+@pytest.mark.parametrize("release", [3, 4, 5, 6])
 def test_a_migrated_folder_can_go_back_to_its_old_run_and_forward_again(released):
     (home,) = peers(released, "synthetic", 1)
     old, packs = home.run_blob(), sorted(home.packs.iterdir())
@@ -58,7 +58,7 @@ def test_a_migrated_folder_can_go_back_to_its_old_run_and_forward_again(released
     assert home.run_blob() == new and main(["verify", str(home.path)]) == 0
 
 
-@pytest.mark.parametrize("release", [3, 4, 5])
+@pytest.mark.parametrize("release", [3, 4, 5, 6])
 def test_old_folders_follow_the_line_that_migrate_prints(released, monkeypatch, capsys):
     founder, level, _, behind = peers(released, "synthetic", 4)
     assert main(["migrate", str(founder.path)]) == 0

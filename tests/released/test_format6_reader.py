@@ -10,8 +10,10 @@ import pytest
 from msgspec import msgpack, structs
 
 from swarmgrad.errors import Invalid
+from swarmgrad.node.formats.format6 import seals
 from swarmgrad.node.formats.format6.amendments import RATES, Change, Data, Edition, versions
 from swarmgrad.node.formats.format6.folder import Folder
+from swarmgrad.node.formats.format6.records import Run
 from swarmgrad.node.formats.records import convert
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.storage.store import Store
@@ -281,6 +283,23 @@ def test_a_block_that_its_voters_did_not_sign_is_refused(amended, height, change
     rewrite(home, height, change)
     with pytest.raises(Invalid, match=f"block {height} (has a forged certificate|lacks a quorum)"):
         Folder(home)
+
+
+@pytest.mark.parametrize(
+    ("signers", "sound"),
+    [({0, 1, 2, 3, 5}, True), ({0, 1, 2, 3, 7}, True), ({0, 1, 5, 7}, False), ({0, 1, 2, 3, 4, 6}, False)],
+)
+def test_a_successors_first_block_may_be_signed_from_the_seats_that_its_census_kept(amended, signers, sound):
+    """Of eight founders one is asleep and two have left, one of them since the census."""
+    fields = msgpack.decode((amended[0] / "run.bin").read_bytes())
+    origin = {
+        "absent": [5],
+        "former": [6, 7],
+        "state": {"census": {"size": 7, "members": bytes([0b10111111])}},
+    }
+    run = convert(fields | {"founders": fields["founders"] * 2, "origin": origin}, Run)
+    seats = seals.first_link(run, bytes(32)).seats(frozenset(signers))
+    assert (signers <= seats and seals.is_quorum(signers, seats)) == sound
 
 
 def test_the_ledger_of_another_run_file_is_refused(amended):
