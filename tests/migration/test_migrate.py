@@ -270,7 +270,7 @@ def test_a_forged_old_certificate_is_found(released):
         record = store.records(store.height(), 1)[0]
         # The record ends with its certificate's signature. That of another block is well formed, but wrong.
         store.append(store.height(), record[:-48] + store.records(1, 1)[0][-48:])
-    with pytest.raises(Invalid, match="lacks a valid certificate|has a forged certificate"):
+    with pytest.raises(Invalid, match=r"lacks a valid certificate|has a forged certificate"):
         check_old_ledgers(home)
 
 
