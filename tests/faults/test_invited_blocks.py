@@ -3,7 +3,6 @@
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.lifecycle import Standing
 from swarmgrad.protocol.sync.chain import HELD_LEDGER
 
 
@@ -14,9 +13,10 @@ def restart_invited(swarm, host, anchor, **how):
 
 def test_a_peer_does_not_resume_on_a_ledger_that_contradicts_its_new_invitation():
     swarm = WatchedSwarm(1)
-    liar, victim = swarm.hosts[0], swarm.join(Profile())
+    swarm.advance(1, swarm.hosts)
+    early = (liar := swarm.hosts[0]).store.copy()  # It is still the only voter.
+    victim = swarm.join(Profile())
     assert swarm.run_until(lambda: victim.peer.follower.recovery.done, 30)
-    early = liar.store.copy()
     others = [swarm.join(Profile()).number for _ in range(5)]
     assert swarm.run_until(lambda: len(swarm.view.voters) == 7, 60)
     true, swarm.checker.hostile = (swarm.view.last_height, swarm.view.tip), frozenset({0, 1})
@@ -25,7 +25,6 @@ def test_a_peer_does_not_resume_on_a_ledger_that_contradicts_its_new_invitation(
     liar.store = early
     swarm.restart([victim], wipe=True)
     swarm.start(liar)
-    liar.peer.ctx.life.standing = Standing.FOLLOWING
     assert swarm.run_until(lambda: victim.store.height() > true[0], 60)
     starts = len(swarm.noted("resumed", victim))
     restart_invited(swarm, victim, true)
