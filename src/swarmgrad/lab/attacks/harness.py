@@ -19,7 +19,7 @@ from swarmgrad.protocol.options import Options
 from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.rules import evidence, workers
 from swarmgrad.protocol.sync.memory import Memory
-from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate
+from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate, TimeBatch
 from swarmgrad.protocol.types.entries import Entry, Result, Tally
 from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.records import Record
@@ -70,13 +70,18 @@ class HostilePeer(Peer):
         honest = super().handle(event, now)
         while honest or self._own_sends:
             for effect in honest:
+                # A second pass would cost me my place in the crews, and could find my own lie.
+                if isinstance(effect, fx.Perform) and isinstance(effect.job, ComputeUpdate):
+                    effect.job = replace(effect.job, twice=False)
                 effects += self.attack.sends(effect) if isinstance(effect, fx.Send) else [effect]
             effects += self._own_sends
             honest, self.ctx.effects, self._own_sends = self.ctx.effects, [], []
         return effects
 
     def _result(self, job: Any, result: Any) -> Any:
-        attack = self.attack
+        attack, ctx = self.attack, self.ctx
+        if isinstance(job, TimeBatch) and isinstance(result, float):
+            result /= 1 + workers.computes_twice(ctx.view.state, ctx.me)
         if not (isinstance(job, ComputeUpdate) and isinstance(result, Computed)):
             return attack.result(job, result)
         true_root = None if self.engine and self.engine.bent == job.job else result.root
@@ -85,7 +90,7 @@ class HostilePeer(Peer):
         result = attack.result(job, result)
         if isinstance(result, Computed) and result.root != true_root:
             self._false_roots.append(result.root)
-            self.ctx.note("lied", step=job.job.step + 1, attack=type(attack).__name__)
+            ctx.note("lied", step=job.job.step + 1, attack=type(attack).__name__)
         return result
 
     def _emit(self, send: fx.Send) -> None:
@@ -157,10 +162,6 @@ class HostileEngine(Engine):
     peer: HostilePeer
     bent: UpdateJob | None = None
     """The last job whose gradient was not the true one."""
-
-    def perform(self, job: Any) -> Any:  # type: ignore[override]
-        # A second pass could find my own lie, and keep me from signing it.
-        return super().perform(replace(job, twice=False) if isinstance(job, ComputeUpdate) else job)
 
     def update(self, parameters: Vector, job: UpdateJob) -> Vector:
         honest, ctx, attack = super().update(parameters, job), self.peer.ctx, self.peer.attack
