@@ -6,8 +6,8 @@ from swarmgrad.lab.attacks import parts_for, statement_in
 from swarmgrad.lab.attacks.base import Unprovable
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol import adapters
 from swarmgrad.protocol.effects import Connect, Received
+from swarmgrad.protocol.net.routes import routes_of
 from swarmgrad.protocol.net.routing import RELAY_QUOTA
 from swarmgrad.protocol.types.commits import Phase, Vote
 from swarmgrad.protocol.types.net_messages import Routed
@@ -61,7 +61,7 @@ class Canvass(Caller):
 
     def on_height(self):
         ctx, view, turn = self.ctx, self.ctx.view, sorted(self.allies).index(self.ctx.me)
-        poll, routes = ctx.sign(Poll(view.height)), adapters.routes_of(view)
+        poll, routes = ctx.sign(Poll(view.height)), routes_of(view)
         for victim in sorted(view.voters - self.allies)[turn :: len(self.allies)]:
             for relay in routes.relays(victim, view.leader(0), lambda _: True):
                 self.send([relay] * RELAY_QUOTA, Routed(victim, poll))

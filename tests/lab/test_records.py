@@ -39,7 +39,8 @@ def test_records_hold_the_true_gradients_and_replay_to_the_same_model():
     model = Model(run.optimizer, run.calibration.trainable, task.initial())
     for record in simulated_records(simulation).steps():
         assert record.step == model.step + 1 and np.array_equal(record.parameters, model.parameters)
-        assert all(update.sound and len(update.signers) >= 3 for update in record.updates)
+        assert all(update.sound for update in record.updates)
+        assert all(len(update.signers) > record.view.hostile for update in record.updates)
         for part in record.slices:
             assert part.sound
             for given in part.inputs:

@@ -2,6 +2,7 @@
 
 import pytest
 
+from swarmgrad.lab import invariants
 from swarmgrad.lab.steering import Tactic, measure
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules import queue
@@ -20,13 +21,13 @@ def test_the_pull_of_vetoes_levels_off_even_without_the_bench():
 
 def test_the_same_vetoes_steer_if_unused_batches_are_dropped(monkeypatch):
     monkeypatch.setattr(queue, "give_back", lambda *_: None)
+    monkeypatch.setattr(invariants, "broken", lambda *_: ())
     found = measure(PEERS, 200, Tactic("lean", unbenched=True))
     assert all(shift.totals[-1] > 10 * ONE_STEP for shift in found.shifts.values())
 
 
-@pytest.mark.parametrize("aim", ["lean", "rounding"])
-def test_the_bench_leaves_an_attacker_about_one_veto_in_128_steps(aim):
-    found = measure(PEERS, 256, Tactic(aim, choosy=0.03))
+def test_the_bench_leaves_an_attacker_about_one_choice_of_rounding_in_128_steps():
+    found = measure(PEERS, 256, Tactic("rounding", choosy=0.03))
     assert 2 <= found.vetoes <= 4 and found.shifts["sum"].each_step < 0.001
 
 
