@@ -96,7 +96,6 @@ def _goodput(options: argparse.Namespace, data: Path, seed: int, room: int | Non
         task="records:make",
         options={},
         data=[data],
-        archive=True,
     )
     if not swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) >= options.steps, 60 * options.steps):
         sys.exit("the swarm stalled")
@@ -115,7 +114,7 @@ def epoch(options: argparse.Namespace) -> None:
     for turn in range(1, 9):
         action = "lose-disk" if turn == 4 else "restart"
         scenario += table("event", action=action, step=turn * steps // 10, numbers=[turn, peers - turn])
-    line = local(folder, "--peers", peers, "--steps", steps, "--data", text, "--archive", scenario=scenario)
+    line = local(folder, "--peers", peers, "--steps", steps, "--data", text, scenario=scenario)
     most, start = 0, time.monotonic()
     with subprocess.Popen(line, stdout=subprocess.DEVNULL) as launcher:
         while launcher.poll() is None:

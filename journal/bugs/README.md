@@ -13,18 +13,12 @@ A limit has an argument that no fix is possible.
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
 - [Training resumes slowly after faults](slow-resumption.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
-- [Where few train, attackers can supply most of a step's inputs](hostile-trainers-are-most-of-a-step.md)
-- [Where few train, attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
+- [Attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
 - [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
-- [A hostile leader could pass its turn for nothing, and so choose draws](early-interludes-choose-draws.md)
-- [Choices among true values still drag the model a little](steering-by-choice.md)
-- [Members without a vote can be most of a step, and all hostile](voteless-are-most-of-a-step.md)
-- [A few leaders or owners can make an honest member look slow](few-words-make-a-member-slow.md)
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
 - [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
 - [When a run diverges, some peers never stop and never learn why](diverged-peers-wait.md)
-- [Hostile relays cost honest owners their tiles](hostile-relays-rest-owners.md)
 - [Some scripts failed at `init` with a misleading message](misleading-script-errors.md)
 - [A newcomer may never catch up](newcomer-never-catches-up.md)
 - [Founding made a script delete its newest checkpoints, and its false clock can hang a gradient](false-date-deletes-files.md)
@@ -45,7 +39,6 @@ A limit has an argument that no fix is possible.
 - [What only a script's loop did was dropped without a word](only-the-loop-does-it.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
-- [Careful liars in a large model in float64 are not banned, and could veto steps without end](acquitted-liars-veto-steps.md)
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
 - [A flaky machine signed wrong results, and one whose fault repeats still does](flaky-machine-signs.md)
 - [The only voter can vouch for an old disk of its own, and train a second ledger](folder-vouches-for-itself.md)
