@@ -1,7 +1,5 @@
 """A short version of benchmarks/steering.py. Shifts are in standard deviations of one batch's gradient."""
 
-import pytest
-
 from swarmgrad.lab import invariants
 from swarmgrad.lab.steering import Tactic, measure
 from swarmgrad.numeric.specs import Precision
