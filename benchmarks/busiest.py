@@ -9,6 +9,7 @@ share the check of each block, so only the first pays for it. That is printed by
 """
 
 import argparse
+import gc
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
@@ -31,7 +32,7 @@ from swarmgrad.node.setup import workload
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import wire
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.types.net_messages import Routed
+from swarmgrad.protocol.types.net_messages import Letter, Parcel, Routed, read_letter
 from swarmgrad.protocol.types.records import Record, Signed, encode
 from swarmgrad.protocol.types.run import Rules
 
@@ -47,6 +48,11 @@ SIGNATURE_SECONDS = {
 def kind_of(message: Record) -> str:
     if isinstance(message, Routed):
         return f"routed {kind_of(message.signed)}"
+    if isinstance(message, Parcel):
+        inside = read_letter(message.signed)
+        return "posted " + kind_of(
+            wire.decode_message(inside.message) if isinstance(inside, Letter) else inside
+        )
     return type(wire.read_sent(message) if isinstance(message, Signed) else message).__name__
 
 
@@ -62,6 +68,10 @@ class Meter:
             return work(*arguments)
 
         return call
+
+    def _skip_collection(self, phase: str, _: object) -> None:
+        """It sweeps the memory of all peers, so the one that it interrupts should not pay."""
+        self._charged += time.process_time() * (1 if phase == "start" else -1)
 
     def _clock(self) -> float:
         return time.process_time() + self._charged
@@ -92,6 +102,8 @@ class Meter:
                 stack.enter_context(patch.object(owner, name, self._priced(getattr(owner, name), seconds)))
             stack.enter_context(patch.object(self._simulation, "_handle", handled))
             stack.enter_context(patch.object(ledger, "apply", applied))
+            gc.callbacks.append(self._skip_collection)
+            stack.callback(gc.callbacks.remove, self._skip_collection)
             yield
 
 
@@ -128,7 +140,7 @@ def measure(peers: int, options: argparse.Namespace) -> None:
         print(f"  {name}: median {median(values):,.0f}, busiest {max(values):,.0f}")
     ranked = sorted(honest, key=lambda host: meter.seconds[host.number])
     for name, host in ("median", ranked[len(ranked) // 2]), ("busiest", ranked[-1]):
-        common = meter.read[host.number].most_common(8)
+        common = meter.read[host.number].most_common(12)
         print(f"  the {name} reads " + ", ".join(f"{count / steps:,.0f} {kind}" for kind, count in common))
 
 

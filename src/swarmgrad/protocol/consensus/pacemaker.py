@@ -72,7 +72,7 @@ class Pacemaker:
             if self._router.routes.star:
                 self._router.to(collector, ctx.sign(vote), detour=True)
             else:
-                self._router.to_leader(collector, ctx.sign(vote), again=True)
+                self._router.to_leader(collector, ctx.sign(vote))
 
         if ctx.me in view.voters:
             self._agreement.time_out(send)

@@ -100,7 +100,7 @@ class Columns:
         if certificate and column not in self.proofs:
             proof = self.proofs[column] = Proof(stage.number, column, Slice(share.root, certificate.signed))
             # The signers hold the slice, and can offer it only with its certificate.
-            stage.send(sorted(stage.neighbours.union(certificate.signed.signers) - {stage.ctx.me}), proof)
+            stage.send(sorted({*stage.wide, *certificate.signed.signers} - {stage.ctx.me}), proof)
             self._hand_on(column)
 
     def on_proof(self, proof: Proof) -> None:

@@ -69,7 +69,7 @@ class Exchange:
         stage = self._stage
         for column, (blob, path) in enumerate(zip(update.inputs, update.paths, strict=True)):
             self._keep(stage.ctx.me, Input(stage.number, Part(column, work), update.root, path), blob)
-        self.offers.announce(Part(column, work) for column in range(stage.attempt.columns))
+        self.offers.announce([Part(column, work) for column in range(stage.attempt.columns)], stage.wide)
         self._compute()
 
     def on_input(self, sender: PeerId, given: Input, blob: Blob) -> None:
@@ -78,7 +78,9 @@ class Exchange:
         def opened(is_good: bool | None) -> None:
             if is_good and self._keep(sender, given, blob):
                 self.intake.on_good(sender, part)
-                self.offers.announce([part])
+                self.offers.announce(
+                    [part], stage.wide if self.columns and self.columns.waits else stage.near
+                )
                 self._compute()
             else:
                 self.intake.give_up(part, sender)
@@ -109,7 +111,7 @@ class Exchange:
                 else:
                     del stage.held[part]
                     self.intake.give_up(part, source)
-        self.offers.announce(confirmed)
+        self.offers.announce(confirmed, stage.near)
         self._compute()
 
     def _begin(self, plan: Plan) -> None:
@@ -134,7 +136,7 @@ class Exchange:
         stage = self._stage
         if self.columns and self.stored is None:
             self.columns.widen()
-            self.offers.announce(part for part in stage.held if not part.is_slice)
+            self.offers.announce([part for part in stage.held if not part.is_slice], stage.wide)
             self._compute()
             stage.after(lambda: stage.timing.wait, self._widen)
 
@@ -178,7 +180,7 @@ class Exchange:
             return
         stage.held[part] = proof, blob
         stage.ctx.blobs.hold(blob, stage.view.height + 1)
-        self.offers.announce([part])
+        self.offers.announce([part], stage.wide if stage.ctx.me in proof.slice.signed.signers else stage.near)
         self._slices += 1
         if self._slices == stage.attempt.columns and (planned := self.columns):
             stage.mark("whole")

@@ -102,7 +102,8 @@ class Intake:
                 sources = offerers.union(self._makers(part)) - used
                 shuffled = ctx.random.sample(sorted(sources), len(sources))
                 if shuffled:
-                    source = min(shuffled, key=lambda p: (ctx.detector.silence(p, "part"), p not in offerers))
+                    shuffled.sort(key=lambda p: (p not in offerers, stage.is_large and p not in ctx.links))
+                    source = min(shuffled, key=lambda peer: ctx.detector.silence(peer, "part"))
                     offerers.discard(source)
                     asks.setdefault(source, []).append(part)
         for source, wanted in asks.items():

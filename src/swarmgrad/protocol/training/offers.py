@@ -14,6 +14,8 @@ from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Got, Offe
 
 SHARERS = 4
 """One offer is for at most this fraction of the uplink's room, so that a slow receiver cannot fill it."""
+REST_WAITS = 1 / 8
+"""In a large swarm, a member that has declined an offer gets no other for so long."""
 
 
 class _Sent(NamedTuple):
@@ -29,12 +31,14 @@ class Offers:
         """What I have yet to offer to each member. Those who have waited longest come first."""
         self._unanswered: dict[PeerId, _Sent] = {}
         self._given: dict[PeerId, set[Part]] = {}
+        self._sated: set[PeerId] = set()
+        """Those who have just declined an offer."""
         self._uplink.clear()
 
-    def announce(self, parts: Iterable[Part], peers: Iterable[PeerId] | None = None) -> None:
-        """Line these parts up for some members, by default for all my neighbours."""
+    def announce(self, parts: Iterable[Part], peers: Iterable[PeerId]) -> None:
+        """Line these parts up for some members."""
         held = [part for part in parts if part in self._stage.held]
-        for peer in sorted(self._stage.neighbours) if peers is None else peers:
+        for peer in peers if held else ():
             given = self._given.get(peer, ())
             if wanted := [part for part in held if part not in given and self._is_for(peer, part)]:
                 self._news.setdefault(peer, {}).update(dict.fromkeys(wanted))
@@ -42,6 +46,7 @@ class Offers:
 
     def on_ask(self, sender: PeerId, ask: Ask) -> None:
         self._unanswered.pop(sender, None)
+        self._sated.discard(sender)
         self.announce(ask.parts, [sender])
 
     def on_link(self, peer: PeerId) -> None:
@@ -54,7 +59,9 @@ class Offers:
     def _pump(self) -> None:
         stage = self._stage
         while (room := self._uplink.room(stage.timing.round_trip)) > 0:
-            waiting = (peer for peer in self._news if peer not in self._unanswered)
+            waiting = (
+                peer for peer in self._news if peer not in self._unanswered and peer not in self._sated
+            )
             if (peer := min(waiting, key=self._precedence, default=None)) is None:
                 return
             parts = [part for part in self._news.pop(peer) if part in stage.held and self._is_for(peer, part)]
@@ -112,8 +119,15 @@ class Offers:
                 stage.send([sender], message, blob)
                 flight = BACKLOG_SECONDS + 2 * stage.timing.round_trip + blob.size / self._uplink.rate
                 self._occupy((sender, part), blob.size, 2 * flight)
+        if stage.is_large and not take.now:
+            self._sated.add(sender)
+            stage.scope.after(REST_WAITS * stage.timing.wait, lambda: self._offer_again(sender))
         # A member that takes nothing gets no second offer, or it could keep me busy with offers alone.
         self.announce(filter(offered.__contains__, take.later if take.now else ()), [sender])
+
+    def _offer_again(self, peer: PeerId) -> None:
+        self._sated.discard(peer)
+        self._pump()
 
     def on_got(self, sender: PeerId, got: Got) -> None:
         self._uplink.confirm((sender, got.part), self._stage.ctx.now)

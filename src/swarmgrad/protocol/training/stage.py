@@ -20,6 +20,8 @@ from swarmgrad.protocol.types.training_messages import Input, Message, Part, Pro
 GAUGING_SECONDS = 4.0
 """A host takes up to so long to tell how slow a clogged line is."""
 
+MANY_NEIGHBOURS, NEAR_MATES = 24, 16
+
 
 class Batches(Protocol):
     """Where a job's data comes from. `data.loader.Loader` explains the methods."""
@@ -84,6 +86,26 @@ class Stage:
     @cached_property
     def crew_of(self) -> dict[PeerId, int]:
         return {member: at for at, crew in enumerate(self.attempt.crews) for member in crew}
+
+    @cached_property
+    def is_large(self) -> bool:
+        """With so many neighbours, offering every part to all would cost more than sending the parts."""
+        return len(self.neighbours) > MANY_NEIGHBOURS
+
+    @cached_property
+    def near(self) -> list[PeerId]:
+        """Those to whom I offer the parts that others have made: some mates, and voters outside the crews."""
+        if not self.is_large or (at := self.crew_of.get(self.ctx.me)) is None:
+            return sorted(self.neighbours)
+        crew = self.attempt.crews[at]
+        place = crew.index(self.ctx.me)
+        mates = [*crew[place + 1 :], *crew[:place]][:NEAR_MATES]
+        return sorted(self.neighbours.difference(self.crew_of).union(mates))
+
+    @property
+    def wide(self) -> list[PeerId]:
+        """Those to whom I offer what I have made. Whom I have no link to can usually get it from a mate."""
+        return sorted((self.neighbours & self.ctx.links).union(self.near))
 
     @property
     def computes_twice(self) -> bool:
