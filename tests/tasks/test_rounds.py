@@ -221,10 +221,10 @@ def test_a_task_that_is_not_exact_gets_no_rounds_but_advice_that_works(tmp_path,
     assert found_run(tmp_path, f"{task}\nlocal_steps = 1").task.arithmetic != "exact"
 
 
-def test_auditors_and_jurors_repeat_the_steps():
+def test_a_crew_repeats_the_steps_and_catches_a_liar():
     options = {"floats": 300, "local_steps": 3}
     skirmish = Skirmish("sign-flip", 14, steps=100, task_options=options).run_until_caught()
-    assert skirmish.banned.keys() == skirmish.attackers >= skirmish.suspended.keys()
+    assert skirmish.banned == skirmish.attackers >= skirmish.suspended
     task, model = skirmish.simulation.task, skirmish.simulation.hosts[0].engine.model
     assert isinstance(task, Rounds) and task.loss(model.parameters) < task.loss(task.initial())
 
