@@ -153,9 +153,7 @@ def test_local_runs_for_the_scripts_epochs_and_shows_its_metrics(prepare, tmp_pa
         )
 
     output = local("--data", "numbers")
-    first, last = map(
-        float, re.search(r"^6 steps, .*\nslope (\S+) -> (\S+)$", output, re.MULTILINE).groups()
-    )
+    first, last = map(float, re.search(r"^6 steps, .*\nslope (\S+) -> (\S+)$", output, re.MULTILINE).groups())
     # The two peers share the four batches of each epoch.
     assert first - last == pytest.approx(2 * (0.1 + 0.05 + 0.025) * 3.5, rel=0.1)
     assert "\n6 steps, " in local() and "\n15 steps, " in local("--steps", "15")
