@@ -141,12 +141,13 @@ class Follower:
         return has_grown
 
     def _on_block(self, block: Block) -> dict[str, float]:
+        marks, self._ctx.marks = self._ctx.marks, {}
         self._host.on_view(block)
         self.recovery.end()
         self.recovery.see(self.chain.last)
         self.replica.learn(block)
         self._network.server.learn(block)
-        return {}
+        return marks
 
     def _on_saved(self, view: View, commit: Commit) -> None:
         self.sync.saved(view.last_height, commit)

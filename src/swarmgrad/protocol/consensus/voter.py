@@ -35,6 +35,7 @@ class Voter:
         self._stopwatch, self._on_change = stopwatch, on_change
         self._tallies: dict[tuple[int, Phase], Tally] = {}
         self._last_vote: Vote | None = None
+        self._began, ctx.marks = ctx.now, {}
         self.heard: set[PeerId] = set()
         """The voters whose votes I have counted at this height."""
         self.decode_block, self.extend = decode_block, ledger.apply
@@ -55,7 +56,11 @@ class Voter:
     def save(self, record: WalRecord, then: Callable[[], None]) -> None:
         self._scope.run(SaveRecord(record), lambda _: then())
 
+    def _mark(self, name: str) -> None:
+        self._ctx.marks.setdefault(name, round(self._ctx.now - self._began, 3))
+
     def send_vote(self, vote: Vote) -> None:
+        self._mark(vote.phase.name.lower())
         self._last_vote = vote
         self.repeat_vote(again=False)
 
@@ -64,6 +69,7 @@ class Voter:
             self._router.to_leader(self._view.leader(vote.round), self._ctx.sign(vote), again=again)
 
     def on_proposal(self, signed: Signed, rival: Signed | None) -> None:
+        self._mark("proposal")
         self._router.spread(signed.signer, signed)
         if candidate := self.agreement.candidate:
             self._scope.at(self._stopwatch.allowed_at(candidate.block.seconds), self._on_change)

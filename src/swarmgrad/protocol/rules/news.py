@@ -17,6 +17,8 @@ def between(before: View, after: View, *, jumped: bool = False) -> Iterator[tupl
                 yield "banned" if event.banned else "convicted", {"peer": event.member, **place}
             case LeftOut():
                 yield "left_out", {"batch": event.batch, **place}
+    for peer in () if jumped or before.voters == after.voters else sorted(before.voters ^ after.voters):
+        yield "seated" if peer in after.voters else "unseated", {"peer": peer, **place}
     if (plan := after.plan) and plan != before.plan and not jumped:
         yield "planned", {"step": after.step + 1, "batches": len(plan.batches)}
     old, new = before.state.amendments, after.state.amendments
