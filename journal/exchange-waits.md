@@ -30,6 +30,12 @@ We did not time the wait by the columns' certificates, because attackers can del
 The host needs up to 3 s to report a slow line. Before the second change, the waits of that time had already widened the columns and sent nearly
 six times the inputs that the step needed.
 
+## Relays
+
+20 members had one honest relay and three hostile ones that delayed everything. They kept 14% of their calm goodput. We first guessed that the usual
+time for a letter had become the attackers' own, and favoured quick relays, which gave 15%. In fact the honest relay dropped letters over its quota
+of 96, which offers exceed, so senders took it for the worst relay. With a quota of 256 they kept 61%. The quota now grows with the number of crews.
+
 ## Open
 
 On such lines, a member that lacks slices when the step is committed fetches them anew, since the queued copies are dropped. It may then miss its next

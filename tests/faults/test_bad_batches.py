@@ -8,7 +8,8 @@ import pytest
 from swarmgrad.errors import Diverged, Inexact, UserError
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import failures
-from swarmgrad.protocol.rules import order, workers
+from swarmgrad.protocol.rules import order
+from swarmgrad.protocol.training.trainer import UNABLE_SECONDS
 from swarmgrad.protocol.types.run import Workload
 from swarmgrad.tasks.base import HiddenState
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
@@ -90,6 +91,7 @@ def test_a_device_that_fails_gets_no_batch_left_out_and_nobody_blamed(spoil, err
     swarm = computing(4)
     swarm.hosts[0].engine.gradient = lambda *_: raising(error)(None)
     swarm.advance(8, swarm.hosts)
+    assert str(error) in swarm.noted("skipped")[0]["reason"]
     assert not swarm.noted("batch_failed") and not swarm.view.state.training.queue.failures
     assert_nobody_is_blamed(swarm)
 
@@ -115,10 +117,10 @@ def test_a_peer_without_memory_signs_no_update_until_it_has_some(spoil):
     victim = swarm.hosts[0]
     victim.engine.gradient = lambda *_: raising(MemoryError())(None)
     swarm.advance(12, swarm.hosts)
-    assert not swarm.contributed(victim)
+    assert not swarm.contributed(victim) and "memory" in swarm.noted("skipped", victim)[0]["reason"]
     del victim.engine.gradient
-    goal = swarm.step + workers.FORGIVING_STEPS  # Its two misses have put it on the bench.
-    swarm.expect(lambda: swarm.contributed(victim) or swarm.step > goal, 600)
+    swarm.wait(UNABLE_SECONDS)
+    swarm.advance(6, swarm.hosts)
     assert swarm.contributed(victim)
     assert_nobody_is_blamed(swarm)
 

@@ -82,6 +82,15 @@ def test_no_batch_is_used_twice_in_an_epoch_and_only_its_crew_fetches_it(streami
     assert not swarm.noted("awaiting_data")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="keepers also fetch what the run never reads")
+def test_a_short_run_fetches_only_what_its_crews_and_keepers_need(streaming):
+    swarm = streaming(7, 1000, room=600_000)
+    if not swarm.reaches(15):
+        pytest.fail("the swarm does not train")
+    crew = max(map(len, swarm.checker.view.crews))
+    assert swarm.fetched / (BATCH_BYTES * len(swarm.used)) < 1.1 * (crew + KEEPERS)
+
+
 def test_a_calm_crew_has_its_batches_before_its_try_opens_and_mostly_from_its_mates(streaming):
     swarm, givers = streaming([Profile(0.5, delay_seconds=0.05) for _ in range(16)], 4000), Counter()
     assert swarm.reaches(5)

@@ -28,8 +28,8 @@ LIFE_BLOCKS = 2
 REMEMBERED_LETTERS = 1024
 """The letters that I know again. To act on a second copy would only waste work."""
 JITTER_SECONDS = 0.05
-PARCEL_QUOTA = 96
-"""Parcels that I pass on for one neighbour in each height or heartbeat."""
+PARCELS_PER_CREW, MOST_PARCELS = 48, 1024
+"""What I pass on for one neighbour in each height or heartbeat. Its letters grow with the crews."""
 URGENT_SLICES, URGENT_GRADIENTS = 2, 2
 """What I pass on in a height along with my own step's blobs: for any neighbour, and for all together."""
 MOST_GRADIENTS = 4
@@ -67,7 +67,7 @@ class Courier:
         """The relays that have delivered, and have not since been passed over for one that did."""
         self._opened: dict[bytes, None] = {}
         """The letters that I have received, oldest first."""
-        self._quota = Quota(PARCEL_QUOTA)
+        self._quota = self._new_quota()
         self._passed_bytes: Counter[PeerId] = Counter()
         self._urgent_bytes = 0
 
@@ -210,8 +210,11 @@ class Courier:
         else:
             ctx.send([parcel.to], parcel)
 
+    def _new_quota(self) -> Quota:
+        return Quota(min(PARCELS_PER_CREW * (len(self._ctx.view.crews) + 2), MOST_PARCELS))
+
     def refill(self) -> None:
-        self._quota.refill()
+        self._quota = self._new_quota()
 
     @property
     def _oldest(self) -> int:
@@ -219,7 +222,7 @@ class Courier:
         return self._ctx.last_opened + 1 - LIFE_BLOCKS
 
     def on_commit(self) -> None:
-        self._quota.refill()
+        self.refill()
         self._passed_bytes.clear()
         self._urgent_bytes = 0
         self._open = {name: sent for name, sent in self._open.items() if sent.height >= self._oldest}
