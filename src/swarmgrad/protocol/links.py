@@ -7,8 +7,7 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Connect
 from swarmgrad.protocol.net.addresses import Addresses
 from swarmgrad.protocol.net.punching import Puncher
-from swarmgrad.protocol.net.routes import routes_of
-from swarmgrad.protocol.net.routing import stand_ins
+from swarmgrad.protocol.net.routing import Router, stand_ins
 from swarmgrad.protocol.rules import stalls
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.sync.recovery import cause_in_lost_disks
@@ -28,13 +27,14 @@ class Links:
     def __init__(
         self,
         ctx: Context,
+        router: Router,
         puncher: Puncher,
         neighbours: Callable[[], frozenset[PeerId]],
         holders: Callable[[], set[PeerId]],
     ) -> None:
         """`neighbours` gives the members to which training needs links, and `holders` those with my data."""
         self._ctx, self._puncher, self._neighbours, self._holders = ctx, puncher, neighbours, holders
-        self.addresses = Addresses(ctx)
+        self._router, self.addresses = router, Addresses(ctx)
         self._request = Connect(frozenset(), [], searching=False)
         self._hosts: set[PeerId] = set()
         self.lacks_quorum = False
@@ -54,7 +54,7 @@ class Links:
         return ctx.now > ctx.committed_at + STALL_SECONDS and not ctx.has_ended
 
     def update(self) -> None:
-        ctx, view, routes = self._ctx, self._ctx.view, routes_of(self._ctx.view)
+        ctx, view, routes = self._ctx, self._ctx.view, self._router.routes
         wanted, partners = {*stand_ins(ctx, routes), *self._holders()}, set[PeerId]()
         if ctx.seated:
             neighbours = self._neighbours()
@@ -105,6 +105,8 @@ class Links:
     def watch(self, complaint: str, poll: StatusPoll, silent: frozenset[PeerId]) -> None:
         """Call this on each heartbeat, with any other reason why I cannot go on, and who has not voted."""
         ctx, view = self._ctx, self._ctx.view
+        if self.is_stalled:
+            self._router.on_stall()
         sought = set(view.voters - ctx.links - {ctx.me}) if self.is_stalled and ctx.seated else set()
         missing, reason = poll.look_for(sought), ""
         # Before I take part, or without any link, I need not wait for a tick to know that something is wrong.

@@ -46,7 +46,7 @@ class Network:
         ctx.relay = self._courier.send
         self.puncher = Puncher(ctx, self._courier, on_profile, lambda: self.links.update())
         self.loader = Loader(ctx, self.fetcher, lambda: self.links.update())
-        self.links: Links = Links(ctx, self.puncher, neighbours, self.loader.links)
+        self.links: Links = Links(ctx, self.router, self.puncher, neighbours, self.loader.links)
         self._replies = Quota(REPLIES_PER_BEAT)
         self._rejects = Quota(REJECTS_PER_BEAT)
         self.ignored: set[PeerId] = set()

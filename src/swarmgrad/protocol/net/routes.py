@@ -7,7 +7,7 @@ many as make it unlikely that all are hostile.
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from functools import cache, cached_property, lru_cache
-from itertools import islice
+from itertools import combinations, islice
 from math import comb, inf, sqrt
 
 from swarmgrad.crypto import draws
@@ -159,6 +159,15 @@ class Grid(Routes):
             self._groups[relay] = order[: int(served + extra)]
             for group in self._groups[relay]:
                 self._serving[group].add(relay)
+        for pair in combinations(range(GROUPS), 2):
+            self._make_up(*pair)
+
+    def _make_up(self, one: int, other: int) -> None:
+        """By chance two groups may share too few relays. Some that serve one then take on the other."""
+        if (lacking := self.width - len(self._serving[one] & self._serving[other])) > 0:
+            for relay in _ranked(one, other, self._serving[one] - self._serving[other])[:lacking]:
+                self._groups[relay].append(other)
+                self._serving[other].add(relay)
 
     def _linked_to(self, peer: PeerId) -> frozenset[PeerId]:
         served = (self._members[group] for group in self._groups.get(peer, ()))
@@ -178,11 +187,14 @@ class Grid(Routes):
         return set[PeerId]().union(*served, *map(team, range(GROUPS) if relay == origin else ()))
 
     def _shared(self, one: int, other: int) -> list[PeerId]:
-        """Each pair of groups has its own order, so that the relays share the work."""
         if (pair := (min(one, other), max(one, other))) not in self._teams:
-            both = self._serving[one] & self._serving[other]
-            self._teams[pair] = sorted(both, key=lambda relay: derive("team", *pair, relay))
+            self._teams[pair] = _ranked(*pair, self._serving[one] & self._serving[other])
         return self._teams[pair]
+
+
+def _ranked(one: int, other: int, relays: set[PeerId]) -> list[PeerId]:
+    """Each pair of groups has its own order, so that the relays share the work."""
+    return sorted(relays, key=lambda relay: derive("team", one, other, relay))
 
 
 @cache
@@ -214,13 +226,13 @@ def routes_for(
     hostile: int,
     *,
     meshed: bool,
+    star: bool = False,
 ) -> Routes:
     served = groups_to_serve(len(dialable & voters) - hostile)
-    if meshed or served > MOST_GROUPS:
+    if star or meshed or served > MOST_GROUPS:
         return Star(seated, voters, dialable, hostile, meshed=meshed)
     return Grid(seated, voters, dialable, hostile, served)
 
 
-@lru_cache(maxsize=4)
-def routes_of(view: View) -> Routes:
-    return routes_for(view.seated, view.voters, view.dialable, view.hostile, meshed=view.meshed)
+def routes_of(view: View, *, star: bool = False) -> Routes:
+    return routes_for(view.seated, view.voters, view.dialable, view.hostile, meshed=view.meshed, star=star)

@@ -19,6 +19,8 @@ RELAY_QUOTA = 24
 QUOTA_BYTES = 16 << 10
 GOSSIP = 4
 """If everybody tells so many neighbours, under 2% of a group without honest relays hear nothing."""
+GRID_SECONDS = 120
+"""After so long without a block, a large swarm falls back to the star."""
 ANSWER_SECONDS = 3.0
 """For so long after I have passed on a poll, its poller has paid for the answer."""
 
@@ -49,13 +51,22 @@ class Router:
         self._quota = Quota(RELAY_QUOTA)
         self._polled: dict[tuple[PeerId, PeerId], deque[float]] = {}
         """When I passed on each unanswered poll, by its poller and the polled."""
+        self._stalled_at = -1
+        """The ledger's time at the last long stall. I keep the star until those silent since have no seats."""
         self._known = ctx.view, routes_of(ctx.view)
 
     @property
     def routes(self) -> Routes:
         if (view := self._ctx.view) is not self._known[0]:
-            self._known = view, routes_of(view)
+            self._known = view, routes_of(view, star=view.state.ticks[0].clock <= self._stalled_at)
         return self._known[1]
+
+    def on_stall(self) -> None:
+        """A grid fails once most honest relays have vanished, but a star needs only one of them."""
+        ctx, view = self._ctx, self._ctx.view
+        if view.last_height and ctx.now > ctx.committed_at + GRID_SECONDS:
+            self._stalled_at = view.state.clock
+            self._known = view, routes_of(view, star=True)
 
     def relays(self, peer: PeerId) -> list[PeerId]:
         """The neighbours through which I first try to reach a peer."""

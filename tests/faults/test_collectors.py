@@ -1,0 +1,140 @@
+"""In a large swarm, relays add up signatures for the leader. They can cost time, but nothing else."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.lab.attacks.base import Unprovable, statement_in
+from swarmgrad.lab.attacks.harness import parts_of
+from swarmgrad.lab.promises import Checker
+from swarmgrad.lab.simulator import Profile, Rules, Simulation
+from swarmgrad.lab.simulator.simulation import ENDLESS
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.net import routes
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.commits import Certified, Proposal, Vote
+from swarmgrad.protocol.types.messages import Submission
+from swarmgrad.protocol.types.net_messages import Batch
+
+PEERS, GROUPS = 60, 4
+HOSTILE, HONEST_RELAYS = frozenset(range(51, 60)), range(10)
+"""The groups are few, so that each has as many members as among 500 peers."""
+
+
+@pytest.fixture(autouse=True)
+def few_groups(monkeypatch):
+    monkeypatch.setattr(routes, "GROUPS", GROUPS)
+    forget = routes.routes_for.cache_clear, routes._lot_of.cache_clear
+    for clear in forget:
+        clear()
+    yield
+    for clear in forget:
+        clear()
+
+
+def is_sum(statement):
+    return isinstance(statement, Vote | Submission) and bool(statement.summed)
+
+
+class Dropper(Unprovable):
+    """It trains and keeps its seat, but neither votes nor passes on anything of agreement."""
+
+    def wants(self, wants):
+        return wants._replace(petitions=())
+
+    def sends(self, send):
+        statement = statement_in(send.message)
+        is_own_submission = isinstance(self.own_statement(send.message), Submission) and not is_sum(statement)
+        is_of_agreement = isinstance(
+            statement or send.message, Vote | Submission | Proposal | Certified | Batch
+        )
+        return [send] if is_own_submission or not is_of_agreement else []
+
+
+class Delayer(Unprovable):
+    def sends(self, send):
+        if not (is_sum(statement_in(send.message)) or isinstance(send.message, Certified)):
+            return [send]
+        self.send_later(3, send)
+        return []
+
+
+class Inflater(Unprovable):
+    """Its sums name the whole group at once, so that they seem better than any true one."""
+
+    def statement(self, statement):
+        if not is_sum(statement):
+            return statement
+        group = routes.group_of(bitmap.unpack(statement.summed)[0])
+        named = (voter for voter in self.ctx.view.voters if routes.group_of(voter) == group)
+        return replace(statement, summed=bitmap.pack(named))
+
+
+class Spoiler(Unprovable):
+    """Its own signatures are false, so that an honest collector's sum would be."""
+
+    def statement(self, statement):
+        false = self.ctx.options.identity.bls_sign(b"something else")
+        if isinstance(statement, Submission):
+            return replace(statement, shares=tuple((message, false) for message, _ in statement.shares))
+        return replace(statement, signature=false) if isinstance(statement, Vote) else statement
+
+
+class Swarm(Simulation):
+    def __init__(self, attack=None, relays=HONEST_RELAYS, gradient=0.3):
+        profiles = [
+            Profile(gradient, delay_seconds=0.03, dialable=n in relays or n in HOSTILE, punch_odds=1)
+            for n in range(PEERS)
+        ]
+        for number in HOSTILE if attack else ():
+            profiles[number].parts = parts_of(attack, 0, HOSTILE)
+        super().__init__(profiles, steps=ENDLESS, rules=Rules(mesh_peers=8), floats=10_000)
+        self.checker = Checker(self, HOSTILE if attack else frozenset())
+        self.honest = [host for host in self.hosts if host.number not in HOSTILE]
+        assert not self.stars()
+
+    def stars(self):
+        return sum(host.peer.network.router.routes.star for host in self.honest if host.peer)
+
+    def advance(self, steps, seconds):
+        goal = self.checker.view.step + steps
+        assert self.run_until(lambda: all(self.step_of(h) >= goal for h in self.honest if h.peer), seconds)
+
+
+def test_a_leader_behind_nat_is_sent_sums_and_no_single_vote():
+    swarm, read = Swarm(), Counter()
+
+    def count(_, effect):
+        if isinstance(effect, fx.Send) and isinstance(vote := statement_in(effect.message), Vote):
+            read.update((peer, is_sum(vote)) for peer in effect.to if not swarm.hosts[peer].profile.dialable)
+
+    swarm.observers.append(count)
+    swarm.advance(3, 30)
+    assert len(read) > 2 and all(is_summed for _, is_summed in read)
+
+
+@pytest.mark.parametrize("attack", [Dropper, Delayer, Inflater, Spoiler])
+def test_steps_go_on_although_half_of_the_collectors_are_hostile(attack):
+    swarm = Swarm(attack)
+    swarm.advance(4, 40)
+    assert not swarm.stars() and swarm.checker.view.voters >= {host.number for host in swarm.honest}
+    assert all(host.peer.ctx.forgers <= HOSTILE for host in swarm.honest)
+
+
+def test_steps_go_on_when_a_third_of_the_honest_relays_lose_their_power():
+    swarm = Swarm(Dropper)
+    swarm.advance(1, 20)
+    for number in 1, 2, 3:
+        swarm.crash(swarm.hosts[number], power=True)
+    swarm.advance(2, 100)
+    assert not swarm.stars()
+
+
+def test_the_star_takes_over_when_all_but_one_honest_relay_vanish():
+    swarm = Swarm(Dropper, gradient=5)
+    swarm.advance(1, 200)
+    for number in HONEST_RELAYS[1:]:
+        swarm.crash(swarm.hosts[number])
+    swarm.advance(1, 600)
+    assert swarm.stars()
