@@ -116,7 +116,7 @@ def measure(peers: int, options: argparse.Namespace) -> None:
     for number in plan.attackers().keys() - hostile:
         profiles[number].parts = profiles[0].parts
     simulation = Simulation(
-        profiles, steps=ENDLESS, rules=rules, floats=plan.floats, precision=precision_of(plan), headers=True
+        profiles, steps=ENDLESS, rules=rules, floats=case.floats, precision=precision_of(plan), headers=True
     )
     checker, meter, steps = Checker(simulation, hostile), Meter(simulation), options.steps
     simulation.run_until(lambda: checker.view.step >= options.first_steps, 3600)

@@ -70,6 +70,8 @@ class Loader:
         """The jobs whose shares could convict in the next block, by their names."""
         self.custody = Custody(ctx, fetcher, self._stock)
         self._orders: dict[bytes, _Order] = {}
+        self._sampling: Scope | None = None
+        """It is open while an amendment with new data is pending."""
         self._helpers: list[PeerId] = []
         """The last few peers that gave me what I had not expected them to have."""
         self._quiet_until = 0.0
@@ -124,7 +126,7 @@ class Loader:
         """A peer that streams keeps its links to the sources, since a dial would delay each job."""
         late = {peer for order in self._orders.values() if order.late for peer in order.holders}
         standing = *self._ctx.view.run.rules.sources, *self._helpers
-        fetching = self._orders or self._room < 1 or self._ctx.view.state.amendments.pending
+        fetching = self._orders or self._room < 1 or (self._sampling and self._sampling.open)
         return late.union(self.custody.asked, standing if fetching else ())
 
     def load(self, work: Work, scope: Scope, then: Callable[[], None]) -> None:
@@ -195,6 +197,7 @@ class Loader:
             names = [(part := dataset.batch(ctx.random.randbytes(8))).name]
         if not names or ctx.options.identity.key == ctx.view.run.inviter:
             return then()
+        self._sampling = scope
         sizes = range(1 + (merkle.MAX_OVERHEAD + task.batch_bytes if part else CHUNK_BYTES))
         sources = [peer for peer in ctx.view.run.rules.sources if peer != ctx.me]
         self._fetcher.get(

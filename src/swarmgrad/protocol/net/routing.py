@@ -52,7 +52,7 @@ class Router:
         self._polled: dict[tuple[PeerId, PeerId], deque[float]] = {}
         """When I passed on each unanswered poll, by its poller and the polled."""
         self._stalled_at = -1
-        """The ledger's time at the last long stall. I keep the star until those silent since have no seats."""
+        """The ledger's time at the last long stall. The star stays until the vanished have no seats."""
         self._known = ctx.view, routes_of(ctx.view)
 
     @property
