@@ -1,6 +1,6 @@
 """A relay joins the statements that it passes on to one member, and that member reads each only once.
 
-Otherwise a leader would read every entry of the swarm, and in a star every vote,, once for each of its relays.
+Otherwise a leader would read every entry of the swarm, and in a star every vote, once for each relay.
 """
 
 from collections.abc import Iterable, Iterator
