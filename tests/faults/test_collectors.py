@@ -11,9 +11,12 @@ from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.lab.simulator.simulation import ENDLESS
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.consensus import pool
 from swarmgrad.protocol.net import routes
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Certified, Proposal, Vote
+from swarmgrad.protocol.types.entries import Announcement
 from swarmgrad.protocol.types.messages import Submission
 from swarmgrad.protocol.types.net_messages import Batch
 
@@ -138,3 +141,17 @@ def test_the_star_takes_over_when_all_but_one_honest_relay_vanish():
         swarm.crash(swarm.hosts[number])
     swarm.advance(1, 600)
     assert swarm.stars()
+
+
+def test_a_large_swarm_takes_its_members_announcements_in_several_small_blocks(monkeypatch):
+    monkeypatch.setattr(pool, "REQUEST_COPIES", 0)
+    monkeypatch.setattr(pool, "FEWEST_REQUESTS", 16)
+    swarm, counts = Swarm(), set()
+
+    def count(_, effect):
+        if isinstance(effect, fx.Send) and isinstance(proposal := statement_in(effect.message), Proposal):
+            counts.add(sum(isinstance(entry, Announcement) for entry in decode_block(proposal.block).entries))
+
+    swarm.observers.append(count)
+    assert swarm.run_until(lambda: len(swarm.checker.view.state.workers.ready) == PEERS, 30)
+    assert max(counts) == 16

@@ -20,6 +20,8 @@ MESSAGES_PER_SENDER = 6
 """An honest member signs its presence, two deadlines, a step and a hash at most."""
 MESSAGES_PER_COLLECTOR = 512
 """Every liar in its groups can make an honest collector add up signatures on made-up messages."""
+REQUEST_COPIES, FEWEST_REQUESTS = 400_000, 64
+"""A block goes to every member, so in a large swarm it takes only so many of the members' own requests."""
 
 
 class Pool:
@@ -101,9 +103,13 @@ class Pool:
         for message, clock in self._presences.items():
             if message in self._signatures and (total := self._signatures[message].total()):
                 presences.append(Presence(clock, Sum(total.signers, total.signature)))
-        return presences + sorted(
-            self._entries, key=lambda entry: not isinstance(entry, Tally | Draw | Petition)
-        )
+        announced, first, rest = self._view.state.roll.announced, list[Entry](), list[Entry]()
+        for entry in self._entries:
+            (first if isinstance(entry, Tally | Draw | Petition) else rest).append(entry)
+        if len(rest) > (room := max(FEWEST_REQUESTS, REQUEST_COPIES // len(self._view.seated))):
+            # Those who have waited longest go first, so that members who never stop talking delay nobody.
+            rest.sort(key=lambda entry: announced[entry.member] if isinstance(entry, Announcement) else -1)
+        return presences + first + rest[:room]
 
     @cached_property
     def _are_seats_changing(self) -> bool:

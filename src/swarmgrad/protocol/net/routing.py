@@ -175,4 +175,7 @@ class Router:
                 peers.update(ctx.some_links(GOSSIP))
             # A stand-in takes no part in the height, so it can pass on only what is addressed.
             in_letters = origin == ctx.me and bool(self._stand_ins())
-            ctx.send(sorted(peers - {ctx.me, origin}), message, relay=in_letters)
+            to = sorted(peers - {ctx.me, origin})
+            if not self.routes.star:
+                ctx.random.shuffle(to)  # Otherwise all of a group's relays would serve the same members last.
+            ctx.send(to, message, relay=in_letters)
