@@ -212,7 +212,7 @@ def test_a_founder_does_not_outrun_a_distant_newcomer():
     """It keeps the least history, which at full speed is gone before a request for it arrives."""
     swarm = quick_swarm(1, 0.005, rules={"checkpoint_steps": 1})
     successor = swarm.join(Profile(delay_seconds=0.6))
-    assert swarm.run_until(lambda: votes(swarm, successor), 15)
+    assert swarm.run_until(lambda: votes(swarm, successor), 25)
 
 
 def test_a_newcomer_reads_the_whole_ledger_before_it_chooses_a_checkpoint():

@@ -174,7 +174,8 @@ def lose_a_disk_beside_a_second_ledger(*, invited_again):
     """The one liar of seven goes back to a time when it was the only voter, and is heard first."""
     swarm = WatchedSwarm(1)
     liar, lost = swarm.hosts[0], swarm.join(Profile())
-    assert swarm.run_until(lambda: lost.peer.ctx.me >= 0, 30)
+    swarm.expect(lambda: len(swarm.view.membership.members) == 2, 30)
+    swarm.expect(lambda: liar.store.height() == swarm.view.last_height, 1)
     assert liar.peer.ctx.view.voters == {0}
     early = liar.store.copy()
     others = [swarm.join(Profile()).number for _ in range(5)]

@@ -136,7 +136,7 @@ def test_a_broken_build_is_caught(monkeypatch, damage, faults, attack, complaint
     """The schedules draw only the faults that show the damage, so that few are needed."""
 
     class Aimed(Schedule):
-        sizes = [7 if attack else 4]
+        sizes = (7 if attack else 4,)
 
         def _draw(self):
             hostile = frozenset({3} if attack else ())

@@ -146,6 +146,7 @@ class Follower:
         self.recovery.end()
         self.recovery.see(self.chain.last)
         self.replica.learn(block)
+        self._review_supply()
         self._network.server.learn(block)
         return marks
 
@@ -257,12 +258,16 @@ class Follower:
         self._snapshots.review(self.status, set(ctx.links), taking_part=takes_part and self.recovery.done)
         if not takes_part or self._network.links.is_stalled:
             self.sync.say("ask" if takes_part else "follow", ctx.some_links(1))
-        if self.replica.nearly_current or ctx.now < self._supplied_at:
-            self._supplied_at = ctx.now
-        ctx.membership.is_behind = ctx.now > self._supplied_at + MIN_TICK_SECONDS
+        self._review_supply()
         if self._is_model_in_doubt:
             self.replica.rebuild()
         self.replica.advance()
+
+    def _review_supply(self) -> None:
+        ctx = self._ctx
+        if self.replica.nearly_current or ctx.now < self._supplied_at:
+            self._supplied_at = ctx.now
+        ctx.membership.is_behind = ctx.now > self._supplied_at + MIN_TICK_SECONDS
 
     @property
     def _is_model_in_doubt(self) -> bool:

@@ -58,6 +58,8 @@ def _choose(rules: Rules, state: State, census: Census) -> _Choice | None:
     eligible = census.members.difference(state.roll.banned)
     here = frozenset(member for member in eligible if roll.is_here(state, member))
     answering = frozenset(member for member in here if clock.is_heard(state, member, ticks=1))
+    # A silent member keeps its seat for a while, but gets none.
+    here = answering | (here & state.next_seats.voters)
     # While the run has two members, no step may rest on one key and one disk.
     least = max(floor(rules, census), min(2, len(eligible - state.roll.former)))
     leavers = [voter for voter in state.next_seats.voters & eligible if _is_leaving(state, voter)]
