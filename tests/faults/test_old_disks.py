@@ -1,6 +1,6 @@
 """A disk that may be old is never its own witness."""
 
-from unittest.mock import patch
+from contextlib import contextmanager
 
 import pytest
 
@@ -8,7 +8,7 @@ from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.core_jobs import Apply, Restore
+from swarmgrad.protocol.core_jobs import Queue
 from swarmgrad.protocol.types.commits import Phase, Vote
 
 
@@ -144,15 +144,14 @@ def test_an_early_copy_of_the_founder_makes_no_witnesses_of_lost_disks():
     assert len(swarm.noted("resumed")) == resumed
 
 
-def slow_to_load(host):
-    perform = host.engine.perform
-
-    def delay_the_model(job):
-        if isinstance(job, Apply | Restore):
-            raise OSError("the simulator will try this job again")
-        return perform(job)
-
-    return patch.object(host.engine, "perform", delay_the_model)
+@contextmanager
+def slow_to_load(swarm, *hosts):
+    work = swarm._work
+    swarm._work = lambda host, queue: None if queue is Queue.MODEL and host in hosts else work(host, queue)
+    yield
+    swarm._work = work
+    for host in hosts:
+        work(host, Queue.MODEL)
 
 
 def left_while_a_lost_disk_loads(leaving, slow_steps):
@@ -161,7 +160,7 @@ def left_while_a_lost_disk_loads(leaving, slow_steps):
     lost = awake[-1]
     swarm.advance(3, swarm.hosts)
     swarm.restart([lost], wipe=True)
-    with slow_to_load(lost):
+    with slow_to_load(swarm, lost):
         swarm.advance(2)
         for host in swarm.hosts:
             host.profile.gradient_seconds = 8
@@ -176,7 +175,7 @@ def test_a_lost_disk_that_still_loads_keeps_no_seat_that_the_others_can_do_witho
     *staying, lost, leaver = swarm.hosts
     swarm.advance(3, swarm.hosts)
     swarm.restart([lost], wipe=True)
-    with slow_to_load(lost):
+    with slow_to_load(swarm, lost):
         swarm.advance(2)
         for host in swarm.hosts:
             host.profile.gradient_seconds = 3
@@ -191,7 +190,7 @@ def test_a_leaver_strands_no_swarm_in_which_lost_disks_hold_seats_and_still_load
     staying, leaver, lost = swarm.hosts[:6], swarm.hosts[6], swarm.hosts[7:]
     swarm.advance(3, swarm.hosts)
     swarm.restart(lost, wipe=True)
-    with slow_to_load(lost[0]), slow_to_load(lost[1]), slow_to_load(lost[2]):
+    with slow_to_load(swarm, *lost):
         swarm.advance(2)
         for host in swarm.hosts:
             host.profile.gradient_seconds = 0.3

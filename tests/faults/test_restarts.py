@@ -1,6 +1,7 @@
 """Restarts with a sound, an old or an empty disk."""
 
 import gc
+from statistics import median
 from unittest.mock import patch
 
 import pytest
@@ -81,16 +82,16 @@ def test_memory_levels_off_under_churn(delay):
         assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) >= step, 600)
         return reachable_objects()
 
-    floors, peaks = [], []
+    middles, peaks = [], []
     for goal in range(40, 241, 40):
         swarm.restart([swarm.hosts[1 + goal % 3]], wipe=goal % 80 == 0)
         # The count varies by 200 with the peer's roles in a step, so each step is counted.
         sizes = [objects_at(step) for step in range(goal - 39, goal + 1)]
-        floors.append(min(sizes))
+        middles.append(median(sizes))
         peaks.append(max(sizes))
     assert max(peaks[3:]) < max(peaks[:3]) + 120
-    # The first floor is that of a peer that has only just started.
-    assert max(floors[2:]) < floors[1] + 60
+    # The first is that of a peer that has only just started.
+    assert max(middles[2:]) < middles[1] + 60
 
 
 @pytest.mark.parametrize("old", [False, True])

@@ -175,9 +175,11 @@ def lose_a_disk_beside_a_second_ledger(*, invited_again):
     swarm = WatchedSwarm(1)
     liar, lost = swarm.hosts[0], swarm.join(Profile())
     swarm.expect(lambda: len(swarm.view.membership.members) == 2, 30)
-    swarm.expect(lambda: liar.store.height() == swarm.view.last_height, 1)
-    assert liar.peer.ctx.view.voters == {0}
+    admitted = swarm.view.last_height
+    assert swarm.view.voters == {0}
+    swarm.expect(lambda: liar.store.height() >= admitted, 1)
     early = liar.store.copy()
+    early.truncate(admitted + 1)
     others = [swarm.join(Profile()).number for _ in range(5)]
     swarm.advance(60, swarm.hosts)
     view, swarm.checker.hostile = swarm.view, frozenset({0, 1})
@@ -194,12 +196,10 @@ def lose_a_disk_beside_a_second_ledger(*, invited_again):
     return swarm, lost
 
 
-FOLLOWS_THE_FIRST = pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="both ledgers are valid")
-
-
-@pytest.mark.parametrize("invited_again", [True, pytest.param(False, marks=FOLLOWS_THE_FIRST)])
+@pytest.mark.parametrize("invited_again", [True, False])
 def test_a_liar_that_once_was_the_only_voter_does_not_make_a_lost_disk_resume(invited_again):
     swarm, lost = lose_a_disk_beside_a_second_ledger(invited_again=invited_again)
     if resumed := swarm.noted("resumed", lost)[1:]:
         raise BrokenPromise(f"it resumed at step {resumed[0]['step']}")
-    assert "my invitation names block" in swarm.noted("paused", lost)[-1]["reason"]
+    cause = "my invitation names block" if invited_again else "my ledger was lost or is old"
+    assert cause in swarm.noted("paused", lost)[-1]["reason"]

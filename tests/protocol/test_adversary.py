@@ -1,6 +1,7 @@
 """Attackers that join first, choose the run's id and act last. journal/old-attacks.md lists the scenarios."""
 
 import random
+from itertools import count
 
 import pytest
 
@@ -94,11 +95,13 @@ def other_forms(signature):
 
 
 def test_a_drawer_has_only_one_real_signature_to_offer():
-    bench = Bench(50, seed=1, keys=(Identity, Verifier))
-    bench.commit(*(bench.announcement(member, batch_ms=1000) for member in range(50)))
-    draws = list(map(bench.draw, bench.state.rings.call.drawers))
-    others = [Draw(draw.drawer, form) for draw in draws for form in other_forms(draw.signature)]
-    assert len(others) > 5 * len(draws), "no signature was small enough to be written with the prime added"
+    for seed in count(1):
+        bench = Bench(50, seed=seed, keys=(Identity, Verifier))
+        bench.commit(*(bench.announcement(member, batch_ms=1000) for member in range(50)))
+        draws = list(map(bench.draw, bench.state.rings.call.drawers))
+        others = [Draw(draw.drawer, form) for draw in draws for form in other_forms(draw.signature)]
+        if len(others) > 5 * len(draws):  # One is small enough to be written with the prime added.
+            break
     assert bench.commit(*others, strict=False).entries == ()
     bench.commit(*draws)
     assert bench.state.rings.ring.allowance

@@ -88,6 +88,8 @@ class Follower:
         last = memory.tail[-1] if memory.tail else None
         self.chain = Chain(ctx, last, self._on_block, self._on_saved, memory.gaps, self.commit)
         self._supplied_at = inf
+        self._excused = 0
+        """The tries that failed before my model had reached their step."""
         self._contacts: dict[PeerId, sync.Status] = {}
         """The last word of the peers that I have dialled and my ledger does not list."""
         self.full_disk = FullDisk(ctx, reconsider)
@@ -259,13 +261,17 @@ class Follower:
         if not takes_part or self._network.links.is_stalled:
             self.sync.say("ask" if takes_part else "follow", ctx.some_links(1))
         self._review_supply()
+        setbacks = ctx.view.state.training.setbacks
+        self._excused = min(self._excused, setbacks) if self.replica.current else setbacks
         if self._is_model_in_doubt:
             self.replica.rebuild()
         self.replica.advance()
 
     def _review_supply(self) -> None:
-        ctx = self._ctx
-        if self.replica.nearly_current or ctx.now < self._supplied_at:
+        """Once tries fail, the ledger gets no further ahead of a model that is holding them up."""
+        ctx, model, training = self._ctx, self.replica.model, self._ctx.view.state.training
+        holds_up = training.setbacks and model and model.step + 1 < training.step
+        if (self.replica.nearly_current and not holds_up) or ctx.now < self._supplied_at:
             self._supplied_at = ctx.now
         ctx.membership.is_behind = ctx.now > self._supplied_at + MIN_TICK_SECONDS
 
@@ -276,4 +282,4 @@ class Follower:
         if not self.replica.current or (training.published and training.published[0] == training.step):
             return False
         is_idle = training.current is None and state.ticks[-DOUBTS:][0].height > training.stepped_at > 0
-        return is_idle or training.setbacks >= DOUBTS
+        return is_idle or training.setbacks >= self._excused + DOUBTS

@@ -6,6 +6,7 @@ from typing import Protocol
 from swarmgrad.protocol.effects import Issued, Wishes
 from swarmgrad.protocol.options import Options
 from swarmgrad.protocol.quorums import quorum
+from swarmgrad.protocol.rules import seats
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Block
 from swarmgrad.protocol.types.joining import Application
@@ -57,6 +58,14 @@ class OwnMembership:
         if self.reached is None and self._ctx.options.address and self._ctx.me >= 0:
             return self._ctx.view.membership.members[self._ctx.me].address
         return self._ctx.options.address if self.reached else ""
+
+    @property
+    def is_needed(self) -> bool:
+        """Whether the others are no quorum even of the fewest seats. I then take one without a model."""
+        view, me = self._ctx.view, self._ctx.me
+        census = view.state.roll.census
+        others = census.members - view.membership.away - {me}
+        return me in census.members and len(others) < quorum(seats.floor(view.rules, census))
 
     @property
     def may_be_admitted(self) -> bool:

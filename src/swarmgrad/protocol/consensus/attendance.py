@@ -59,8 +59,9 @@ class Attendance:
         ctx, own, options = self._ctx, self._ctx.membership, self._ctx.options
         state, wishes = ctx.view.state, own.wishes
         seconds = wishes.seconds and amending.is_pause_abandoned(ctx.view.run, state)
+        is_away = own.leaving or (own.is_behind and not own.is_needed)
         return Profile(
-            attendance="gone" if own.for_good else "away" if own.leaving or own.is_behind else "here",
+            attendance="gone" if own.for_good else "away" if is_away else "here",
             batch_ms=0 if own.leaving or own.is_behind or self._shuns_work else self._batch_ms(),
             address=own.address,
             name=options.name,
