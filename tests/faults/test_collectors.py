@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from swarmgrad.crypto.hashing import digest
 from swarmgrad.lab.attacks.base import Unprovable, statement_in
 from swarmgrad.lab.attacks.harness import parts_of
 from swarmgrad.lab.promises import Checker
@@ -18,7 +19,7 @@ from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Certified, Proposal, Vote
 from swarmgrad.protocol.types.entries import Announcement
 from swarmgrad.protocol.types.messages import Submission
-from swarmgrad.protocol.types.net_messages import Batch
+from swarmgrad.protocol.types.net_messages import Batch, Routed
 
 PEERS, GROUPS = 60, 4
 HOSTILE, HONEST_RELAYS = frozenset(range(51, 60)), range(10)
@@ -105,16 +106,16 @@ class Swarm(Simulation):
         assert self.run_until(lambda: all(self.step_of(h) >= goal for h in self.honest if h.peer), seconds)
 
 
-def test_a_leader_behind_nat_is_sent_sums_and_no_single_vote():
+def test_a_leader_behind_nat_is_sent_sums_and_hardly_any_single_vote():
     swarm, read = Swarm(), Counter()
 
     def count(_, effect):
         if isinstance(effect, fx.Send) and isinstance(vote := statement_in(effect.message), Vote):
-            read.update((peer, is_sum(vote)) for peer in effect.to if not swarm.hosts[peer].profile.dialable)
+            read.update(is_sum(vote) for peer in effect.to if not swarm.hosts[peer].profile.dialable)
 
     swarm.observers.append(count)
     swarm.advance(3, 30)
-    assert len(read) > 2 and all(is_summed for _, is_summed in read)
+    assert read[True] > 20 * read[False]
 
 
 @pytest.mark.parametrize("attack", [Dropper, Delayer, Inflater, Spoiler])
@@ -123,6 +124,27 @@ def test_steps_go_on_although_half_of_the_collectors_are_hostile(attack):
     swarm.advance(4, 40)
     assert not swarm.stars() and swarm.checker.view.voters >= {host.number for host in swarm.honest}
     assert all(host.peer.ctx.forgers <= HOSTILE for host in swarm.honest)
+
+
+def test_made_up_signatures_cost_a_collector_few_sums():
+    swarm, sums = Swarm(gradient=60), []
+    swarm.wait(5)
+    liar, relay = swarm.hosts[59].peer.ctx, swarm.hosts[0]
+    swarm.observers.append(
+        lambda host, effect: (
+            isinstance(effect, fx.Send)
+            and host is relay
+            and is_sum(statement_in(effect.message))
+            and sums.append(effect)
+        )
+    )
+    for turn in range(20):
+        messages = [digest(bytes([turn, place])) for place in range(8)]
+        shares = tuple((message, liar.options.identity.bls_sign(message)) for message in messages)
+        signed = liar.sign(Submission(liar.view.height, None, (), shares))
+        swarm.feed(relay, fx.Received(liar.me, Routed(max(relay.links), signed), None))
+    swarm.wait(1)
+    assert 0 < len(sums) <= 2
 
 
 def test_steps_go_on_when_a_third_of_the_honest_relays_lose_their_power():

@@ -145,6 +145,7 @@ class Network:
         self._ctx.detector.forget_strangers(self._ctx.links)
         self.router.refill()
         self._courier.refill()
+        self._collector.on_heartbeat()
         self._replies.refill()
         self._rejects.refill()
         self.ignored.clear()

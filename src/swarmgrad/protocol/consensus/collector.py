@@ -3,7 +3,6 @@
 It takes no part in agreement for that, and may be a block behind the voters whom it serves.
 """
 
-from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routes import group_of
 from swarmgrad.protocol.quorums import quorum
 from swarmgrad.protocol.rules.view import View
@@ -25,8 +25,8 @@ from swarmgrad.protocol.types.run import PeerId
 SOON_SECONDS, LATE_SECONDS = 0.1, 0.3
 """How long I hold new signatures if the group has reached its share of a quorum, and if it has not."""
 REPEAT_SECONDS = 1.0
-SUMS_PER_VOTER = 64
-"""The sums that one voter can make me begin at one height. A round needs about six."""
+SENDS_PER_BEAT, SENDS_PER_HEIGHT = 2, 64
+"""Each sum that I send costs me a pairing. A voter that would cause more has its statements passed on."""
 
 
 def summed_voters(view: View, summed: bytes) -> frozenset[PeerId]:
@@ -51,7 +51,7 @@ class Collector:
         self._ctx = ctx
         self._sums: dict[int, dict[tuple[PeerId, int, bytes], _Sum]] = {}
         """By height, and then by leader, group and signed message."""
-        self._begun: Counter[tuple[int, PeerId]] = Counter()
+        self._per_beat, self._per_height = Quota(SENDS_PER_BEAT), Quota(SENDS_PER_HEIGHT)
 
     def take(self, leader: PeerId, voter: PeerId, statement: Statement) -> bool:
         """The voter's link shows that the statement is its own. Returns whether nothing else is in it."""
@@ -67,11 +67,12 @@ class Collector:
         if isinstance(statement, Vote):
             vote = replace(statement, lock=None)
             message = view.domain.vote(vote.height, vote.round, vote.phase, vote.subject)
-            add(message, vote.signature, partial(_summed_vote, vote))
-            return True
-        for message, signature in statement.shares:
-            add(message, signature, partial(_summed_share, statement.height, message))
-        return not (statement.entries or statement.lock)
+            return add(message, vote.signature, partial(_summed_vote, vote))
+        added = [
+            add(said, share, partial(_summed_share, statement.height, said))
+            for said, share in statement.shares
+        ]
+        return all(added) and not (statement.entries or statement.lock)
 
     def _add(
         self,
@@ -81,12 +82,12 @@ class Collector:
         message: bytes,
         signature: bytes,
         statement: Callable[[Certificate], Statement],
-    ) -> None:
+    ) -> bool:
         ctx, sums, group = self._ctx, self._sums.setdefault(height, {}), group_of(voter)
-        if (key := (leader, group, message)) not in sums:
-            self._begun[height, voter] += 1
-            if self._begun[height, voter] > SUMS_PER_VOTER:
-                return
+        is_due = (key := (leader, group, message)) in sums and sums[key].due < inf
+        if not (is_due or (self._per_beat.spend(voter) and self._per_height.spend(voter))):
+            return False
+        if key not in sums:
             size = sum(group_of(other) == group for other in ctx.view.voters)
             sums[key] = _Sum(height, leader, Tally(ctx, message, 0, lambda _: False), size, statement)
         growing = sums[key]
@@ -98,6 +99,7 @@ class Collector:
         else:
             # A voter repeats itself if the leader may have missed its signature.
             self._send_after(REPEAT_SECONDS, growing)
+        return True
 
     def _send_after(self, seconds: float, growing: _Sum) -> None:
         ctx = self._ctx
@@ -115,7 +117,10 @@ class Collector:
     def on_commit(self) -> None:
         height = self._ctx.view.height
         self._sums = {at: sums for at, sums in self._sums.items() if at >= height}
-        self._begun = Counter({key: count for key, count in self._begun.items() if key[0] >= height})
+        self._per_height.refill()
+
+    def on_heartbeat(self) -> None:
+        self._per_beat.refill()
 
 
 def _summed_vote(vote: Vote, total: Certificate) -> Vote:
