@@ -92,6 +92,17 @@ def test_a_founder_that_trained_alone_does_not_draw_the_first_seed():
     assert len(bench.state.rings.call.drawers) == 16
 
 
+@pytest.mark.parametrize("members", [2, 6])
+@pytest.mark.parametrize("attendance", ["here", "away"])
+def test_nobody_trains_unchecked_while_the_others_start_or_catch_up(members, attendance):
+    bench = Bench(members).begin()
+    bench.commit(*(bench.announcement(m, batch_ms=0, attendance=attendance) for m in range(1, members)))
+    bench.calm_step()
+    assert bench.view.crews == ()
+    bench.commit(bench.announcement(1, batch_ms=1000))
+    assert [set(crew) for crew in bench.view.crews] == [{0, 1}]
+
+
 def test_planned_members_count_from_the_first_block():
     bench = Bench(8, planned_peers=40).begin()
     tick(bench, range(8), 10)

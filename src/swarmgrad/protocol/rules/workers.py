@@ -51,7 +51,7 @@ def free(rules: Rules, state: State) -> dict[PeerId, int]:
 def least_signers(rules: Rules, state: State) -> int:
     """The run's setting, unless fewer honest members may want to train.
 
-    A member that has just missed a job still counts, or its only mate would go on without any check.
+    Only a run's sole member goes without a second signer. Others also state no time while they restart.
     """
     listed = state.roll
     willing = sum(
@@ -59,7 +59,8 @@ def least_signers(rules: Rules, state: State) -> int:
         for member in listed.census.members
         if listed.profiles[member].batch_ms or not listed.announced[member]
     )
-    return max(1, min(rules.least_signers, willing - roll.hostile(rules, listed.census)))
+    fewest = 2 if len(listed.census.members & roll.members(state)) > 1 else 1
+    return min(rules.least_signers, max(fewest, willing - roll.hostile(rules, listed.census)))
 
 
 def add_to_scores(state: State, members: Iterable[PeerId], change: int) -> None:
