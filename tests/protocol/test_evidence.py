@@ -153,4 +153,6 @@ def test_one_of_two_never_trains_unchecked_because_the_other_was_late():
     assert list(map(sorted, bench.view.crews)) == [[0, 1]]
     bench.commit(bench.announcement(1, batch_ms=0), *bench.certify_all())
     bench.commit(bench.step())
+    assert bench.view.crews == ()
+    bench.commit(bench.announcement(1, attendance="gone"))
     assert bench.view.crews == ((0,),)
