@@ -107,13 +107,16 @@ class Links:
         ctx, view = self._ctx, self._ctx.view
         if self.is_stalled:
             self._router.on_stall()
-        sought = set(view.voters - ctx.links - {ctx.me}) if self.is_stalled and ctx.seated else set()
+        # If I take no part yet, or have lost too many links, I need not wait for a tick to look for a cause.
+        is_quiet = ctx.now > ctx.committed_at + PAUSE_SECONDS and not ctx.has_ended
+        is_out = is_quiet and not (ctx.life.resumed and ctx.links)
+        is_short = is_quiet and ctx.life.resumed and len(view.voters - ctx.down) < view.quorum
+        seeks = ctx.seated and (self.is_stalled or is_short)
+        sought = set(view.voters - ctx.links - {ctx.me}) if seeks else set()
         missing, reason = poll.look_for(sought), ""
-        # Before I take part, or without any link, I need not wait for a tick to know that something is wrong.
-        is_out = not (ctx.life.resumed and ctx.links) and ctx.now > ctx.committed_at + PAUSE_SECONDS
         if self._step[0] != view.step or view.paused:
             self._step = view.step, ctx.now
-        if self.is_stalled or (is_out and not ctx.has_ended):
+        if self.is_stalled or is_out or is_short:
             missing |= ctx.down & view.voters & view.dialable if not sought else set()
             reason = self._cause(complaint, poll, missing)
         self.lacks_quorum = len(view.voters - missing) < view.quorum
