@@ -132,7 +132,7 @@ def measure(peers: int, options: argparse.Namespace) -> None:
         f"which take each peer {1e3 * meter.block_seconds / steps:.0f} ms to check"
     )
     for name, values in {
-        "links": [len(host.links) for host in honest],
+        "links": [len(host.peer.network.links.wanted) for host in honest if host.peer],
         "messages read": [meter.read[host.number].total() / steps for host in honest],
         "kB sent, but for blobs": [meter.sent_bytes[host.number] / steps / 1e3 for host in honest],
         "ms": [1e3 * (meter.seconds[host.number] + meter.block_seconds) / steps for host in honest],
