@@ -25,6 +25,8 @@ TRIAL_PARTNERS = 4
 GROUPS = 32
 SHARED_HONEST = 5
 """The honest relays that two groups have in common on average. Under 1% of the pairs then have none."""
+STAR_MESHES = 3
+"""A grid adds a hop to every trip, so the star lasts to so many times the size of the largest mesh."""
 MOST_GROUPS = 24
 """If each relay had to serve more groups than this, a grid would save too little."""
 
@@ -235,4 +237,5 @@ def routes_for(
 
 
 def routes_of(view: View, *, star: bool = False) -> Routes:
+    star = star or len(view.seated) <= STAR_MESHES * view.rules.mesh_peers
     return routes_for(view.seated, view.voters, view.dialable, view.hostile, meshed=view.meshed, star=star)
