@@ -24,6 +24,9 @@ the schedules notice.
 | Leavers went at once if the run could not spare them, a second before their relief came | Such a leaver stays for 4 s, and for up to 45 s while members are coming back | |
 | On slow lines, a leaver took two missed ticks for a pause, and went in the middle of its handover | It goes early only if too few voters answer | |
 | A lost disk kept its seat while it loaded its model. It could vouch for no step, so one leave stopped the run | A member whose model has been far behind for a tick says that it is away | |
+| Such a member blocked every step while its model was only a few steps behind, since the ledger then got no further ahead | Once a try has failed, two steps behind count as far | |
+| It had given up its seat, and then leavers needed it for a quorum | It takes a seat again if those who stay lack a quorum of the fewest seats | To take one whenever the present voters lack a quorum. It then kept seats that the others could have done without |
+| A member that had been silent for a tick could be given a seat | It keeps a seat for up to six ticks, but gets none | |
 | After a general restart, every height lost its first round. The others proposed one long tick again and again, which the restarted could not vouch for | A leader tries a long tick only until a block has done without it | |
 | Voters that sit out a round after a reboot were waited for | A round that too many sit out ends at once | To make such a block due at once. That saved 0.2 s of 11 |
 | A leader that hung cost a timeout at each of its turns until it lost its seat | It is passed over until it is heard again | |
@@ -45,6 +48,7 @@ Archives, full disks, the wait at the end of a run, and leaving for good had not
   come back, even if others are awake.
 - A newcomer can complete a census just after members have crashed. The seats then go to the dead, and the run pauses
   until they return. The window is up to two ticks.
+- A newcomer [does not train](bugs/spare-invitations-idle-newcomers.md) until a census has counted it.
 - Steps that suddenly take a thousand times as long fail several tries before the members have stated their new time.
 
 ## Wrong guesses

@@ -13,9 +13,9 @@ A limit has an argument that no fix is possible.
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
 - [Training resumes slowly after faults](slow-resumption.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
+- [Spare invitations keep newcomers idle](spare-invitations-idle-newcomers.md)
 - [Attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
-- [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
 - [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
 - [When a run diverges, some peers never stop and never learn why](diverged-peers-wait.md)
@@ -44,6 +44,7 @@ A limit has an argument that no fix is possible.
 - [The only voter can vouch for an old disk of its own, and train a second ledger](folder-vouches-for-itself.md)
 - [A run whose founders leave before its first step cannot begin](founders-leave-before-the-start.md)
 - [A lone relay whose disk was full stopped peers that cannot punch](full-relay-stops-the-swarm.md)
+- [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
 - [The last voter leaves without waiting for its successor](last-voter-leaves-its-successor.md)
 - [A member can make its neighbours dial a third party](members-aim-dials.md)
 - [An old disk that was restored at a reboot still counts as a witness for others (K2, a limit of the design)](old-disks-as-witnesses.md)
@@ -54,7 +55,6 @@ A limit has an argument that no fix is possible.
 - [Rare hidden state in a task escapes founding](rare-hidden-state.md)
 - [One reboot during a handover stopped a run whose voters were all up](reboot-during-a-handover.md)
 - [A slow majority sets the pace](slow-majority-sets-the-pace.md)
-- [Spare invitations keep newcomers idle](spare-invitations-idle-newcomers.md)
 - [A true accusation can expire, and its accuser pays](true-accusation-expires.md)
 - [An unused invitation reads the data and the model without joining](unused-invitation-reads-the-run.md)
 - [A calm swarm learns rare classes worse than one process](rare-classes-are-clipped.md)

@@ -246,3 +246,15 @@ def test_a_pause_behind_nat_frees_silent_seats_and_expires_nobody():
         swarm.wait(120)
     view = swarm.view
     assert view.voters == set(range(7)) and len(roll.members(view.state)) == 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only members of the census can be drawn")
+def test_a_newcomer_contributes_although_invitations_are_spare():
+    swarm = training(4)
+    swarm.feed(swarm.hosts[0], fx.Issued(11))
+    swarm.advance(2)
+    swarm.join(Profile())
+    swarm.expect(lambda: len(swarm.view.membership.members) == 5, 30)
+    last = swarm.step + 40
+    swarm.expect(lambda: swarm.step >= last or any(4 in crew for crew in swarm.view.crews))
+    assert swarm.step < last

@@ -12,6 +12,7 @@ from swarmgrad.protocol.lifecycle import Course, Turn, Wait
 from swarmgrad.protocol.lingering import QUIET_SECONDS, SERVING_SECONDS, Lingerer
 from swarmgrad.protocol.network import Network
 from swarmgrad.protocol.rules import revisions, seats
+from swarmgrad.protocol.rules.roll import newcomers
 
 LEAVE_SECONDS = 60.0
 """The longest wait for the ledger, for the others to get my last step, and for my own disk."""
@@ -157,8 +158,13 @@ class Leaving:
         # Unlike a leaver that lingers, these have called since the ledger last heard of them.
         calls = any(ctx.linked[peer] > roll.announced[peer] for peer in ctx.links & view.membership.away)
         has_come = any(roll.announced[p] > roll.announced[ctx.me] for p in roll.census.members - view.voters)
-        is_expected = calls or has_come or ctx.admitted - ctx.watchers
-        return ctx.now < self._began + (HEIR_SECONDS if is_expected else NOTICE_SECONDS)
+        is_joining = ctx.admitted - ctx.watchers or ctx.links & newcomers(view.state)
+        if not (calls or has_come or is_joining):
+            return ctx.now < self._since + NOTICE_SECONDS
+        # They may only pretend to lack something, and my owner's limits may call for this break.
+        if not self._reason and ctx.now < self._began + SERVING_SECONDS:
+            self._since = max(self._since, self.lingerer.wanted_at(ctx.links - view.voters - ctx.watchers))
+        return ctx.now < self._since + HEIR_SECONDS
 
     def _wait_to_resign(self) -> Wait | None:
         ctx, view, links = self._ctx, self._ctx.view, self._network.links

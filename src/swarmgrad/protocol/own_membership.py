@@ -61,11 +61,11 @@ class OwnMembership:
 
     @property
     def is_needed(self) -> bool:
-        """Whether the others are no quorum even of the fewest seats. I then take one without a model."""
+        """Whether those who stay lack a quorum of even the fewest seats. I then ask without a model."""
         view, me = self._ctx.view, self._ctx.me
         census = view.state.roll.census
         others = census.members - view.membership.away - {me}
-        return me in census.members and len(others) < quorum(seats.floor(view.rules, census))
+        return bool(view.quiet - {me}) and 0 < len(others) < quorum(max(2, seats.floor(view.rules, census)))
 
     @property
     def may_be_admitted(self) -> bool:
