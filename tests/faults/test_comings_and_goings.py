@@ -258,3 +258,20 @@ def test_a_newcomer_contributes_although_invitations_are_spare():
     last = swarm.step + 40
     swarm.expect(lambda: swarm.step >= last or any(4 in crew for crew in swarm.view.crews))
     assert swarm.step < last
+
+
+def test_seats_pass_among_the_first_six_but_not_to_a_seventh_until_its_floor_is_awake():
+    swarm = training(6)
+    swarm.leave(swarm.hosts[2:], 30)
+    swarm.checker.hostile = frozenset({6})
+    swarm.join(Profile())
+    swarm.expect(lambda: len(swarm.view.membership.members) == 7, 30)
+    swarm.start(swarm.hosts[2])
+    swarm.advance(10, swarm.hosts[2:3])
+    swarm.leave(swarm.hosts[:1], 15)
+    swarm.advance(10)
+    assert swarm.view.voters == {1, 2}
+    for host in swarm.hosts[3:5]:
+        swarm.start(host)
+    swarm.expect(lambda: len(swarm.view.voters) == 7, 30)
+    assert swarm.view.state.seats.hostile == 1

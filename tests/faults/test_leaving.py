@@ -211,3 +211,27 @@ def test_a_peer_that_is_told_to_leave_at_a_step_goes_soon_after_it():
     leaver.peer.ctx.options = replace(leaver.peer.ctx.options, leave_at=5)
     swarm.expect(lambda: leaver.stop)
     assert 5 <= swarm.noted("departed", leaver)[0]["step"] <= 10 and swarm.view.voters == {0, 1, 2}
+
+
+def test_a_member_that_wakes_in_a_slow_step_takes_a_leavers_seat():
+    swarm = WatchedSwarm(7, hidden=range(2, 7))
+    swarm.advance(2)
+    swarm.leave(swarm.hosts[2:4], 15)
+    swarm.advance(2)
+    extra = swarm.join(Profile(dialable=False))
+    swarm.expect(lambda: extra.peer.ctx.me in swarm.view.voters, 30)
+    swarm.leave([extra], 15)
+    swarm.advance(5)
+    sleeper = next(host for host in swarm.hosts if host.number not in swarm.view.voters)
+    in_a_slow_step(swarm).start(sleeper)
+    swarm.wait(5)
+    assert swarm.leave(swarm.hosts[6:7], 60) < 8
+    assert sleeper.number in swarm.view.voters
+
+
+def test_voters_without_a_link_to_a_leader_that_has_left_do_not_wait_for_it():
+    swarm = in_a_slow_step(WatchedSwarm(12, hidden=range(2, 12)))
+    swarm.expect(lambda: swarm.view.leader(0) >= 2)
+    swarm.leave([swarm.hosts[swarm.view.leader(0)]], 15)
+    height = swarm.view.height
+    swarm.expect(lambda: swarm.view.height > height, 15)

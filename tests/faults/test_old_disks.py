@@ -199,9 +199,10 @@ def test_a_leaver_strands_no_swarm_in_which_lost_disks_hold_seats_and_still_load
         swarm.advance(2, staying, 70)
 
 
+@pytest.mark.parametrize("slow_steps", [1, 2])
 @pytest.mark.parametrize("leaving", [2, 3])
-def test_a_swarm_goes_on_although_a_lost_disk_has_lost_its_seat_before_others_leave(leaving):
-    swarm, awake, _ = left_while_a_lost_disk_loads(leaving, slow_steps=2)
+def test_a_swarm_goes_on_although_a_lost_disk_has_lost_its_seat_before_others_leave(leaving, slow_steps):
+    swarm, awake, _ = left_while_a_lost_disk_loads(leaving, slow_steps)
     goal = swarm.step + 2
     assert swarm.run_until(lambda: min(map(swarm.step_of, awake)) >= goal, 200)
 
