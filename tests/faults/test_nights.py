@@ -152,3 +152,15 @@ def test_steps_go_on_while_members_go_beside_attackers_who_withhold_their_votes(
         )
     for _ in range(3):
         swarm.advance(1, seconds=3 * calm)
+
+
+def test_blocks_go_on_while_over_a_third_die_in_turn_beside_attackers_who_withhold_their_votes(monkeypatch):
+    """Only three honest votes are spare, so a silent seat must go before three more members have died."""
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 4)
+    swarm = WatchedSwarm(17, hostile=range(2), attack="abstain", gradient=3600, options={"floats": 64})
+    for host in swarm.hosts[-6:]:
+        swarm.wait(20)
+        swarm.crash(host, power=True)
+    swarm.wait(20)
+    blocks = len(swarm.checker.blocks)
+    assert swarm.run_until(lambda: len(swarm.checker.blocks) > blocks, 120)

@@ -66,7 +66,7 @@ def test_leavers_do_not_hand_their_seats_to_members_that_have_just_died():
     tick(bench, range(6), 2)
     tick(bench, range(5), 3)
     bench.commit(*(bench.announcement(m, attendance="away") for m in range(1, 5)), voters=range(5))
-    assert bench.view.next_voters == set(range(6))
+    assert bench.view.next_voters == set(range(5))
 
 
 def test_early_newcomers_neither_vote_nor_train_while_they_may_all_be_hostile():

@@ -119,7 +119,8 @@ class Links:
         if self.is_stalled or is_out or is_short:
             missing |= ctx.down & view.voters & view.dialable if not sought else set()
             reason = self._cause(complaint, poll, missing)
-        self.lacks_quorum = len(view.voters - missing) < view.quorum
+        # A leaver gives up on this, so it must not follow from a short loss of links.
+        self.lacks_quorum = (self.is_stalled or is_out) and len(view.voters - missing) < view.quorum
         self._is_lost = bool(reason) or self.is_stalled or is_out
         if self.is_stalled and not reason:
             missing |= silent if ctx.seated else view.voters - ctx.links

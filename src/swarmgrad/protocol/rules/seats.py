@@ -1,6 +1,7 @@
 """Who votes. Each block chooses the voters of the block after next, and no step is disturbed by that."""
 
 from collections.abc import Iterator
+from fractions import Fraction
 from typing import NamedTuple
 
 from swarmgrad.protocol.quorums import fewest_voters, quorum
@@ -8,6 +9,9 @@ from swarmgrad.protocol.rules import clock, roll
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.state import Census, Seats, State
 from swarmgrad.protocol.types.run import PeerId, Rules
+
+SILENT_SHARE = Fraction(1, 4)
+"""Silent members may hold so much of the honest votes that a quorum can spare. More may be about to go."""
 
 
 def floor(rules: Rules, census: Census) -> int:
@@ -54,12 +58,15 @@ class _Choice(NamedTuple):
 
 
 def _choose(rules: Rules, state: State, census: Census) -> _Choice | None:
-    """Members that have lately fallen silent lose their seats early if that lets a leaver go."""
+    """Members that have lately fallen silent lose their seats early if the quorum or a leaver needs that."""
     eligible = census.members.difference(state.roll.banned)
     here = frozenset(member for member in eligible if roll.is_here(state, member))
     answering = frozenset(member for member in here if clock.is_heard(state, member, ticks=1))
     # A silent member keeps its seat for a while, but gets none.
     here = answering | (here & state.next_seats.voters)
+    spare = len(here) - quorum(len(here)) - roll.hostile(rules, census)
+    if len(here - answering) > spare * SILENT_SHARE:
+        here = answering
     # While the run has two members, no step may rest on one key and one disk.
     least = max(floor(rules, census), min(2, len(eligible - state.roll.former)))
     leavers = [voter for voter in state.next_seats.voters & eligible if _is_leaving(state, voter)]
