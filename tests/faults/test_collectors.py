@@ -10,6 +10,7 @@ from swarmgrad.lab.attacks.base import Unprovable, statement_in
 from swarmgrad.lab.attacks.harness import parts_of
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
+from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.simulator.simulation import ENDLESS
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus import pool
@@ -177,3 +178,25 @@ def test_a_large_swarm_takes_its_members_announcements_in_several_small_blocks(m
     swarm.observers.append(count)
     assert swarm.run_until(lambda: len(swarm.checker.view.state.workers.ready) == PEERS, 30)
     assert max(counts) == 16
+
+
+def test_members_behind_nat_restart_join_and_leave_although_half_of_the_relays_drop_everything():
+    swarm = Swarm(Dropper)
+    swarm.advance(1, 20)
+    restarted, wiped, leaver = swarm.hosts[20:23]
+    for host in restarted, wiped:
+        swarm.crash(host)
+    wiped.store = MemoryStore(created=True)
+    for host in restarted, wiped:
+        swarm.start(host)
+    swarm.checker.invited = 1
+    newcomer = swarm.join(Profile(0.3, delay_seconds=0.03, dialable=False, punch_odds=1))
+    swarm.feed(leaver, fx.Leave())
+
+    def has_worked(host):
+        return swarm.checker.trained.get(host.peer.ctx.me, 0) > 2
+
+    assert swarm.run_until(
+        lambda: has_worked(restarted) and has_worked(wiped) and newcomer.peer.ctx.seated, 90
+    )
+    assert not leaver.peer and not swarm.stars()
