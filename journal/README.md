@@ -35,6 +35,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Old attacks on the new rules](old-attacks.md) | Which rule of format 7 answers each earlier attack, and which test shows it? | current |
 | [Waits of an exchange](exchange-waits.md) | Why did calm swarms and slow lines flood themselves, and what ended that? | current |
 | [Offers](offers.md) | How do inputs and slices travel among crews, and what does a member state of its speed? | current |
+| [Collectors without hubs](hubs.md) | How do votes and letters travel among thousands, when most relays may be hostile? | current |
 | [The size of a step](step-size.md) | How many batches does a step get, and when does a run end? | current |
 | [Slices and radii](slices.md) | How little can format 7 cut from true gradients, and still bound a forged step? | current |
 | [The old faults, against the new peer](faults-on-the-ring.md) | What failed when format 7 met the fault tests of format 6, and what is worse than before? | current |
@@ -154,7 +155,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [BLS costs](bls-costs.md) | What do certificates cost at 1,000 peers? | review or measurement |
 | [Real lines](real-lines.md) | What does TCP cost that emulated links hide? | current |
 | [Link layer](link-layer.md) | Where does the CPU go, and how do votes pass tensors? | current |
-| [The busiest peer](busiest-peer.md) | How do the messages and links of leaders and relays grow? | current |
+| [The busiest peer](busiest-peer.md) | How did the messages and links of leaders and relays grow in format 6? | reversed |
 | [Message path](message-path.md) | What does a step cost at 1,000 peers, whatever the model? | review or measurement |
 | [Memory](memory.md) | How does a peer with 1.3B parameters fit a gaming PC? | changed in part |
 | [Checkpoints](checkpoints.md) | When to write one, and how does a slow newcomer get it? | changed in part |
