@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import digest
+from swarmgrad.errors import Invalid
 from swarmgrad.lab.attacks.base import Unprovable, statement_in
 from swarmgrad.lab.attacks.harness import parts_of
 from swarmgrad.lab.promises import Checker
@@ -14,6 +15,7 @@ from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.simulator.simulation import ENDLESS
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus import pool
+from swarmgrad.protocol.consensus.collector import summed_voters
 from swarmgrad.protocol.net import routes
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import decode_block
@@ -120,11 +122,20 @@ def test_a_leader_behind_nat_is_sent_sums_and_hardly_any_single_vote():
 
 
 @pytest.mark.parametrize("attack", [Dropper, Delayer, Inflater, Spoiler])
-def test_steps_go_on_although_half_of_the_collectors_are_hostile(attack):
-    swarm = Swarm(attack)
+def test_steps_go_on_although_seven_in_ten_collectors_are_hostile(attack):
+    swarm = Swarm(attack, relays=range(4))
     swarm.advance(4, 40)
     assert not swarm.stars() and swarm.checker.view.voters >= {host.number for host in swarm.honest}
-    assert all(host.peer.ctx.forgers <= HOSTILE for host in swarm.honest)
+    forgers = set().union(*(host.peer.ctx.forgers for host in swarm.honest))
+    assert forgers <= HOSTILE and bool(forgers) == (attack in (Inflater, Spoiler))
+
+
+def test_a_sum_names_only_voters_of_one_group():
+    view = Swarm().checker.view
+    assert summed_voters(view, bitmap.pack([1, 1 + GROUPS])) == {1, 1 + GROUPS}
+    for named in [1, 2], [1, 1 + GROUPS * PEERS]:
+        with pytest.raises(Invalid):
+            summed_voters(view, bitmap.pack(named))
 
 
 def test_made_up_signatures_cost_a_collector_few_sums():
