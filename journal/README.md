@@ -2,7 +2,8 @@
 
 Why each design decision was made: the problem, what was tried, and what lost. Figures here belong to the code of
 their day, and [docs/](../docs) has the current ones. A rival that was built is named by its commit, where its
-scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lists the open ones.
+scripts are too. The scripts that measured format 6, such as `journal/nights.py`, are in commit 8c65cc67.
+Each bug has a file in [bugs/](bugs/README.md), whose index lists the open ones.
 
 ## Read these first
 

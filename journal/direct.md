@@ -41,7 +41,7 @@ Only a source sees its queue. The protocol is not told when a blob has left, so 
 
 ## What each part gains
 
-`home-attacked` in the simulator, with seed 41 and 13 steps. [direct.py](direct.py) switches one part off, on commit b0a83e6a.
+`home-attacked` in the simulator, with seed 41 and 13 steps. `journal/direct.py` switches one part off, on commit b0a83e6a.
 
 | Code | Gradients a second | Median step, s | Uplinks busy |
 |---|---|---|---|

@@ -9,7 +9,7 @@ gradients to each member's upload. On home links that is three quarters of all b
 
 ## The race
 
-[tile_checks.py](tile_checks.py) imitates each rival's traffic in the simulator of 9001c29, whose processors are free and which does not yet check each gradient.
+`journal/tile_checks.py` imitates each rival's traffic in the simulator of 9001c29, whose processors are free and which does not yet check each gradient.
 The case is `home-attacked`: 100 peers, 10M floats, gradients of 0.05 s and 13 steps. Ranges are over seeds 41 to 43, and single figures are of 41.
 
 | Rival | Batches a second | Median step, s | Upload in a step, MB | Safe |

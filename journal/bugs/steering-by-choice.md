@@ -40,7 +40,7 @@ These are bytes for each float, in three alternating runs of `benchmarks/peer_me
 
 Both stay under the forecast of 12.9 and 30.5. At 1.3B parameters, the busiest member of such a small swarm would need up to 2.4 GB more memory, and each 3 GB more disk. Attesters keep their own carry, so a calm step uploads no more. The shift of a whole run of rounds is unmeasured.
 
-**At 100 peers** (Z6) the total still grew. [steering_sources.py](../steering_sources.py) splits it by cause, in deviations of one gradient. Each row is one run with all tactics, and the bits are those of inputs, tiles and slices.
+**At 100 peers** (Z6) the total still grew. `journal/steering_sources.py` splits it by cause, in deviations of one gradient. Each row is one run with all tactics, and the bits are those of inputs, tiles and slices.
 
 | Peers | Bits | Steps | Total | Unused slices | Displaced | Chosen draws | Rounding and clipping |
 |---|---|---|---|---|---|---|---|
@@ -50,7 +50,7 @@ Both stay under the forecast of 12.9 and 30.5. At 1.3B parameters, the busiest m
 | 20 | 4, 8, 8 | 1,000 | 4.9 | 2.8 | 1.2 | 1.3 | -0.4 |
 
 In the first two rows the last column also has the inputs' own rounding. At 20 peers the chosen draws had ended by step 350, and displaced slices wandered both ways.
-A simulated step of 100 peers took about 4 s, so the long runs are of [steering_model.py](../steering_model.py). That has the real grids, debts and codec, but no messages, clipping or choice of draws.
+A simulated step of 100 peers took about 4 s, so the long runs are of `journal/steering_model.py`. That has the real grids, debts and codec, but no messages, clipping or choice of draws.
 
 | 100 peers, after steps | 250 | 2,000 | 4,000 |
 |---|---|---|---|

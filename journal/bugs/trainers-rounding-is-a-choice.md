@@ -1,6 +1,6 @@
 # Attackers can choose among rounding errors
 
-**Found by** [crews_steering.py](../crews_steering.py).
+**Found by** `journal/crews_steering.py`.
 
 **Cause.** A gradient that is left out passes its batches to other trainers, who round them afresh. So a hostile trainer or leader could leave out each one whose rounding error leaned the wrong way.
 At 20 peers that shifted each of 1,600 steps by 0.018 ± 0.003 deviations of one batch, against 0.004 for all tactics where everybody trains. Adding up only the errors that were left out has less noise, and gave 0.009 to the trainers and 0.006 to the leaders.
