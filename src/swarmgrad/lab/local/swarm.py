@@ -216,7 +216,8 @@ def _charter(plan: Plan, given: argparse.Namespace, shards: Path) -> Charter:
         workload = structs.replace(workload, total_batches=batches)
         steps = steps_for(workload)
     rules = structs.replace(rules, workload=workload, open_ended=not workload.total_batches)
-    optimizer = overridden(default_optimizer(task, steps, scenario.optimizer), own, scenario.optimizer)
+    usual = default_optimizer(task, steps, scenario.optimizer, workload)
+    optimizer = overridden(usual, own, scenario.optimizer)
     outer = default_outer(optimizer, task.local_steps, steps, script=bool(task.script_optimizer))
     return Charter(
         "local", plan.seed, steps, task, optimizer, scenario.precision, rules, outer, expected, report=say
@@ -344,7 +345,13 @@ def open_swarm(options: argparse.Namespace, site: Site) -> Iterator[Swarm]:
             # They were migrated one by one, and had stopped at different steps.
             migrate_together(homes_in(folder))
         if earlier and options.steps:
-            plan = structs.replace(plan, steps=_exchanges(homes_in(folder)[0].run().task, options.steps))
+            run = homes_in(folder)[0].run()
+            plan = structs.replace(plan, steps=_exchanges(run.task, options.steps))
+            if run.rules.workload.total_batches and plan.steps > run.steps:
+                raise UserError(
+                    f"this run ends with its script's epochs, which take {run.steps:,} steps: "
+                    "for more, give --steps to a new run in another folder"
+                )
         swarm = Swarm(folder, plan, site)
         if site.holds_all:
             stack.enter_context(_only_copy(swarm.run_blob.digest))
