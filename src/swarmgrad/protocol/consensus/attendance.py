@@ -95,8 +95,11 @@ class Attendance:
 
     def entries(self) -> list[Request]:
         """My own, and those that I carry and the next block could still take."""
+        return [*self._own(), *self._still_carried()]
+
+    def _still_carried(self) -> list[Request]:
         self._carried = {key: entry for key, entry in self._carried.items() if not self._objection(entry)}
-        return [*self._own(), *self._carried.values()]
+        return list(self._carried.values())
 
     def _own(self) -> list[Request]:
         ctx, view = self._ctx, self._ctx.view
@@ -166,7 +169,10 @@ class Attendance:
         own.asked_at = ctx.view.last_height
 
     def knock(self) -> None:
-        """While I have no route to the leader, I ask a few neighbours to carry my entries."""
+        """While I have no route to the leader, I ask a few neighbours to carry my entries.
+
+        A member without a seat may be the only one that can be dialled, so it passes entries on to voters.
+        """
         ctx, view = self._ctx, self._ctx.view
         if ctx.now < self._knock_at or ctx.options.watching:
             return None
@@ -179,6 +185,12 @@ class Attendance:
             signature = ctx.options.identity.bls_sign(view.domain.heard(view.state.clock))
             entries.append(Presence(view.state.clock, Sum(bitmap.pack([ctx.me]), signature)))
         seated = sorted(ctx.links & view.seated)
+        relays = sorted(ctx.links & view.dialable - view.seated - view.membership.banned)
         for entry in entries:
-            ctx.send(ctx.random.sample(seated, min(CARRIERS, len(seated))), Submit(entry))
+            ctx.send([*self._some(seated), *self._some(relays, CARRIERS - len(seated))], Submit(entry))
+        for entry in self._still_carried():
+            ctx.send(self._some(seated), Submit(entry))
         return None
+
+    def _some(self, peers: list[PeerId], count: int = CARRIERS) -> list[PeerId]:
+        return self._ctx.random.sample(peers, max(0, min(count, len(peers))))
