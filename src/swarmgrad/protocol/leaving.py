@@ -60,13 +60,14 @@ class Leaving:
     def check(self) -> None:
         """Call this whenever my ledger or my model has moved."""
         ctx, replica, is_durable = self._ctx, self._follower.replica, self._follower.chain.durable
+        is_ending = ctx.has_ended or ctx.view.state.training.ending
         if ctx.life.course is Course.STAYING and is_durable:
             if ctx.me in ctx.view.state.roll.banned:
                 self.turn(Turn.BANNED)
             elif ctx.has_ended and replica.current and ctx.held_after is None:
                 ctx.reach(Milestone.FINISHED, ctx.view.step)
                 self.turn(Turn.FINISHED)
-            elif replica.model and replica.model.step >= (ctx.options.leave_at or inf) and not ctx.has_ended:
+            elif replica.model and replica.model.step >= (ctx.options.leave_at or inf) and not is_ending:
                 self.leave(Leave())
         if ctx.outdated and is_durable:
             self.turn(Turn.OUTDATED)
