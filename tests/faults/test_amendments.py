@@ -11,12 +11,14 @@ from swarmgrad.errors import Invalid
 from swarmgrad.lab.amendments import AmendingSchedule
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.promises import Checker
-from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.lab.records import simulated_records
+from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.lab.simulator.simulation import ENDLESS
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import horizon, upkeep
 from swarmgrad.node.compute.updates import compute_update
 from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.numeric.bounded import BoundedModel
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.rules import clock, ledger, order, revisions, snapshots
@@ -68,14 +70,18 @@ def has_ended(swarm):
 
 
 def test_a_new_rate_holds_from_the_step_after_the_chosen_one():
-    """The same seed gives both swarms the same batches, and the same rounding."""
-    hashes = []
-    for factor in 0.25, 0.5:
-        swarm = WatchedSwarm(4, options={"floats": 64})
-        swarm.propose(Change(optimizer=slower(swarm.run.optimizer, factor)), at=12)
-        swarm.advance(14 - swarm.step, swarm.hosts)
-        hashes.append({note["step"]: note["state_hash"] for note in swarm.noted("applied", swarm.hosts[1])})
-    assert [hashes[0][step] == hashes[1][step] for step in range(1, 15)] == [True] * 12 + [False] * 2
+    swarm = WatchedSwarm(4, options={"floats": 64}, archive=True)
+    swarm.propose(new_rate(swarm), at=12)
+    swarm.advance(20 - swarm.step, swarm.hosts)
+    run, steps = swarm.run, list(simulated_records(swarm).steps())[:20]
+    hashes = {note["step"]: note["state_hash"] for note in swarm.noted("applied", swarm.hosts[1])}
+    first = swarm.task.initial().copy()
+    model = BoundedModel(run.optimizer, run.calibration.trainable, first, steps[0].piece_radii)
+    for step in steps:
+        if step.step == 13:
+            model.spec = replace(run.optimizer, learning_rate=run.optimizer.learning_rate / 4)
+        assert model.take_step(step.codec, [part.packed for part in step.slices]).hex() == hashes[step.step]
+    assert model.step == 20
 
 
 @pytest.mark.parametrize("local_steps", [1, 2])
@@ -336,7 +342,7 @@ def streaming(tmp_path, monkeypatch):
         for number in hostile:
             profiles[number].parts = parts_for(attack, first_step=first_step, settings={}, allies=hostile)
         swarm = Simulation(
-            profiles, steps=40, task="records:make", options={},
+            profiles, steps=40, rules=Rules(workload=Workload(8, 3)), task="records:make", options={},
             data=[tmp_path / "0"], archive=True,
         )  # fmt: skip
         swarm.checker = Checker(swarm, frozenset(hostile))
@@ -387,7 +393,7 @@ def test_each_gradient_is_of_the_data_of_its_step(streaming):
     }
     assert len(certified) > 40 and certified <= checked
     later = {position: number for (step, position), number in batches.items() if step > 15}
-    assert len(set(later.values())) == len(later) > 50 and max(later.values()) > 500
+    assert len(set(later.values())) == len(later) > 150 and max(later.values()) > 500
 
 
 @pytest.mark.parametrize(("attack", "first_step"), [("sign-flip", 15), ("cry-wolf", 14), ("cry-wolf", 15)])
@@ -397,7 +403,7 @@ def test_work_from_just_before_new_data_is_judged_by_the_old(streaming, attack, 
     assert swarm.run_until(lambda: swarm.checker.view.state.training.step == 40, 300)
     state = swarm.checker.view.state
     punished = state.workers.notices.keys() | state.roll.banned.keys()
-    assert punished == {7} if attack == "sign-flip" else punished <= {7}
+    assert punished == {7}
 
 
 def test_other_held_out_data_keeps_the_place_in_the_epoch(streaming):
@@ -406,7 +412,7 @@ def test_other_held_out_data_keeps_the_place_in_the_epoch(streaming):
     swarm.wish(swarm.hosts[0], motion=Motion(1, encode(change), at=15))
     assert swarm.run_until(lambda: all(swarm.step_of(host) == 40 for host in swarm.hosts), 300)
     training = swarm.checker.view.state.training
-    assert record(swarm).enacted and len(set(batches.values())) == training.counted > 100
+    assert record(swarm).enacted and len(set(batches.values())) == training.counted > 250
 
 
 def test_nobody_consents_to_data_that_cannot_be_had(streaming):

@@ -84,16 +84,43 @@ def test_an_outage_near_the_end_costs_no_batch(streaming, peers, at, tries):
     assert swarm.view.state.training.tries >= 40 + tries
 
 
-@pytest.mark.parametrize(("steps", "tries"), [(1, 50), (40, 1)], ids=["a long spell", "before every step"])
-def test_a_spell_of_errors_gives_up_no_sound_batch(streaming, steps, tries):
-    swarm, failed = streaming(1, 60, total=400), {}
+def fail_at_first(swarm, steps, tries):
+    """The task raises an error in the first `tries` at each of these steps."""
+    failed = {}
 
     def fails(_, step):
         seen = failed.setdefault(step, set())
         seen.add(swarm.view.state.training.tries)
-        return step <= steps and len(seen) <= tries
+        return step in steps and len(seen) <= tries
 
     fail(swarm, fails)
+
+
+TOO_LONG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/errors-give-up-sound-batches.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("peers", "at", "tries"),
+    [
+        *((peers, *spell) for peers in (1, 4) for spell in ((28, 20), (28, 21), (39, 5), (40, 1), (40, 2))),
+        (7, 40, 3),
+        pytest.param(1, 40, 4, marks=TOO_LONG),
+    ],
+)
+def test_a_spell_of_errors_near_the_end_costs_no_batch(streaming, peers, at, tries):
+    swarm = streaming(peers, 40 * peers, total=40 * peers)
+    fail_at_first(swarm, {at}, tries)
+    used, left_out = finish(swarm)
+    assert len(swarm.noted("batch_failed")) >= tries
+    assert not left_out and used == dict.fromkeys(range(40 * peers), 1)
+
+
+@pytest.mark.parametrize(("steps", "tries"), [(1, 50), pytest.param(1, 150, marks=TOO_LONG), (40, 1)])
+def test_a_spell_of_errors_gives_up_no_sound_batch(streaming, steps, tries):
+    swarm = streaming(1, 60, total=400)
+    fail_at_first(swarm, range(steps + 1), tries)
     used, left_out = finish(swarm)
     assert len(swarm.noted("batch_failed")) >= steps * tries
     assert used.total() == 400 and not left_out

@@ -114,7 +114,9 @@ def test_verify_says_what_is_pruned_and_checks_an_old_ban(swarm, home, capsys):
     assert report.bans[0].height < heights(home)[1]
     assert not main(["verify", str(home.path)])
     said = capsys.readouterr().out
-    assert "has pruned" in said and f"eer {LIAR}" in said
+    assert (
+        "has pruned" in said and f"Peer {LIAR} was banned in block {report.bans[0].height}: checked" in said
+    )
 
 
 @pytest.mark.parametrize("which", ["kept", "first", "later"])

@@ -150,3 +150,15 @@ def test_a_whole_swarm_migrates_and_trains_on(name, unpack, tmp_path):
     report = json.loads((swarm / "report.json").read_text())
     assert (report["steps"], report["banned"]) == (said["step"] + 4, said["banned"])
     assert main(["verify", str(swarm / "peers/0")]) == 0
+
+
+def test_a_successor_that_had_ended_migrates_and_trains_on_in_a_further_one(unpack, tmp_path):
+    ((home, said),) = unpack("successor").items()
+    assert main(["migrate", str(home)]) == 0
+    (file := tmp_path / "longer.toml").write_text(f'name = "longer"\nsteps = {said["step"] + 4}\n')
+    for words in ("init", file, "--from", home), ("join", "--moved"):
+        command = sys.executable, "-m", "swarmgrad", *words, "--home", home
+        subprocess.run(command, check=True, env=os.environ | {"PYTHONPATH": str(tmp_path)})
+    with closing(Reader(Home(home))) as reader:
+        assert (reader.run.start, reader.latest().model.step) == (said["step"], said["step"] + 4)
+    assert main(["verify", str(home)]) == 0

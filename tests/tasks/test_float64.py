@@ -1,5 +1,6 @@
 """A task that cannot be exact computes in float64, where honest machines agree and no bias counts."""
 
+import math
 import os
 import pickle
 import subprocess
@@ -17,6 +18,7 @@ from torch.utils.checkpoint import checkpoint  # noqa: E402
 from swarmgrad.crypto.keys import Identity  # noqa: E402
 from swarmgrad.errors import UserError  # noqa: E402
 from swarmgrad.lab.attacks.skirmish import Skirmish  # noqa: E402
+from swarmgrad.node.compute.updates import packed  # noqa: E402
 from swarmgrad.node.setup.founding import Charter, found  # noqa: E402
 from swarmgrad.numeric.specs import OptimizerSpec  # noqa: E402
 from swarmgrad.protocol.types.signing import member_of  # noqa: E402
@@ -211,3 +213,17 @@ def test_a_numpy_task_may_promise_float64_and_each_machine_is_held_to_that(found
         self_test(peer, peer.initial(), run.calibration, run.seed)
     with pytest.raises(UserError, match="rounds a part of it differently"):
         found_run(narrow=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ties-convict-in-float64.md")
+def test_unlike_machines_sign_one_root_despite_a_tie_in_a_numpy_task(founder, install):
+    install("wide_line.py", LINE)
+    charter = Charter("test", 1, 10, founder.prepare("wide_line:make", narrow=False), OptimizerSpec())
+    run = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
+
+    def root(total):
+        """A ReLU behind a norm, on a feature that is the same in all rows. Machines add in other orders."""
+        rows = np.full(10, 0.1)
+        return packed(run, np.full(2000, 1 + (rows[0] > total(rows) / 10), np.float32), b"job", 1).root
+
+    assert root(math.fsum) == root(lambda rows: rows.cumsum()[-1])
