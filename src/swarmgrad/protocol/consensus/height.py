@@ -15,7 +15,7 @@ from swarmgrad.protocol.core_jobs import WalRecord
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.petitions import Petition
-from swarmgrad.protocol.rules import course
+from swarmgrad.protocol.rules import closing, course
 from swarmgrad.protocol.sync.recovery import Recovery
 from swarmgrad.protocol.types.commits import Certificate, Certified, Commit, Proposal, Vote
 from swarmgrad.protocol.types.entries import Entry
@@ -131,9 +131,8 @@ class Height:
         """A round ends only by a quorum's votes. If they all had petitions, so had the leader."""
         state, agreement = self._view.state, self.agreement
         is_tick_due = self._ctx.now >= self._stopwatch.due_at and not course.is_complete(state)
-        is_closing = any(each and each.closing for each in (state.training.current, state.rings.call))
         is_under_way = agreement.candidate or agreement.lock or agreement.decided
-        return bool(is_tick_due or is_closing or is_under_way or self._wants.petitions)
+        return bool(is_tick_due or closing.is_under_way(state) or is_under_way or self._wants.petitions)
 
     @property
     def _is_hopeless(self) -> bool:

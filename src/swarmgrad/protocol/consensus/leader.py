@@ -11,7 +11,7 @@ from swarmgrad.protocol.consensus.stopwatch import Stopwatch
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import Scope
 from swarmgrad.protocol.net.routing import Router
-from swarmgrad.protocol.rules import course, ledger
+from swarmgrad.protocol.rules import closing, course, ledger
 from swarmgrad.protocol.types.commits import Certificate, Proposal
 from swarmgrad.protocol.types.messages import Submission, WantPetition
 from swarmgrad.protocol.types.run import PeerId
@@ -42,7 +42,7 @@ class Leader:
         )
         self.pool = Pool(ctx, ctx.view)
         self._round = self._proposed = -1
-        self._ready_at = self._ask_at = self._alarm = -inf
+        self._ready_at = self._heard_at = self._ask_at = self._alarm = -inf
 
     def on_submission(self, sender: PeerId, submission: Submission) -> None:
         summed = summed_voters(self._view, submission.summed)
@@ -58,7 +58,8 @@ class Leader:
             # In a later round the members' entries and locks have yet to reach me. While there is no crew,
             # I wait for all who are ready, or the first few would be dealt a whole step.
             waits = round > 0 or not self._view.crews
-            self._round, self._ready_at = round, self._after_round_trip() if waits else ctx.now
+            self._round, self._heard_at = round, self._after_round_trip()
+            self._ready_at = self._heard_at if waits else ctx.now
             if rest := ctx.stragglers.rest_seconds():
                 self._ready_at = ctx.committed_at + rest
                 self._scope.at(self._ready_at, self._on_change)
@@ -72,7 +73,9 @@ class Leader:
                 self._propose(Proposal(self._view.height, round, block, lock))
             return
         seconds = 0 if course.is_complete(self._view.state) else self._stopwatch.seconds(round)
-        if seconds or self.pool.is_urgent or self._is_time_for_seats():
+        # A block that was due from the start would be empty, unless the members' entries can reach me first.
+        is_due = (seconds or closing.is_under_way(self._view.state)) and ctx.now >= self._heard_at
+        if is_due or self.pool.is_urgent or self._is_time_for_seats():
             block = ledger.build(self._view, round, self._parent, seconds, self.pool.candidates())
             self._propose(Proposal(self._view.height, round, block, None))
 

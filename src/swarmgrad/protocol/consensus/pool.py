@@ -9,7 +9,7 @@ from swarmgrad.protocol.consensus.tally import Tally as Signatures
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.petitions import Petition
-from swarmgrad.protocol.rules import ledger, seats
+from swarmgrad.protocol.rules import closing, ledger, seats
 from swarmgrad.protocol.rules.events import Change
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.entries import Announcement, Draw, Entry, Presence, Sum, Tally
@@ -124,12 +124,14 @@ class Pool:
         """Anything else waits. Otherwise attackers could use up the leaders' turns at will."""
         before, after = self._view.state, self._draft.state
         call, current = after.rings.call, after.training.current
-        if call and (call.closing or len(call.draws) == len(call.drawers)):
+        if call and len(call.draws) == len(call.drawers):
+            return True
+        if closing.is_under_way(after) and not closing.is_under_way(before):
             return True
         if after.training.published != before.training.published:
             return True
         if current and before.training.current:
-            return current.closing is not None or current.phase != before.training.current.phase
+            return current.phase != before.training.current.phase
         # While no crew can be cut, a member that gets ready may be the one that is missing.
         newly_ready = after.workers.ready.keys() - before.workers.ready.keys()
         return any(isinstance(entry, Announcement) and entry.member in newly_ready for entry in self._entries)

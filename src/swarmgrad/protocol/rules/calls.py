@@ -18,7 +18,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import clock, closing, leaders, odds, pace, roll, workers
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.ring import Crew, Ring
-from swarmgrad.protocol.rules.state import Call
+from swarmgrad.protocol.rules.state import Call, Rings
 from swarmgrad.protocol.types.entries import Draw
 from swarmgrad.protocol.types.run import PeerId
 
@@ -27,6 +27,18 @@ OLD_STEPS, OLD_SECONDS = 3, clock.HOUR_SECONDS
 """A ring that is this old in both ways is replaced for any gain."""
 SETBACKS_TO_CALL = 2
 """After so many setbacks a new ring is called for even without a gain."""
+LARGE_CREW, CALLS_TO_AWAIT = 64, 4
+"""All mates send each other their shares. So a swarm waits for so many calls rather than cut such crews."""
+
+
+def fewest_free(rings: Rings, hostile: int) -> int:
+    """For a new ring. If a large swarm's first one were nearly all hostile, its crews would be huge."""
+    return 2 * hostile + 1 if rings.ring is None and hostile >= LARGE_CREW else hostile + 1
+
+
+def awaits_shuffle(rings: Rings) -> bool:
+    is_unwieldy = rings.ring and not rings.ring.allowance and rings.ring.hostile >= LARGE_CREW
+    return bool(is_unwieldy and rings.call and rings.calls <= CALLS_TO_AWAIT)
 
 
 def within_pace(ring: Ring, free: dict[PeerId, int]) -> dict[PeerId, int]:
@@ -39,7 +51,7 @@ def review(draft: Draft, free: dict[PeerId, int], least: int) -> None:
     if rings.ring and hostile and not rings.ring.hostile:
         # A founder that trained alone must not go on alone, or draw the seed for those who have joined.
         rings.ring = None
-    if rings.call or len(free) <= hostile:
+    if rings.call or len(free) < fewest_free(rings, hostile):
         return
     wanted, rate = _best_ring(draft, free, least, hostile)
     if not rate or not _is_worthwhile(draft, wanted, rate, free, least):

@@ -7,7 +7,7 @@ block, and one honest leader among them is enough to add whatever the others hav
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import odds, roll
 from swarmgrad.protocol.rules.draft import Draft
-from swarmgrad.protocol.rules.state import Call, Closing, Try
+from swarmgrad.protocol.rules.state import Call, Closing, State, Try
 from swarmgrad.protocol.types.entries import TimeUp
 
 
@@ -22,6 +22,10 @@ def enter_time_up(draft: Draft, entry: TimeUp) -> None:
         raise Invalid("a deadline of nothing that is open")
     draft.check_quorum(entry.signed, draft.domain.time_up(entry.phase, entry.number))
     subject.closing = Closing()
+
+
+def is_under_way(state: State) -> bool:
+    return any(each and each.closing for each in (state.training.current, state.rings.call))
 
 
 def closes(draft: Draft, subject: Call | Try) -> bool:

@@ -20,7 +20,8 @@ from swarmgrad.protocol.types.training_messages import Message
 
 EARLY_MESSAGES = 8
 """So many of each member's messages are kept until the block comes that they follow."""
-
+SECONDS_PER_DRAWER = 0.02
+"""A call fails if one drawer is late, and a leader checks each draw by itself."""
 RETIMING_STEPS = 4
 """A member outside the crews times a batch so often, since it may have been slow only for a while."""
 UNABLE_SECONDS = 5.0
@@ -64,7 +65,8 @@ class Trainer:
             self._note_phases(self._stepped)
         if (call := view.state.rings.call) and call.height != self._call:
             height = self._call = call.height
-            ctx.forever.after(self._timing.for_call, lambda: self._on_call_deadline(height))
+            seconds = self._timing.for_call + SECONDS_PER_DRAWER * len(call.drawers)
+            ctx.forever.after(seconds, lambda: self._on_call_deadline(height))
         attempt = self._attempt
         is_idle = attempt is None or ctx.me not in attempt.stage.crew_of
         # A job gives me a time by itself, and one more batch would hold up the next step.
