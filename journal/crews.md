@@ -1,6 +1,8 @@
 # Few trainers with several batches each, and spare checkers
 
-**Status: current.** Full lines of attesters had cut `home-attacked` from about 8 gradients a second to 2.2. [That race](tile-checks.md) chose the remedy: one member of each line trains for all of it.
+**Reversed.** Format 7 has no lines of checkers. In [crews on a ring](ring-rules.md), every member of a crew computes the same job and signs its root.
+
+Full lines of attesters had cut `home-attacked` from about 8 gradients a second to 2.2. [That race](tile-checks.md) chose the remedy: one member of each line trains for all of it.
 All figures here are simulated, with one seed unless more are named.
 
 ## What it gains

@@ -1,6 +1,6 @@
 # No owners where few train
 
-**Status: current.**
+**Reversed.** Format 7 has no grid and no tiles. [Crews on a ring](ring-rules.md) compute each step, and [offers](offers.md) carry its bytes.
 
 ## The problem
 

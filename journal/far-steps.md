@@ -1,6 +1,8 @@
 # Steps where processors set the pace
 
-**Status: current.** This is the cost of [late lines](late-lines.md) in `far` and `far-attacked`, and what was done about it.
+**Reversed.** Format 7 has no lines of checkers. In [crews on a ring](ring-rules.md), every member of a crew computes the same job and signs its root.
+
+This is the cost of [late lines](late-lines.md) in `far` and `far-attacked`, and what was done about it.
 
 The targets were 110 a second for `far-attacked` and 220 for `far`. **Both are missed by far**, and [the results](results-of-format-6.md#1000-peers) have today's figures. 5bb052e is quicker, and lets backdoors in.
 

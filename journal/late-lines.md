@@ -1,5 +1,7 @@
 # Pledges, the coin and late lines
 
+**Reversed.** Format 7 has no lines of checkers. In [crews on a ring](ring-rules.md), every member of a crew computes the same job and signs its root.
+
 An early line is known before its gradient is, so a liar can wait for a good one, and the lead must withstand every step of the run. A swarm of 100 then computes each gradient 11 times, and one of 1,000 does so 16 times.
 [The race](backdoor-cures.md) chose the remedy: fix the root first, and draw the line afterwards. This is how it was built, and where it departs from that design.
 

@@ -2,7 +2,7 @@
 
 Format 7 replaces tiles, lines, the coin, juries, beats and layouts. The attacks that broke them are ideas that can be tried again, so this page groups them by idea. It links the typical bugs of each group, not all of them. Most were sorted by their titles and first lines.
 
-Rules are in `src/swarmgrad/format7/rules/`, and tests in `tests/protocol/`. [ring-rules.md](ring-rules.md#a-review-by-an-adversary) has the results. The idea of seating the dead still worked through applications, and that of benching the honest worked in two ways. All three are fixed.
+Rules are in `src/swarmgrad/protocol/rules/`, and tests in `tests/protocol/`. [ring-rules.md](ring-rules.md#a-review-by-an-adversary) has the results. The idea of seating the dead still worked through applications, and that of benching the honest worked in two ways. All three are fixed.
 
 ## Making a lie count
 

@@ -1,6 +1,6 @@
 # Crews on a ring: the rules of format 7
 
-The rules are in `src/swarmgrad/format7/rules/`, and their tests in `tests/protocol/`. No command starts this format yet.
+The rules are in `src/swarmgrad/protocol/rules/`, and their tests in `tests/protocol/`.
 
 ## The problem
 

@@ -1,6 +1,8 @@
 # A cheaper way to keep wrong tiles out
 
-**Status: built.** Where few train there are [no tiles at all](direct.md). Elsewhere every tile still goes to a full early line of attesters.
+**Reversed.** Format 7 has no grid and no tiles. [Crews on a ring](ring-rules.md) compute each step, and [offers](offers.md) carry its bytes.
+
+In format 6, a swarm in which few trained had [no tiles at all](direct.md). Elsewhere every tile went to a full early line of attesters.
 
 ## The problem
 

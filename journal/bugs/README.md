@@ -1,7 +1,7 @@
 # Bugs
 
-Each bug has a file here. Those that are not listed below are fixed. A title may also cover a part that is fixed:
-the paragraph that begins with **Open.** or **Limit.** says what remains. An open bug names a strict expected failure that shows it, or says that it has none.
+Each bug has a file here. Those that are not listed below are fixed, or their mechanism is gone. A title may also cover a part that is fixed:
+the paragraph that begins with **Open.** or **Limit.** says what remains. Each listed file names a strict expected failure that shows it, or says that it has none.
 A limit has an argument that no fix is possible.
 
 ## Open
@@ -33,6 +33,10 @@ A limit has an argument that no fix is possible.
 - [A volunteer with another version of a script's helper was admitted and then banned](helper-not-in-digest.md)
 - [Rare hidden state in a task escapes founding](rare-hidden-state.md)
 - [A member on 0.3.0 is not told to upgrade for a new successor](old-member-gets-no-advice.md)
+- [A slow majority sets the pace](slow-majority-sets-the-pace.md)
+- [A run waits once 65,536 batches are missing](missing-batches-stop-the-run.md)
+- [`verify` of an unmigrated folder checks no evidence for its bans](old-bans-are-not-verified.md)
+- [A peer exited with 0 although the run had ended worse than it began](signal-skips-the-last-loss.md)
 
 ## Limits of the design
 
@@ -54,9 +58,9 @@ A limit has an argument that no fix is possible.
 - [An honest peer was banned when both of its passes erred alike](both-passes-err-alike.md)
 - [Rare hidden state in a task escapes founding](rare-hidden-state.md)
 - [One reboot during a handover stopped a run whose voters were all up](reboot-during-a-handover.md)
-- [A slow majority sets the pace](slow-majority-sets-the-pace.md)
-- [A true accusation can expire, and its accuser pays](true-accusation-expires.md)
 - [An unused invitation reads the data and the model without joining](unused-invitation-reads-the-run.md)
 - [A calm swarm learns rare classes worse than one process](rare-classes-are-clipped.md)
 - [With very few dialable members, each is linked to everybody](relays-link-to-everybody.md)
 - [A newcomer can follow the ledger of a liar that once was the only voter](lost-disk-follows-a-past-only-voter.md)
+- [A careful liar is never banned](careful-liar-is-never-banned.md)
+- [A pair of members pauses while one is away](pair-pauses-while-one-is-away.md)

@@ -14,4 +14,4 @@ It does so only if somebody stays, who can give it the model.
 **Limit.** A break that the owner's limits call for does not wait for a download, since a volunteer must be able to stop. That successor may find the run paused.
 A run with two members needs both, so a lone founder who takes a break cannot hand over to one newcomer.
 
-**Tests.** `tests/faults/test_last_voters.py`. The lone founder's case is expected to fail.
+**Tests.** `tests/faults/test_last_voters.py`. The lone founder's case of `test_a_voter_waits_for_a_newcomer_that_is_not_ready` is expected to fail.

@@ -31,4 +31,4 @@ A second reader could not refute the first two rows. They exist only because a r
 The other voter's word alone was the first idea, and each of these histories refutes it. The peer still votes only behind the usual fence. Without such a line it advises one first, and `--moved` second.
 `test_the_word_of_all_other_voters_restores_a_lost_disk` and the tests after it in `tests/faults/test_old_disks.py` show this.
 
-In format 7 a run keeps two seats while it has two members, so the second row arises only when all the others leave for good. No test covers that case.
+In format 7 a run keeps two seats while it has two members, so the second row arises only when all the others leave for good. No test covers that case, so there is no expected failure.

@@ -44,7 +44,7 @@ An earlier trial had the trainer step aside instead. It worked as well, but gave
 Each trainer can also withhold twice under each of f leaders before it is charged, anew whenever the counts halve. In a large swarm those 2f² choices do not run out, so they are the 15% of its turns that such leaders lead.
 `test_a_gradient_that_is_left_out_comes_back_with_its_rounding_error` is a strict expected failure.
 
-**Test.** `test_whoever_leaves_out_gradients_by_choice_runs_out_of_turns` in `tests/faults/test_few_train.py`. In 500 steps a leader left out 58 gradients before and 6 now, and a trainer with a shrunk batch 160 and 13. `test_what_hostile_leaders_alone_leave_out_costs_its_trainer_no_turn` and `test_a_trainer_that_withholds_only_under_the_same_leader_runs_out_of_turns` follow it.
+**Measured in format 6.** In 500 steps a leader left out 58 gradients before the fix and 6 after it, and a trainer with a shrunk batch 160 and 13. Those tests went with that format.
 
 **Open.** Format 7 narrows this, but does not end it. A crew's member can veto its update, and the batches are rounded afresh when they return. Each veto is a miss, so the bench leaves an attacker about one in 128 steps.
 Three of 20 attackers then shifted a step by 0.0001 ± 0.0002 at 8 bits. With the bench switched off it was 0.004, and the total grew steadily. At 4 bits one attacker among eight gained 0.12 for each veto.
