@@ -47,8 +47,17 @@ It leaves out sockets and arithmetic. Each row is one run of one or two steps.
 
 | Members | Routes | Links | Messages read | kB sent, without blobs | Processor, ms | Step, s |
 |--:|---|--:|--:|--:|--:|--:|
+| 240 | star | 101, 239 | 440, 1,098 | 27, 324 | 359, 552 | 6.6 |
 | 240 | grid | 69, 145 | 448, 1,151 | 31, 488 | 387, 575 | 6.7 |
-| 480 | grid | | 723, 2,356 | 48, 1,604 | 704, 1,220 | 7.5 |
+| 480 | star | 185, 479 | 711, 2,459 | 43, 1,630 | 695, 1,341 | 7.3 |
+| 480 | grid | not counted | 723, 2,356 | 48, 1,604 | 704, 1,220 | 7.5 |
+
+At these sizes the grid saves links and little else. Both keep the busiest within twice the median's processor time, largely because every peer
+must check the same blocks. All four rows have the sparing offers that are described below. With 160 members those alone took the messages
+from 998 and 2,296 to 800 and 1,952, and the step stayed at 8.2 to 8.3 s.
+
+Among 1,800 simulated members, the collectors sent the leader about 800 sums for a block's two votes. The star would send it 3,600 votes, or 18,000 behind NAT.
+Eighty-one seeded fault schedules of 16 to 24 peers, forced onto a grid of three groups, broke no promise.
 
 Sixty real peers on one machine, with nine `mixed` attackers, 60% of the honest behind NAT and `mesh_peers = 20`, made 12 steps
 on the grid. No try failed, no block needed a second round, and no promise was broken.
@@ -68,6 +77,18 @@ on the grid. No try failed, no block needed a second round, and no promise was b
 - **A collector can be made to work.** Each sum costs it a pairing, and a liar can sign made-up messages. A voter may cause two sums in a heartbeat.
   Beyond that its statements are passed on unchecked.
 
+## The first ring among 1,800 real peers
+
+The first run agreed on a block every 3 to 10 s, but made one step in 300 s, because it never got a shuffled ring.
+
+- **A closing's blocks were empty.** Its leaders proposed at once, before any entry could reach them, which defeated the closing at every size.
+  The same held for a tick that was due when its height began. A leader now waits a round trip for both. It still proposes at once for a complete plan, seed or step.
+- **A call of 271 drawers had 0.6 s.** Two calls got 228 and 258 draws. The deadline now grows by 20 ms for each drawer.
+- **The first try had one crew of 296, and then of 485.** Its members' shares to each other buried them. If f is 64 or more, the first ring now needs
+  2f + 1 free members, and the first four calls are awaited without crews. After those the plain ring serves, since attackers can refuse f calls.
+
+With these changes, 600 simulated members had 37 crews from a shuffled ring in their third block.
+
 ## When the relays vanish
 
 The ledger sizes the grid, so it cannot shrink without blocks. If nearly all honest relays vanish at once, too many groups are cut off. After two minutes
@@ -78,7 +99,8 @@ There is no such fallback before the first block, since founders take minutes to
 
 - Every member still checks two pairings for each crew in a step, which is about 0.6 s among 1,800. They are not checked together.
 - A crew's mates take turns to send its certificate, and the leader cannot tell them that it has one. So it may read it from each of them.
-- The first try has crews of over f members, all linked with each other.
+- If the first four calls fail, the crews have over f members, all linked with each other. A large swarm with under 2f + 1 free members gets no first ring.
+- In the first run of 1,800 real peers, about every fifth block needed a second round. The huge crew's load is the likely cause, but that was not shown.
 - Groups and relays follow from members' numbers. Attackers who choose when to join can take most of one group's relays, and delay that group.
 - Proposals are sent whole to each member by each of its collectors. The busiest peer's upload is therefore many times the median's.
-- No step of 1,800 members was simulated, since the simulator handles about 5,000 events a second.
+- Only the first step of 1,800 members was simulated, so the busiest peer's load is not known at that size. The reason is that the simulator handles about 5,000 events a second.
