@@ -38,6 +38,21 @@ the schedules notice.
 
 Archives, full disks, the wait at the end of a run, and leaving for good had not been wired in at all.
 
+## Random schedules
+
+About 300 schedules of `benchmarks/schedules.py` broke no promise of safety, but two did not recover. Both causes were mended.
+These ran afterwards, and none failed:
+
+| Kind | Schedules | Median time to heal | Longest |
+|---|---|---|---|
+| usual, with both of those seeds | 133 | 8.6 s | 79 s |
+| rounds | 139 | 8.1 s | 362 s |
+| slow | 60 | 68 s | 396 s |
+| amendments | 20 | 12 s | 66 s |
+| large: 40 to 87 peers, and one each of 161 and 300 | 9 | 4.2 s | 16 s |
+
+The two largest had only 20 and 16 blocks, so they show little.
+
 ## What is worse than in format 6
 
 - A calm step has two blocks. With 0.15 s of delay it takes 11 round trips, where it took under 8.

@@ -66,7 +66,7 @@ EXEMPT = {
         script_optimizer counts_gradients obstacle folder_bytes data_bytes plain_bytes variables names_read
         needed_files
     """,
-    "calibration.": "references examples small_references radius_floor radius_cap batch_seconds memory_bytes",
+    "calibration.": "references examples small_references radius_floor radius_cap",
     "origin.": "absent names batches",
 }
 OTHER_VALUES = {

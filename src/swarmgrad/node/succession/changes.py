@@ -35,7 +35,7 @@ _DERIVED = "format revision checkpoint founders origin optimizer.spans calibrati
 _EXEMPT = {
     "advice": """
         libraries step_seconds nonce expected_peers task.obstacle calibration.radius_floor
-        calibration.radius_cap calibration.batch_seconds calibration.memory_bytes
+        calibration.radius_cap
     """,
     "room on the disk": "task.folder_bytes task.data_bytes task.plain_bytes",
     "for reading later files, whose changes are shown": "task.script_optimizer task.counts_gradients",

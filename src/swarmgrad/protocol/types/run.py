@@ -206,10 +206,6 @@ class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
     """How many of a script's batches a newcomer must make as the founder did, and their digest."""
     small_references: tuple[bytes, ...] = ()
     """Like `references`, for many small batches of a task whose code reads its surroundings."""
-    batch_seconds: Annotated[float, Meta(ge=0, le=1e12)] = 0
-    """How long the founder's machine took for one batch, or one local round. Zero if that is not known."""
-    memory_bytes: Count = 0
-    """The memory that it needed for that. Zero if that is not known."""
 
 
 class Workload(Struct, frozen=True, forbid_unknown_fields=True):
