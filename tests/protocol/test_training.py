@@ -127,6 +127,15 @@ def test_quick_uplinks_carry_the_load_of_slow_ones():
     assert max(m.sent_bytes for m in slow) < median(m.sent_bytes for m in quick) / 3
 
 
+def test_members_take_offers_again_from_those_that_were_late_once():
+    swarm = warm(20)
+    for member in swarm.members:
+        for other in range(20):
+            member.ctx.detector.timed_out(other, "part")
+            member.ctx.detector.answered(other, "part", late=False)
+    assert steps_per_second(swarm, 2) > 0.9 * steps_per_second(warm(20), 2)
+
+
 def test_slow_machines_are_left_out_of_the_crews_and_still_get_the_slices():
     swarm = Trainers(20)
     for member in swarm.members[:4]:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
+from swarmgrad.protocol.detector import TIMEOUT_POINTS
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Got, Offer, Part, Take
@@ -33,8 +34,8 @@ class Intake:
         needed = [p for p in dict.fromkeys(offer.parts) if (is_neighbour or p in asked) and self._needs(p)]
         for part in needed:
             self._offered_by.setdefault(part, set()).add(sender)
-        # A member that has failed to deliver is my last resort.
-        is_trusted = not ctx.detector.silence(sender, "part")
+        # A member that has failed to deliver is my last resort. One that was late only once is not.
+        is_trusted = ctx.detector.silence(sender, "part") < TIMEOUT_POINTS
         free = [
             p
             for p in needed
@@ -78,7 +79,9 @@ class Intake:
         if (order := self._orders.get(part)) and order.source == sender:
             seconds = max(0, stage.ctx.now - order.at - stage.timing.round_trip)
             stage.timing.pace.record("byte", seconds / order.bytes_ahead)
-        return self._needs(part)
+        if not (is_needed := self._needs(part)):
+            self._orders.pop(part, None)  # Nobody is late with a part that I no longer need.
+        return is_needed
 
     def on_good(self, sender: PeerId, part: Part) -> None:
         self._stage.ctx.detector.answered(sender, "part", late=False)
