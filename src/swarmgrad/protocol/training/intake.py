@@ -32,7 +32,8 @@ class Intake:
         asked, is_neighbour = self._asked.get(sender, ()), sender in stage.neighbours
         # Honest members offer a stranger only what it has asked for.
         needed = [p for p in dict.fromkeys(offer.parts) if (is_neighbour or p in asked) and self._needs(p)]
-        for part in needed:
+        news = [part for part in needed if sender not in self._offered_by.get(part, ())]
+        for part in news:
             self._offered_by.setdefault(part, set()).add(sender)
         # A member that has failed to deliver is my last resort. One that was late only once is not.
         is_trusted = ctx.detector.silence(sender, "part") < TIMEOUT_POINTS
@@ -48,6 +49,8 @@ class Intake:
         for part in free[: offer.room]:
             self._order(part, sender)
         stage.send([sender], Take(stage.number, tuple(free[: offer.room]), tuple(free[offer.room :])))
+        if not is_trusted:
+            self.ask_for(news)
 
     def _order(self, part: Part, source: PeerId) -> None:
         stage, sources = self._stage, self._taken_from.setdefault(part, set())
