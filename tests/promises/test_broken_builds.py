@@ -1,6 +1,8 @@
 """The checker is worth something only if it fails a build that breaks a promise."""
 
 import shutil
+import subprocess
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -26,6 +28,8 @@ class Mutant(NamedTuple):
     breaks: set[str]
     keeps: frozenset[str] = frozenset()
     """These are put to the test and hold, since another defence steps in."""
+    by_own_rules: frozenset[str] = frozenset()
+    """These break if the checker reads the ledger with the broken rules, as if those were released."""
 
 
 FAILING_PROPOSALS = Edit(
@@ -102,6 +106,7 @@ MUTANTS = {
         [Edit("protocol/rules/queue.py", "returned[:0] = batches", "returned[:0] = []")],
         trials.wrong_gradients,
         {"verify"},
+        by_own_rules=frozenset({"batches-once"}),
     ),
     "slices_passed_unseen": Mutant(
         LONE_SIGNERS, trials.wrong_slices, {"slice-audit", "contributors"}, frozenset({"shift"})
@@ -180,6 +185,23 @@ def run(trial, edits, folder):
     return verdicts
 
 
+JUDGE = """
+import sys
+from pathlib import Path
+from checker import gradients, swarm, verdict
+
+run = swarm.Swarm(Path(sys.argv[1]))
+print(*verdict.broken([gradients.counted_once(run)]))
+"""
+
+
+def broken_by_own_rules(folder):
+    environment = Swarm(folder).environment(folder / "build")
+    return set(
+        subprocess.check_output([sys.executable, "-c", JUDGE, folder], env=environment, text=True).split()
+    )
+
+
 @pytest.fixture
 def trial(name):
     return MUTANTS[name].trial
@@ -194,6 +216,7 @@ def test_the_checker_catches(name, turn, tmp_path):
     assert {verdict.promise for verdict in verdicts if verdict.observations} - broken(
         verdicts
     ) >= mutant.keeps
+    assert not mutant.by_own_rules or broken_by_own_rules(tmp_path) >= mutant.by_own_rules
 
 
 def test_no_gradient_is_computed_on_a_failed_proposal(tmp_path):
