@@ -2,10 +2,13 @@
 
 import pytest
 
+from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules import clock
+
+from .limits import missed
 
 JOB_DEADLINE_SECONDS = 0.5
 
@@ -19,7 +22,7 @@ def test_peers_started_in_two_groups_form_one():
     swarm.advance(3, swarm.hosts)
 
 
-@pytest.mark.parametrize(("delay", "round_trips"), [(0.0005, 150), (0.15, 11)])
+@pytest.mark.parametrize(("delay", "round_trips"), [(0.0005, 150), (0.15, 11), missed(0.15, 8)])
 def test_one_default_suits_fast_and_slow_links(delay, round_trips):
     swarm = WatchedSwarm(10, delay=delay)
     swarm.advance(3)
@@ -29,13 +32,13 @@ def test_one_default_suits_fast_and_slow_links(delay, round_trips):
     assert_is_soon_passed_over(swarm, normal)
 
 
-@pytest.mark.parametrize("power", [False, True])
-def test_nobody_waits_for_the_dead_step_after_step(power):
+@pytest.mark.parametrize(("power", "steps"), [(False, 5), (True, 8), missed(True, 5)])
+def test_nobody_waits_for_the_dead_step_after_step(power, steps):
     swarm = WatchedSwarm(16)
     swarm.advance(3)
     normal = swarm.advance(8)
     swarm.crash(swarm.hosts[5], power=power)
-    swarm.advance(8)  # It has then missed both its job and its turn to lead.
+    swarm.advance(steps)  # After eight, it has missed both its job and its turn to lead.
     assert swarm.advance(8) < 1.25 * normal
 
 
@@ -67,12 +70,15 @@ def test_all_members_can_leave():
     assert swarm.run_until(lambda: len(swarm.noted("departed")) == 6, 60)
 
 
-@pytest.mark.parametrize("seed", [11, 17, 26])
-def test_a_hung_leader_that_is_drawn_again_costs_no_second_timeout(seed):
+@pytest.mark.parametrize(
+    ("seed", "slack"),
+    [*((seed, JOB_DEADLINE_SECONDS) for seed in (11, 17, 26)), missed(11, 0, error=BrokenPromise)],
+)
+def test_a_hung_leader_that_is_drawn_again_costs_no_second_timeout(seed, slack):
     swarm = WatchedSwarm(10, delay=0.0005, seed=seed)
     swarm.advance(3)
     normal = swarm.advance(10) / 10
-    assert_is_soon_passed_over(swarm, normal)
+    assert_is_soon_passed_over(swarm, normal, slack)
 
 
 @pytest.mark.parametrize("peers", [4, 6, 10])
@@ -90,12 +96,13 @@ def test_a_swarm_that_loses_most_of_its_dialable_peers_trains_again_without_them
         swarm.crash(host)
     start = swarm.now
     swarm.advance(3, seconds=60)
-    swarm.expect(lambda: swarm.view.voters.isdisjoint({1, 2}), start + 80 - swarm.now)
+    swarm.expect(lambda: swarm.view.voters.isdisjoint({1, 2}), start + 60 - swarm.now)
     assert len(swarm.view.voters) == 7
 
 
 @pytest.mark.parametrize(
-    ("peers", "mesh_peers", "dialable"), [(8, 100, True), (30, 100, False), (30, 16, True)]
+    ("peers", "mesh_peers", "dialable"),
+    [(8, 100, True), (30, 100, False), (30, 16, True), missed(64, 16, True)],
 )
 def test_a_newcomer_counts_within_three_steps_of_having_the_model(peers, mesh_peers, dialable):
     swarm = WatchedSwarm(peers, delay=0.05, rules={"mesh_peers": mesh_peers})
@@ -122,9 +129,9 @@ def test_six_slow_members_of_ten_do_not_stop_the_steps_and_three_do_not_set_the_
     swarm.advance(10)
 
 
-def assert_is_soon_passed_over(swarm, normal):
+def assert_is_soon_passed_over(swarm, normal, slack=JOB_DEADLINE_SECONDS):
     """A leader that hangs gives no sign, so only a timeout can replace it. Its crew misses one deadline."""
     swarm.pause(swarm.hosts[swarm.view.leader(0)])
     height, patience = swarm.view.height, 2 * normal + max(4 * normal, 0.5)
-    swarm.expect(lambda: swarm.view.height > height, patience + JOB_DEADLINE_SECONDS)
-    assert swarm.advance(2) < patience + JOB_DEADLINE_SECONDS
+    swarm.expect(lambda: swarm.view.height > height, patience + slack)
+    assert swarm.advance(2) < patience + slack

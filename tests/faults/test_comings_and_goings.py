@@ -14,6 +14,8 @@ from swarmgrad.protocol.core_jobs import Queue
 from swarmgrad.protocol.lifecycle import Course
 from swarmgrad.protocol.rules import clock, roll
 
+from .limits import missed
+
 
 def training(peers, **options):
     swarm = WatchedSwarm(peers, **options)
@@ -149,14 +151,14 @@ def test_a_slow_newcomer_without_a_vote_does_not_hold_up_the_only_voter():
     assert steps_in(10) > alone / 2
 
 
-@pytest.mark.parametrize("archive", [True, False])
-def test_a_distant_newcomer_gets_the_model_of_a_quick_swarm(archive):
+@pytest.mark.parametrize(("archive", "seconds"), [(True, 25), (False, 35), missed(False, 25)])
+def test_a_distant_newcomer_gets_the_model_of_a_quick_swarm(archive, seconds):
     """A round trip lasts about 27 steps. Without an archive, the founder keeps only the least history."""
     swarm = WatchedSwarm(1, delay=0.001, archive=archive, rules={"checkpoint_steps": 2})
     swarm.hosts[0].profile.gradient_seconds = 0.02
     swarm.advance(30)
     newcomer = swarm.join(Profile(delay_seconds=1.5))
-    loaded = swarm.run_until(lambda: swarm.step_of(newcomer) >= 30, 35)
+    loaded = swarm.run_until(lambda: swarm.step_of(newcomer) >= 30, seconds)
     if newcomer.peer.ctx.view.height <= 30:
         pytest.fail("the newcomer has not read the ledger")
     assert loaded
@@ -275,3 +277,22 @@ def test_seats_pass_among_the_first_six_but_not_to_a_seventh_until_its_floor_is_
         swarm.start(host)
     swarm.expect(lambda: len(swarm.view.voters) == 7, 30)
     assert swarm.view.state.seats.hostile == 1
+
+
+TURNOVER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the turnover stops the steps")
+
+
+@pytest.mark.parametrize("sleeping", [False, pytest.param(True, marks=TURNOVER)])
+def test_distant_members_that_sleep_in_turn_keep_a_third_of_their_pace(sleeping, monkeypatch):
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 4)
+    swarm = WatchedSwarm(20, hidden=range(4, 20), delay=0.3, gradient=0.2, options={"floats": 64})
+    swarm.advance(2)
+    calm, first, blocks = swarm.advance(2) / 2, swarm.step, len(swarm.checker.blocks)
+    for turn in range(20):
+        if sleeping:
+            swarm.feed(host := swarm.hosts[4 + turn % 16], fx.Leave())
+            swarm.at(20, partial(swarm.restart, [host]))
+        swarm.wait(3)
+    if len(swarm.checker.blocks) - blocks < 60 / calm / 2:
+        pytest.fail("blocks have stopped too")
+    assert swarm.step - first >= 60 / calm / 3

@@ -5,9 +5,13 @@ from functools import cache
 
 import pytest
 
+from swarmgrad.lab.attacks.catalogue import BUILT_IN
+from swarmgrad.lab.attacks.leaders import Purge
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.types.messages import Submit
+from swarmgrad.protocol.types.net_messages import Parcel, Routed
 
 PEERS, HOSTILE = 20, (17, 18, 19)
 
@@ -27,8 +31,30 @@ def calm_goodput(honest_dialable):
     return goodput(swarm("", honest_dialable, gradient=1), 8)
 
 
+class Blockade(Purge):
+    """Also passes on nothing that comes from an honest member."""
+
+    def hears(self, received):
+        message = received.message
+        is_for_others = isinstance(message, Routed | Parcel) and message.to not in self.allies
+        if is_for_others or isinstance(message, Submit):
+            return received.sender in self.allies
+        return super().hears(received)
+
+
+class Lying(Blockade):
+    def gradient(self, honest, scene):
+        return -honest if scene.step > 12 else honest
+
+
+@pytest.fixture(autouse=True)
+def blockades(monkeypatch):
+    monkeypatch.setitem(BUILT_IN, "blockade", Blockade)
+    monkeypatch.setitem(BUILT_IN, "lying", Lying)
+
+
 def test_a_purge_unseats_nobody_and_leads_no_more_than_its_share():
-    running = swarm("purge", 1, gradient=2.5)
+    running = swarm("blockade", 1, gradient=2.5)
     leaders = []
     for _ in range(30):
         leaders.append(running.view.leader(0))
@@ -38,13 +64,14 @@ def test_a_purge_unseats_nobody_and_leads_no_more_than_its_share():
 
 
 @pytest.mark.parametrize("mesh_peers", [100, 8])
-def test_liars_are_banned_although_they_are_most_of_the_relays(mesh_peers):
-    running = swarm("sign-flip", 1, rules={"mesh_peers": mesh_peers})
+@pytest.mark.parametrize("attack", ["sign-flip", "lying"])
+def test_liars_are_banned_although_they_are_most_of_the_relays(attack, mesh_peers):
+    running = swarm(attack, 1, rules={"mesh_peers": mesh_peers})
     assert running.run_until(lambda: running.view.membership.banned == set(HOSTILE), 30)
 
 
 @pytest.mark.parametrize("honest_dialable", [1, 3])
-@pytest.mark.parametrize("attack", ["lurk", "selective", "last-moment", "purge"])
+@pytest.mark.parametrize("attack", ["lurk", "selective", "last-moment", "blockade"])
 def test_attackers_that_are_most_of_the_relays_leave_a_third_of_the_goodput(attack, honest_dialable):
     running = swarm(attack, honest_dialable, gradient=1)
     assert goodput(running, 20) > calm_goodput(honest_dialable) / 3

@@ -12,8 +12,8 @@ from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import commits
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.lifecycle import Standing
 from swarmgrad.protocol.net.guest_admission import GuestAdmission
+from swarmgrad.protocol.sync.chain import SECOND_LEDGER
 from swarmgrad.protocol.sync.rivals import VOTED_ELSEWHERE
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import decode_block
@@ -173,13 +173,10 @@ def test_nobody_stops_for_a_vote_in_a_failed_round_or_for_anothers_or_a_forged_o
 def lose_a_disk_beside_a_second_ledger(*, invited_again):
     """The one liar of seven goes back to a time when it was the only voter, and is heard first."""
     swarm = WatchedSwarm(1)
-    liar, lost = swarm.hosts[0], swarm.join(Profile())
-    swarm.expect(lambda: len(swarm.view.membership.members) == 2, 30)
-    admitted = swarm.view.last_height
-    assert swarm.view.voters == {0}
-    swarm.expect(lambda: liar.store.height() >= admitted, 1)
-    early = liar.store.copy()
-    early.truncate(admitted + 1)
+    swarm.advance(1, swarm.hosts)
+    early = (liar := swarm.hosts[0]).store.copy()
+    lost = swarm.join(Profile())
+    assert swarm.run_until(lambda: lost.peer.follower.recovery.done, 30)
     others = [swarm.join(Profile()).number for _ in range(5)]
     swarm.advance(60, swarm.hosts)
     view, swarm.checker.hostile = swarm.view, frozenset({0, 1})
@@ -190,16 +187,16 @@ def lose_a_disk_beside_a_second_ledger(*, invited_again):
     if invited_again:
         lost.peer.ctx.options = replace(lost.peer.ctx.options, anchor=(view.last_height, view.tip))
     swarm.start(liar)
-    liar.peer.ctx.life.standing = Standing.FOLLOWING
     swarm.wait(5)
-    assert lost.peer.ctx.seated
     return swarm, lost
 
 
-@pytest.mark.parametrize("invited_again", [True, False])
+FOLLOWS_THE_FIRST = pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="both ledgers are valid")
+
+
+@pytest.mark.parametrize("invited_again", [True, pytest.param(False, marks=FOLLOWS_THE_FIRST)])
 def test_a_liar_that_once_was_the_only_voter_does_not_make_a_lost_disk_resume(invited_again):
     swarm, lost = lose_a_disk_beside_a_second_ledger(invited_again=invited_again)
     if resumed := swarm.noted("resumed", lost)[1:]:
         raise BrokenPromise(f"it resumed at step {resumed[0]['step']}")
-    cause = "my invitation names block" if invited_again else "my ledger was lost or is old"
-    assert cause in swarm.noted("paused", lost)[-1]["reason"]
+    assert swarm.noted("refused", lost)[-1]["reason"] == SECOND_LEDGER

@@ -11,6 +11,8 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.lifecycle import Wait
 from swarmgrad.protocol.rules import clock, roll
 
+from .limits import missed
+
 UNNOTICED = pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a crash shows only after a tick")
 
 
@@ -88,15 +90,18 @@ def test_a_run_whose_members_drift_away_goes_on_once_they_have_expired():
     assert swarm.run_until(lambda: swarm.contributed(swarm.hosts[7]), 200)
 
 
-@pytest.mark.parametrize(("peers", "crashed"), [(4, 1), (6, 1), (7, 1), (10, 3)])
+@pytest.mark.parametrize(
+    ("peers", "crashed", "seconds"),
+    [(4, 1, 25), missed(4, 1, 15, error=BrokenPromise), (6, 1, 15), (7, 1, 15), (10, 3, 25)],
+)
 @pytest.mark.parametrize("power", [False, True])
-def test_a_leave_after_a_crash_stops_nothing(peers, crashed, power):
+def test_a_leave_after_a_crash_stops_nothing(peers, crashed, seconds, power):
     swarm = WatchedSwarm(peers, gradient=0.5)
     swarm.advance(3)
     for host in swarm.hosts[-crashed:]:
         swarm.crash(host, power=power)
     swarm.advance(2)
-    swarm.leave(swarm.hosts[1:2], 25)
+    swarm.leave(swarm.hosts[1:2], seconds)
     swarm.advance(5)
 
 
@@ -174,14 +179,15 @@ def test_an_applicant_that_leaves_before_it_is_admitted_takes_no_seat(step_secon
     assert len(swarm.view.membership.members) == 3 and swarm.view.voters == {0, 1}
 
 
-@pytest.mark.parametrize("mesh_peers", [100, 4])
-def test_a_peer_behind_nat_names_the_missing_to_whom_it_has_no_link(mesh_peers):
+@pytest.mark.parametrize(("mesh_peers", "seconds"), [(100, 25), (4, 25), missed(100, 20)])
+def test_a_peer_behind_nat_names_the_missing_to_whom_it_has_no_link(mesh_peers, seconds):
     swarm = WatchedSwarm(12, hidden=range(3, 12), rules={"mesh_peers": mesh_peers})
     swarm.advance(3)
     for host in swarm.hosts[7:]:
         swarm.crash(host)
-    swarm.wait(25)
+    swarm.wait(seconds)
     for host in swarm.hosts[:7]:
+        assert swarm.noted("paused", host)
         assert swarm.noted("paused", host)[-1]["reason"].endswith("missing: peers 7, 8, 9, 10, 11")
     for host in swarm.hosts[7:9]:
         swarm.start(host)

@@ -86,7 +86,10 @@ def test_slow_lines_behind_nat_give_up_no_exchange(falls):
     assert not given_up(swarm)
 
 
-@pytest.mark.parametrize("attack", ["", "renege", "trickle", "tease", "stall", "hog", "selective", "lurk"])
+@pytest.mark.parametrize(
+    "attack",
+    ["", "renege", "trickle", "tease", "stall", "hog", "selective", "lurk", "withhold", "last-moment"],
+)
 def test_liars_cannot_hold_a_step_on_slow_lines(attack):
     """Without an attack, they send all that they owe, but a thousand times more slowly."""
     hostile = range(1, 4)
