@@ -113,6 +113,7 @@ Each bug has a file in [bugs/](bugs/README.md), whose index lists the open ones.
 | [Independent check](independent-check.md) | Do real processes keep the promises under faults? | review or measurement |
 | [Known bugs without a file](review-of-known-bugs.md) | What became of the known faults in speed, records and tests? | review or measurement |
 | [Changed tests](changed-tests.md) | Is each changed or replaced test as strict as before? | review or measurement |
+| [The fault tests of format 7](fault-tests-of-format-7.md) | Which fault tests did the switch delete or weaken, and what does that show of the product? | review or measurement |
 | [Running the tests](running-the-tests.md) | Why did the suite fill the disk, and how is it staged? | current |
 | [Luck in tests](luck-in-tests.md) | Which tests passed by chance, and what did they hide? | review or measurement |
 | [Breaking it from the defaults](outside-review.md) | What fails for a collective that follows the manual? | review or measurement |

@@ -7,6 +7,8 @@ import pytest
 from swarmgrad.lab.simulator.wires import Wires
 from swarmgrad.lab.watched import WatchedSwarm
 
+from .test_dialable_attackers import blockades  # noqa: F401
+
 
 def unseat(swarm, host):
     swarm.give_notice(host)
@@ -15,7 +17,7 @@ def unseat(swarm, host):
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("attack", ["purge", "silent", "selective"])
+@pytest.mark.parametrize("attack", ["blockade", "silent", "selective"])
 @pytest.mark.parametrize("peers, hostile", [(8, (7,)), (20, (17, 18, 19))])
 def test_the_organizer_returns_to_a_swarm_whose_only_relays_are_hostile(peers, hostile, attack, seed):
     swarm = WatchedSwarm(

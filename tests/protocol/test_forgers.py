@@ -33,6 +33,7 @@ def test_voters_that_ignore_a_forger_keep_up_and_are_not_blamed(monkeypatch):
     monkeypatch.setattr(Peer, "_receive", after_a_forgery)
     swarm.advance(10, victims)
     assert deaf == {0, 1} <= swarm.view.voters
+    assert not any(block.round for block in swarm.checker.blocks)
 
 
 CARRIERS = {

@@ -1,0 +1,51 @@
+# What the switch to format 7 did to the fault tests
+
+The switch deleted about 5,900 lines of `tests/faults` and added 1,700. A reader who had written none of that compared
+the tests before and after. [The port's own account](faults-on-the-ring.md) says which faults the old tests found.
+
+## Deleted with good reason
+
+Most deleted tests were of mechanisms that are gone: tiles, lines of checkers, the coin, juries, beats, redraws,
+probation and shortened batches. The promises behind them have new tests.
+
+| Promise | Where it is tested now |
+|---|---|
+| A faulty honest machine is never banned, and its errors never count | `test_faulty_machines.py`, and `tests/protocol/test_evidence.py` |
+| Hostile leaders cannot hold up a long step | `test_long_steps.py` |
+| An honest member has computed each update and each slice, and no batch counts twice | The checker, in every watched swarm |
+
+Only one rule can ban now, and only for a wrong share during a notice. So the tests of accusers, of two versions of one
+statement, and of counting convictions have no heirs. Four seeds of random schedules went too, since they now draw other faults.
+
+## Weakened without need, and restored
+
+- **One voter alone.** Fourteen tests of old copies, lost disks and handovers were deleted because a run now keeps two
+  seats. But one voter still remains once the others have left for good. `test_only_voters.py` has these scenarios
+  with such leaves, and all pass. An heir can no longer be seated before a block holds its entry, so those tests now lose its disk later.
+- **A founder's second ledger.** An expected failure seemed to pass, because its liar no longer went back far enough.
+  With an earlier copy, a lost disk follows the false ledger as before. That [limit](bugs/lost-disk-follows-a-past-only-voter.md) still holds.
+- **Relays that pass nothing on.** The attack `purge` had stopped dropping what it should relay, which made four tests
+  easier. They now use an attacker that does.
+- Two attacks on slow lines, the 60 s in which dead relays lose their seats, and the old limits of several cases that still meet them.
+
+## Still weaker, because the product is
+
+- [Nine time limits](bugs/slower-to-react.md) are missed. Each test keeps its old limit as a strict expected failure, beside a looser one that holds.
+- A [quick turnover on slow lines](bugs/turnover-slows-steps.md) stops the steps. That test had been deleted, and is now a strict expected failure.
+- A pair needs both of its members. So many tests have a third member, or a leave for good where a rest was enough.
+  A lone founder can no longer hand its run to one newcomer and rest (`test_last_voters.py`).
+- [Newcomers do not train](bugs/spare-invitations-idle-newcomers.md) before a census counts them, and
+  [a crash just before the last arrival](bugs/last-arrival-seats-the-dead.md) can pause a run. Both are strict expected failures.
+- Leavers serve until the others have applied the last step. Two tests now time only the release of their seats.
+- A batch that the task refuses is left out and named, where it used to stay due.
+
+## Changed to keep the tests quick
+
+The ledger now ticks every 10 s, and seats are lost by time. So tests that wait use slower gradients, and very slow
+steps last 100 to 1,200 s instead of 600 to 3,600 s. A relay sleeps for half an hour instead of two hours. The test of
+memory compares medians instead of minima. The old forms of these were not run again.
+
+## Not checked
+
+The deleted files of the old step were judged mostly by the names of their tests. The deleted files of `tests/protocol`
+and the new random schedules were not read.
