@@ -20,12 +20,14 @@ statement, and of counting convictions have no heirs. Four seeds of random sched
 ## Weakened without need, and restored
 
 - **One voter alone.** Fourteen tests of old copies, lost disks and handovers were deleted because a run now keeps two
-  seats. But one voter still remains once the others have left for good. `test_only_voters.py` has these scenarios
-  with such leaves, and all pass. An heir can no longer be seated before a block holds its entry, so those tests now lose its disk later.
+  seats. But one voter still remains once the others have left for good. `test_only_voters.py` has thirteen of them
+  with such leaves, and all pass. An heir can no longer be seated before a block holds its entry. So three tests lose its disk later or
+  not at all, and the fourteenth has no subject left. The old copy's case with the last aggregate was not ported.
 - **A founder's second ledger.** An expected failure seemed to pass, because its liar no longer went back far enough.
   With an earlier copy, a lost disk follows the false ledger as before. That [limit](bugs/lost-disk-follows-a-past-only-voter.md) still holds.
 - **Relays that pass nothing on.** The attack `purge` had stopped dropping what it should relay, which made four tests
   easier. They now use an attacker that does.
+- The test of voters that ignore a forger again demands that no round fails.
 - Two attacks on slow lines, the 60 s in which dead relays lose their seats, and the old limits of several cases that still meet them.
 
 ## Still weaker, because the product is
