@@ -206,3 +206,15 @@ def test_an_expired_member_is_called_once_the_last_dialable_voter_has_died(monke
     swarm.restart(swarm.hosts[3:])
     swarm.start(back := swarm.hosts[1])
     assert swarm.run_until(lambda: swarm.contributed(back), 60)
+
+
+def test_steps_are_as_quick_as_before_after_lost_parts_have_made_neighbours_suspect():
+    """A short partition does that. Their offers are then declined, so others must be asked at once."""
+    swarm = WatchedSwarm(7, gradient=0.15)
+    swarm.advance(10)
+    calm = swarm.advance(10)
+    for host in swarm.hosts:
+        for peer in 1, 3, 5:
+            host.peer.ctx.detector.timed_out(peer, "part")
+    swarm.advance(10)
+    assert swarm.advance(10) < 1.5 * calm
