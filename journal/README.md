@@ -36,6 +36,7 @@ Each bug has a file in [bugs/](bugs/README.md), whose index lists the open ones.
 | [Old attacks on the new rules](old-attacks.md) | Which rule of format 7 answers each earlier attack, and which test shows it? | current |
 | [Waits of an exchange](exchange-waits.md) | Why did calm swarms and slow lines flood themselves, and what ended that? | current |
 | [Offers](offers.md) | How do inputs and slices travel among crews, and what does a member state of its speed? | current |
+| [Waits on home links](home-waits.md) | What do members behind NAT wait for in a step, and which waits could be removed? | current |
 | [Collectors without hubs](hubs.md) | How do votes and letters travel among thousands, when most relays may be hostile? | current |
 | [The size of a step](step-size.md) | How many batches does a step get, and when does a run end? | current |
 | [Slices and radii](slices.md) | How little can format 7 cut from true gradients, and still bound a forged step? | current |

@@ -9,6 +9,7 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.rules import neighbours, workers
 from swarmgrad.protocol.rules.events import Conviction, LeftOut
 from swarmgrad.protocol.training import jobs
+from swarmgrad.protocol.training.columns import Columns
 from swarmgrad.protocol.types import training_messages as messages
 from swarmgrad.protocol.types.run import Workload
 
@@ -134,6 +135,16 @@ def test_members_take_offers_again_from_those_that_were_late_once():
             member.ctx.detector.timed_out(other, "part")
             member.ctx.detector.answered(other, "part", late=False)
     assert steps_per_second(swarm, 2) > 0.9 * steps_per_second(warm(20), 2)
+
+
+def test_the_next_crews_add_up_a_failed_crews_column_without_a_wait(monkeypatch):
+    swarm = warm(20)
+    tries = swarm.training.tries
+    monkeypatch.setattr(Columns, "widen", lambda _: None)
+    swarm.run(steps=1, seconds=60)
+    swarm.members[swarm.view.crews[0][0]].is_up = False
+    steps_per_second(swarm, 1)
+    assert swarm.training.tries == tries + 2 and swarm.training.last_step.batches < 20
 
 
 def test_slow_machines_are_left_out_of_the_crews_and_still_get_the_slices():

@@ -2,6 +2,7 @@
 
 Each of the first crews adds up one column. If a column has no certificate after a wait, the crews on both
 sides add it up too. After each further wait about three times as many do, until all of them do.
+The first wait is skipped for a crew that has just failed at its job.
 """
 
 from collections.abc import Callable
@@ -23,7 +24,7 @@ def is_within_reach(stage: Stage, member: PeerId, column: int, waits: int) -> bo
     if crew is None:
         return False
     distance = min((crew - column) % crews, (column - crew) % crews)
-    return bool(2 * distance < 3 ** min(waits, crews))
+    return bool(2 * distance < 3 ** min(waits + (column in stage.failed_crews), crews))
 
 
 class Columns:
@@ -81,7 +82,7 @@ class Columns:
         stage = self._stage
         if column not in self.proofs:
             collectors = set(stage.attempt.crews[column])
-            if self.waits:
+            if self.waits or column in stage.failed_crews:
                 collectors.update(stage.attempt.crews[stage.crew_of[stage.ctx.me]], [stage.host.leader])
             stage.send(sorted(collectors), self._mine[column][0])
 

@@ -32,6 +32,10 @@ class Exchange:
         self._slices = 0
         self._planned_at: float | None = None
         """It is None again once I have timed the arrival of my inputs."""
+        if not stage.is_well_linked:
+            column, works = stage.crew_of.get(stage.ctx.me), range(len(stage.attempt.works))
+            inputs = [] if column is None else [Part(column, work) for work in works]
+            self.intake.ask_ahead([*map(Part, range(stage.attempt.columns)), *inputs])
 
     def _needs(self, part: Part) -> bool:
         stage = self._stage
@@ -120,6 +124,8 @@ class Exchange:
             columns.Columns(self._stage, plan, self._keep_slice),
             self._stage.ctx.now,
         )
+        if self._stage.failed_crews:
+            self._offer_inputs()
         self._stage.after(lambda: self._stage.timing.wait / 2, self._ask)
         self._stage.after(lambda: self._stage.timing.wait, self._widen)
 
@@ -136,9 +142,12 @@ class Exchange:
         stage = self._stage
         if self.columns and self.stored is None:
             self.columns.widen()
-            self.offers.announce([part for part in stage.held if not part.is_slice], stage.wide)
+            self._offer_inputs()
             self._compute()
             stage.after(lambda: stage.timing.wait, self._widen)
+
+    def _offer_inputs(self) -> None:
+        self.offers.announce([part for part in self._stage.held if not part.is_slice], self._stage.wide)
 
     def on_model(self) -> None:
         """My model is at the try's step."""

@@ -8,6 +8,9 @@ from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Got, Offer, Part, Take
 
+EXTRA_SUPPLIERS = 32
+"""Most members that can be dialled may be hostile, so many are asked."""
+
 
 class _Order(NamedTuple):
     source: PeerId
@@ -26,21 +29,31 @@ class Intake:
         self._offered_by: dict[Part, set[PeerId]] = {}
         self._taken_from: dict[Part, set[PeerId]] = {}
         self._asked: dict[PeerId, set[Part]] = {}
+        self._extra: set[PeerId] = set()
+        """The members that supply me although they are not my neighbours."""
+
+    def ask_ahead(self, parts: Sequence[Part]) -> None:
+        """Ask members that I do have links to for offers of these parts, whenever they get them."""
+        stage = self._stage
+        self._extra = set(stage.ctx.some_links(EXTRA_SUPPLIERS)) - stage.neighbours
+        stage.send(sorted(self._extra), Ask(stage.number, tuple(parts[:MAX_PARTS])))
 
     def on_offer(self, sender: PeerId, offer: Offer) -> None:
         stage, ctx = self._stage, self._stage.ctx
-        asked, is_neighbour = self._asked.get(sender, ()), sender in stage.neighbours
+        asked, is_supplier = self._asked.get(sender, ()), sender in stage.neighbours or sender in self._extra
         # Honest members offer a stranger only what it has asked for.
-        needed = [p for p in dict.fromkeys(offer.parts) if (is_neighbour or p in asked) and self._needs(p)]
+        needed = [p for p in dict.fromkeys(offer.parts) if (is_supplier or p in asked) and self._needs(p)]
         news = [part for part in needed if sender not in self._offered_by.get(part, ())]
         for part in news:
             self._offered_by.setdefault(part, set()).add(sender)
         # A member that has failed to deliver is my last resort. One that was late only once is not.
         is_trusted = ctx.detector.silence(sender, "part") < TIMEOUT_POINTS
+        # Relays are few, and a relayed part is uploaded twice.
+        is_welcome = is_trusted and (sender in ctx.links or not stage.is_well_linked)
         free = [
             p
             for p in needed
-            if (is_trusted or p in asked)
+            if (is_welcome or p in asked)
             and p not in self._orders
             and sender not in self._taken_from.get(p, ())
         ]

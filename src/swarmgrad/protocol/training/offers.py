@@ -3,7 +3,7 @@
 So quick uplinks carry more and silent members carry nothing, although nobody knows another's speed.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from math import ceil
 from typing import NamedTuple
 
@@ -31,12 +31,20 @@ class Offers:
         """What I have yet to offer to each member. Those who have waited longest come first."""
         self._unanswered: dict[PeerId, _Sent] = {}
         self._given: dict[PeerId, set[Part]] = {}
+        self._awaited: dict[PeerId, frozenset[Part]] = {}
+        """The parts of each member's first request. I also offer those that I get later."""
         self._sated: set[PeerId] = set()
         """Those who have just declined an offer."""
         self._uplink.clear()
 
-    def announce(self, parts: Iterable[Part], peers: Iterable[PeerId]) -> None:
-        """Line these parts up for some members."""
+    def announce(self, parts: Sequence[Part], peers: Iterable[PeerId]) -> None:
+        """Offer these parts to some members, and to those who have asked for them."""
+        self._line_up(parts, peers)
+        for peer, awaited in self._awaited.items():
+            if wanted := [part for part in parts if part in awaited]:
+                self._line_up(wanted, [peer])
+
+    def _line_up(self, parts: Iterable[Part], peers: Iterable[PeerId]) -> None:
         held = [part for part in parts if part in self._stage.held]
         for peer in peers if held else ():
             given = self._given.get(peer, ())
@@ -47,14 +55,15 @@ class Offers:
     def on_ask(self, sender: PeerId, ask: Ask) -> None:
         self._unanswered.pop(sender, None)
         self._sated.discard(sender)
-        self.announce(ask.parts, [sender])
+        self._awaited.setdefault(sender, frozenset(ask.parts))
+        self._line_up(ask.parts, [sender])
 
     def on_link(self, peer: PeerId) -> None:
         """Whatever was under way may be lost, and the member may have started afresh."""
         self._unanswered.pop(peer, None)
         self._given.pop(peer, None)
         if peer in self._stage.neighbours:
-            self.announce(list(self._stage.held), [peer])
+            self._line_up(list(self._stage.held), [peer])
 
     def _pump(self) -> None:
         stage = self._stage
@@ -123,7 +132,7 @@ class Offers:
             self._sated.add(sender)
             stage.scope.after(REST_WAITS * stage.timing.wait, lambda: self._offer_again(sender))
         # A member that takes nothing gets no second offer, or it could keep me busy with offers alone.
-        self.announce(filter(offered.__contains__, take.later if take.now else ()), [sender])
+        self._line_up(filter(offered.__contains__, take.later if take.now else ()), [sender])
 
     def _offer_again(self, peer: PeerId) -> None:
         self._sated.discard(peer)

@@ -88,9 +88,19 @@ class Stage:
         return {member: at for at, crew in enumerate(self.attempt.crews) for member in crew}
 
     @cached_property
+    def failed_crews(self) -> frozenset[int]:
+        """The crews whose members have missed their job. Read this only once the plan is fixed."""
+        return frozenset(self.crew_of[work.crew[0]] for work in self.attempt.works if work.missed)
+
+    @cached_property
     def is_large(self) -> bool:
         """With so many neighbours, offering every part to all would cost more than sending the parts."""
         return len(self.neighbours) > MANY_NEIGHBOURS
+
+    @property
+    def is_well_linked(self) -> bool:
+        """Whether I have links to most of my neighbours. They can then bring me each part without a relay."""
+        return 2 * len(self.neighbours & self.ctx.links) >= len(self.neighbours)
 
     @cached_property
     def near(self) -> list[PeerId]:
