@@ -10,6 +10,7 @@ Each figure below is one run. Runs of nearly the same code differ by about half 
 - **Parts went through relays without need.** A member took the first offer, even a relayed one. About 13 honest members can be dialled, and they carried all of that. Now a member with links to most of its neighbours waits for a direct offer, or asks.
 - **Members that cannot punch got nearly everything through relays,** although those relays held the same parts. They now ask the members that they reach for offers as a try opens. They are served as strangers, after the neighbours.
 - **A crew that had missed its job kept its column for a whole wait.** The ledger already shows that it is short of members, so the crews beside it now begin at once.
+- **A few members heard of a block 3 to 5 s late,** when all their usual relays were hostile. Their crews then waited for them. In a star, relays now also pass a commit to a random share of the members behind NAT. The last steps of two runs showed no such delay, but the gain in speed is within the noise.
 
 ## What each change gains
 
@@ -24,7 +25,8 @@ Batches a second, over 12 steps among 60 peers and 11 steps among 100, with seed
 | Forgiving, and no wait for failed crews | 6.0 | |
 | Also declining relayed offers | 6.4 | |
 | Also asking ahead | 6.9 | 8.0 |
-| The final code, which also asks elsewhere at once | | 7.7, and 8.9 with seed 2 |
+| Also asking elsewhere at once | | 7.7, and 8.9 with seed 2 |
+| Also more relays for commits, which is the final code | | 7.9, and 9.1 with seed 2 |
 
 The first two runs among 100 each had one step of nearly 40 s, which we did not explain. Their median steps took 12.9 s, against 9.3 s at the end. Skipping the wait shortened the two steps in which the attack began, from 26 s to 22.5 s among 60.
 

@@ -19,6 +19,8 @@ RELAY_QUOTA = 24
 QUOTA_BYTES = 16 << 10
 GOSSIP = 4
 """If everybody tells so many neighbours, under 2% of a group without honest relays hear nothing."""
+SPARE_TEAMS = 2
+"""In a star, a member behind NAT hears vital news from so many times its usual relays, drawn at random."""
 GRID_SECONDS = 120
 """After so long without a block, a large swarm falls back to the star."""
 ANSWER_SECONDS = 3.0
@@ -166,13 +168,16 @@ class Router:
     def spread(self, origin: PeerId, message: Record, *, vital: bool = False) -> None:
         """Do my part in a broadcast that I have checked, wherever I got it from.
 
-        In a grid all the relays of a group may be hostile, so everybody gossips about what is `vital`.
+        All of a member's usual relays may be hostile, so others also pass on what is `vital`.
         """
         ctx = self._ctx
         if ctx.seated and origin in ctx.view.seated:
             peers = self.routes.audience(ctx.me, origin, ctx.links.__contains__)
             if vital and not self.routes.star:
                 peers.update(ctx.some_links(GOSSIP))
+            elif vital and ctx.me in (dialable := ctx.view.dialable) and origin not in dialable:
+                share = SPARE_TEAMS * self.routes.width / len(dialable)
+                peers.update(p for p in sorted(ctx.view.seated - dialable) if ctx.random.random() < share)
             # A stand-in takes no part in the height, so it can pass on only what is addressed.
             in_letters = origin == ctx.me and bool(self._stand_ins())
             to = sorted(peers - {ctx.me, origin})
