@@ -61,7 +61,7 @@ def main(setup):
     loss = lambda batch: nn.functional.cross_entropy(model(batch[0]), batch[1])
     optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9, weight_decay=0.02)
     loaders = DataLoader(data, 64, shuffle=True), DataLoader(Subset(data, range(256)), 256)
-    return ScriptTask(setup, model, loss, *loaders, optimizer, epochs=20, average_decay=0.999)
+    return ScriptTask(setup, model, loss, *loaders, optimizer, epochs=20, average_decay=0.9995)
 """
 FULL_STEPS = {"workload": Workload(2, 2)}
 
