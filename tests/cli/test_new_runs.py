@@ -187,8 +187,8 @@ def test_switch_lists_the_runs_and_refuses_an_unknown_one_or_a_running_peer(coll
     first = run_id(home := collective.folder / "organizer")
     successor(collective)
     assert cli("switch", "--home", home).splitlines() == [
-        f"{run_id(home)[:12]}  format 6, from step 0 of {first[:12]}, the present run",
-        f"{first[:12]}  format 6, from the start",
+        f"{run_id(home)[:12]}  format 7, from step 0 of {first[:12]}, the present run",
+        f"{first[:12]}  format 7, from the start",
     ]
     assert f"choose from {run_id(home)[:12]}, {first[:12]}" in cli("switch", "x", "--home", home, fails=True)
     started(collective.join("organizer"))

@@ -80,6 +80,8 @@ class Exporter:
         self._skip_below = 0
         self._last_hash: dict[int, str] = {}
         self._stopped = False
+        self._resumed_at = sys.maxsize
+        """Any later step is new to this peer, even if a damaged log makes it pass for a replayed one."""
         for step in list(self._progress.unhandled) if command else ():
             self._written.put(step)
 
@@ -139,7 +141,11 @@ class Exporter:
 
     def __call__(self, event: Event) -> None:
         """Observes the peer. A folder with no export yet begins at the present step."""
-        again = self._progress.exported is not None and event["event"] in ("loaded", "replayed")
+        if event["event"] == "resumed":
+            self._resumed_at = event["step"]
+        again = event["event"] in ("loaded", "replayed") and (
+            self._progress.exported is not None or event["step"] > self._resumed_at
+        )
         if again or event["event"] in ("applied", "finished"):
             step = event["step"]
             if state_hash := event.get("state_hash"):
