@@ -92,8 +92,10 @@ def test_verify_sees_that_an_earlier_ledger_is_an_old_copy(collective, cli):
     more.write_text('name = "test"\nsteps = 30\n')
     cli("init", more, "--from", home)
     (earlier,) = home.glob("earlier/*")
+    with closing(Reader(Home(earlier))) as reader:
+        last = reader.view().last_height
     for name, content in old.items():
         (earlier / name).write_bytes(content)
-    assert "had reached block 13" in cli("verify", home, fails=True)
+    assert f"had reached block {last}\n" in cli("verify", home, fails=True)
     next(earlier.glob("ledger.sqlite.ended.*")).unlink()  # Earlier releases left only the log.
     assert "had reached step 12" in cli("verify", home, fails=True)

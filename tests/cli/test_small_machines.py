@@ -112,7 +112,10 @@ def test_a_successor_stays_within_the_disk_of_the_run_before(collective):
     organizer.until(lambda: organizer.events("started"))
     assert [peer.wait() for peer in (collective.join("small", link), organizer)] == [0, 0]
     # One of the first two may have stayed for its low loss.
-    assert history() <= limit and not all(file_bytes(home.packs, f"checkpoint.{n}.*") for n in (14, 18))
+    # The earlier run's last checkpoint stays too, and nothing else may exceed the limit.
+    assert len(list(home.path.glob("earlier/*/packs/checkpoint.*.pack"))) == 1
+    assert history() - file_bytes(home.path, "earlier/*/packs/checkpoint.*.pack") <= limit
+    assert not all(file_bytes(home.packs, f"checkpoint.{n}.*") for n in (14, 18))
     assert "No fault found" in collective.succeed("verify", home.path)
     again = collective.join("small", "--stay")
     again.until(lambda: again.events("loaded"))
