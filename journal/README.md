@@ -177,3 +177,5 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Mild amendments](mild-amendments.md) | Which changes of the optimizer may a peer accept without asking its owner? | current |
 | [The signed state](signed-state.md) | What must a block name, so that a ledger can be checked without its rules, pruned and amended? | changed in part |
 | [Joining from a snapshot](snapshots.md) | How does a peer know that a state is true, without the blocks before it? | current |
+| [The switch to format 7](the-switch.md) | Where is the new step, and why is it not released yet? | current |
+| [Where the time goes](where-the-time-goes.md) | What do 100 and 1,800 peers of format 7 wait for? | review or measurement |
