@@ -80,7 +80,7 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
         for job in (update.job for update in plan.updates):
             peers = {peer for peer, time in notes.finishers(view, job).items() if time < deadline}
             where = f"step {step} was applied when only {sorted(peers)} had computed batches {job.batches}"
-            trained.expect(peers - history.attackers, where)
+            trained.expect(peers - history.attackers if has_rounds else peers, where)
             audited.expect(len(peers) >= due and peers - history.attackers, where)
     return [trained, audited, *([] if has_rounds else [_only_published(notes)])]
 
