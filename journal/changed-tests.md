@@ -815,7 +815,7 @@ These stay weaker, because the product does less.
 
 | Test | What the product does now |
 |---|---|
-| `test_failing_batches.py` | A long spell of errors [gives up batches or ends the run](bugs/errors-give-up-sound-batches.md). Two strict expected failures show it. A batch that always fails costs four tries in each epoch, and not one |
+| `test_failing_batches.py` | A spell of errors [gave up batches or ended the run](bugs/errors-give-up-sound-batches.md). That is mended for spells of under about half a minute, and both expected failures pass. A batch that always fails costs four tries in each epoch, and not one |
 | `test_float64.py` | [A tie](bugs/ties-convict-in-float64.md) can suspend an honest machine that is unlike its crew. The deleted expected failure is back |
 | `test_bad_batches.py` | A batch that the task refuses is left out and named. A liar that signs an update for a failing batch is not convicted, though the update never counts. A peer that lacked memory tries again only after 5 s |
 | `test_attacks.py` | A lie in a run's last step never counts, but is not punished |

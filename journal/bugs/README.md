@@ -37,11 +37,11 @@ A limit has an argument that no fix is possible.
 - [A run waits once 65,536 batches are missing](missing-batches-stop-the-run.md)
 - [`verify` of an unmigrated folder checks no evidence for its bans](old-bans-are-not-verified.md)
 - [A peer exited with 0 although the run had ended worse than it began](signal-skips-the-last-loss.md)
-- [A passing spell of errors can give up sound batches, or end the run](errors-give-up-sound-batches.md)
 - [Format 7 misses nine time limits that format 6 met](slower-to-react.md)
 
 ## Limits of the design
 
+- [A passing spell of errors gave up sound batches, or ended the run](errors-give-up-sound-batches.md)
 - [What only a script's loop did was dropped without a word](only-the-loop-does-it.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)

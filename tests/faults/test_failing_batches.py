@@ -96,17 +96,12 @@ def fail_at_first(swarm, steps, tries):
     fail(swarm, fails)
 
 
-TOO_LONG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/errors-give-up-sound-batches.md"
-)
-
-
 @pytest.mark.parametrize(
     ("peers", "at", "tries"),
     [
         *((peers, *spell) for peers in (1, 4) for spell in ((28, 20), (28, 21), (39, 5), (40, 1), (40, 2))),
         (7, 40, 3),
-        pytest.param(1, 40, 4, marks=TOO_LONG),
+        (1, 40, 4),
     ],
 )
 def test_a_spell_of_errors_near_the_end_costs_no_batch(streaming, peers, at, tries):
@@ -117,13 +112,31 @@ def test_a_spell_of_errors_near_the_end_costs_no_batch(streaming, peers, at, tri
     assert not left_out and used == dict.fromkeys(range(40 * peers), 1)
 
 
-@pytest.mark.parametrize(("steps", "tries"), [(1, 50), pytest.param(1, 150, marks=TOO_LONG), (40, 1)])
+@pytest.mark.parametrize(("steps", "tries"), [(1, 50), (1, 150), (40, 1)])
 def test_a_spell_of_errors_gives_up_no_sound_batch(streaming, steps, tries):
     swarm = streaming(1, 60, total=400)
     fail_at_first(swarm, range(steps + 1), tries)
     used, left_out = finish(swarm)
     assert len(swarm.noted("batch_failed")) >= steps * tries
     assert used.total() == 400 and not left_out
+
+
+@pytest.mark.parametrize(("peers", "at"), [(1, 2), (1, 100), (4, 100)])
+@pytest.mark.parametrize("seconds", [15, 10**6])
+def test_errors_are_waited_out_but_not_for_long(streaming, peers, at, seconds):
+    swarm, times = streaming(peers, 100 * peers, total=100 * peers), []
+
+    def fails(_, step):
+        if step == at:
+            times.append(swarm.now)
+        return step == at and swarm.now < times[0] + seconds
+
+    fail(swarm, fails)
+    swarm.expect(lambda: swarm.view.state.training.ending, 1000)
+    training = swarm.view.state.training
+    expected = ("finished", 0) if seconds == 15 else ("finished", peers) if at == 100 else ("failed", 0)
+    assert (training.ending, training.queue.left_out) == expected
+    assert times[-1] - times[0] < 60 and training.tries < 400
 
 
 @pytest.mark.parametrize("peers", [1, 3, 6])

@@ -21,7 +21,7 @@ def advance(draft: Draft) -> None:
         amending.between_tries(draft, is_last_step=_is_finished(draft), has_stepped=has_stepped)
         if _is_finished(draft):
             training.ending = "finished"
-        elif training.queue.failed_since_step >= queue.backlog_limit(draft.rules):
+        elif queue.is_hopeless(draft):
             # The task fails on batch after batch, as it does once a model has diverged.
             training.ending = "failed"
         if training.ending:

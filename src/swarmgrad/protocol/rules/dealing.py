@@ -10,7 +10,7 @@ from swarmgrad.protocol.types.run import PeerId
 
 
 def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
-    """The next try, or None if the ring has no crew."""
+    """The next try, or None if the ring has no crew or the batches must wait."""
     training, ring = draft.state.training, draft.state.rings.ring
     if ring is None or calls.awaits_shuffle(draft.state.rings):
         return None
@@ -27,6 +27,8 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
     ]
     busy = {trial.crew for trial in trials}
     works = _new_works(draft, [crew for crew in crews if crew not in busy])
+    if not (works or trials):
+        return None
     return Try(
         number=training.tries + 1,
         ring=ring,

@@ -14,6 +14,8 @@ from swarmgrad.protocol.types.run import Rules
 FAILURES_TO_GIVE_UP = 4
 FAILURES_TO_REPEAT = 2
 """After this failure a batch is dealt again at once, in case some fault recurs just when retries are due."""
+SPELL_SECONDS = 30
+"""Errors with no step between them may be a passing spell, until they have lasted so long."""
 POSTPONING, MOST_POSTPONINGS = 4, 4
 """A retry waits so many times as many steps after each one that was in vain, up to a limit."""
 MOST_POSTPONED = 1 << 16
@@ -43,7 +45,15 @@ def take(draft: Draft, count: int) -> list[int]:
         taken += new
         queue.next += len(new)
     # If there are no others, no step can come without the postponed, so they would wait in vain.
-    return taken or _retry(training, count)
+    return taken if taken or _waits_for_clock(draft) else _retry(training, count)
+
+
+def _waits_for_clock(draft: Draft) -> bool:
+    """Whether the next retry is a batch's last chance, which it gets once a spell would have passed."""
+    queue = draft.state.training.queue
+    return draft.state.clock < queue.spell_began + SPELL_SECONDS and any(
+        batch in queue.spell and queue.failures[batch] >= FAILURES_TO_GIVE_UP for batch in queue.postponed[:1]
+    )
 
 
 def _retry(training: Training, count: int) -> list[int]:
@@ -69,6 +79,7 @@ def count(training: Training, batches: Collection[int]) -> None:
     training.counted += len(batches)
     queue.counted += len(batches)
     queue.failed_since_step, queue.next_at_step = 0, queue.next
+    queue.spell, queue.spell_seconds = set(), 0
     _settle(training, batches)
 
 
@@ -79,13 +90,20 @@ def give_back(training: Training, batches: Sequence[int]) -> None:
 def postpone(draft: Draft, batch: int, *, failed: bool) -> None:
     """A missing batch is never given up, since an outage or a hostile source could be the cause."""
     training, queue = draft.state.training, draft.state.training.queue
+    is_repeat = batch in queue.spell
     if failed:
+        if not queue.spell:
+            queue.spell_began = draft.state.clock
+        queue.spell.add(batch)
+        queue.spell_seconds = draft.state.clock - queue.spell_began
         queue.failed_since_step += batch not in queue.failures
         queue.failures[batch] = queue.failures.get(batch, 0) + 1
     if failed and queue.failures[batch] == FAILURES_TO_REPEAT:
         queue.returned.append(batch)
         return
-    if queue.failures.get(batch, 0) < FAILURES_TO_GIVE_UP:
+    # The batch may be sound if the errors could still pass, or if the task fails on every batch.
+    may_be_sound = (is_repeat and queue.spell_seconds < SPELL_SECONDS) or is_hopeless(draft)
+    if not failed or may_be_sound or queue.failures[batch] < FAILURES_TO_GIVE_UP:
         queue.postponed.append(batch)
         queue.retry_step = max(queue.retry_step, training.step + 1)
         return
@@ -94,6 +112,12 @@ def postpone(draft: Draft, batch: int, *, failed: bool) -> None:
     if len(queue.first_left_out) < NAMED_LEFT_OUT:
         queue.first_left_out.append(batch)
     draft.events.append(LeftOut(batch))
+
+
+def is_hopeless(draft: Draft) -> bool:
+    """Whether the task has failed on batch after batch, for longer than a passing spell."""
+    queue = draft.state.training.queue
+    return queue.failed_since_step >= backlog_limit(draft.rules) and queue.spell_seconds >= SPELL_SECONDS
 
 
 def is_used_up(draft: Draft) -> bool:

@@ -204,6 +204,11 @@ class Queue(Part, kw_only=True):
     first_left_out: list[int] = []
     failed_since_step: int = 0
     """How many different batches have failed for the first time since the last step."""
+    spell: set[int] = set()
+    """All that have failed since the last step."""
+    spell_began: int = 0
+    spell_seconds: int = 0
+    """The ledger's time at the first of those failures, and from then to the last."""
 
 
 class Training(Part, kw_only=True):
