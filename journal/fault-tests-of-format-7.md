@@ -47,7 +47,42 @@ The ledger now ticks every 10 s, and seats are lost by time. So tests that wait 
 steps last 100 to 1,200 s instead of 600 to 3,600 s. A relay sleeps for half an hour instead of two hours. The test of
 memory compares medians instead of minima. The old forms of these were not run again.
 
+## The deleted files of `tests/protocol`
+
+A third reader went through these. Several files that were deleted whole held tests of rules that format 7 still has.
+
+| Deleted file | Where its scenarios are now |
+|---|---|
+| `ledger`, `floor` | Restored in `test_ledger.py`: broken blocks, thin or false certificates, bad applications and announcements, the cap on invitations, and the floor of seats against leaders that omit votes. |
+| `total_odds` | `test_ledger.py` sums the allowances of all calls, and `test_ring.py` counts the rings that the hostile can use. |
+| `round_changes`, `waiting` | Restored in `test_round_changes.py`: hung leaders, gradients that slow down 20,000 times, hostile votes to end a round, and the rations of a greedy voter and of a lost disk. |
+| `society` | `test_society.py` is a smaller heir. In random histories of invitations, arrivals, leaves and crashes the hostile never hold a third of the seats. The same histories catch a build without the floor. |
+| `bad_memory` | `tests/faults/test_faulty_machines.py` |
+| `collector` | `tests/faults/test_collectors.py` |
+| `counting_the_invited`, `successors_seats` | `test_inheritance.py` |
+
+All the restored tests pass on the unchanged product. `test_full_disk.py` was not changed by the switch.
+The changes to the tests of guests and of large swarms keep their limits. The bounds on a relay's links are
+looser, as [hubs.md](hubs.md) explains. The checker's verdict `trains-on-state` no longer asks that an honest peer has computed
+each update, but `gradient-audit` still asks that of the same updates.
+
+Two old demands no longer hold. When every gradient becomes 20,000 times slower, 11 tries fail where at most two
+redraws were allowed, although the time stays within its limit. And a height whose rounds all fail is now called a pause
+after about 20 s, so the test that demanded no pause in 25 s was not restored.
+
+## Scenarios that still lack a test
+
+- The walk through every field of every message (`test_walk.py`). `test_fuzz.py`, `test_odd_fields.py` and `test_entries.py`
+  cover odd values. They do not show that a flood of one field costs bounded memory and upload, that guests who have gone
+  leave nothing behind, or that true messages at the wrong time do no harm.
+- Random histories with expiry, sign-up keys, pauses and successors, and the search through all short histories.
+- Two dead leaders in a row are replaced while gradients are computed.
+- Two proposals end a round without a timeout. Format 7 waits for the timeout.
+- A false sum does not displace a smaller true one in a leader's tally.
+- A quarter of the members hang at once, and are not waited for twice as long as the rest.
+- A sole dialable leaver keeps its seat. The rule for seats no longer looks at addresses.
+
 ## Not checked
 
-The deleted files of the old step were judged mostly by the names of their tests. The deleted files of `tests/protocol`
-and the new random schedules were not read.
+The files on tiles, lines, juries, pledges and radii were judged by their names or the names of their tests. So were the tests
+that went from `test_invited.py`, `test_sign_up.py`, `test_streaming.py` and `test_seals.py`. The new random schedules were not read.

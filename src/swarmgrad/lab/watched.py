@@ -24,6 +24,7 @@ class WatchedSwarm(Simulation):
         *,
         hostile: Sequence[int] = (),
         attack: str = "",
+        first_step: int = 1,
         hidden: Collection[int] = (),
         delay: float = 0.005,
         gradient: float = Profile.gradient_seconds,
@@ -40,7 +41,7 @@ class WatchedSwarm(Simulation):
             for number in range(peers)
         ]
         for number in hostile:
-            profiles[number].parts = parts_for(attack, first_step=1, settings={}, allies=hostile)
+            profiles[number].parts = parts_for(attack, first_step=first_step, settings={}, allies=hostile)
         super().__init__(profiles, seed, steps=steps, rules=Rules(**rules or {}), **options)
         self.checker = Checker(self, frozenset(hostile))
         if invited:
