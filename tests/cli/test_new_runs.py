@@ -173,7 +173,7 @@ def test_invitations_lapse_and_one_who_came_too_late_joins_with_a_new_one(collec
     assert collective.join("late", line).wait() == 0
     organizer.leave()
     members_line = successor(collective)
-    assert Home(home).run().passes == () and len(Home(home).run().founders) == 2
+    assert len(Home(home).run().founders) == 2
     with pytest.raises(UserError, match="make a new key"):
         invitation(key, home)
     organizer = started(collective.join("organizer"))

@@ -265,15 +265,18 @@ def test_a_wrong_sum_can_be_computed_again_too(original):
     assert not ban.obstacle
 
 
-def test_a_ban_in_a_pruned_ledger_is_checked_by_its_signature(home, cli):
+@pytest.mark.parametrize(
+    ("kept", "verdict"),
+    [(True, "checked its signature, but did not recompute"), (False, "this peer never held that block")],
+)
+def test_a_ban_in_a_pruned_ledger_is_checked_by_its_signature(home, cli, kept, verdict):
     heights = [ban.height for ban in verify(Home(home)).bans]
     with closing(Store(home)) as store:
-        store.prune(bases.heights(store)[-1] - 4, set(heights[:1]))
+        store.prune(bases.heights(store)[-1] - 4, set(heights) if kept else set())
         store.delete_packs("aggregate", 65)
         store.delete_packs("checkpoint", 64)
     said = cli("verify", home)
-    assert f"block {heights[0]}: checked its signature, but did not recompute" in said
-    assert f"block {heights[1]}: this peer never held that block" in said
+    assert said.count(verdict) == 2 and all(f"block {height}: {verdict}" in said for height in heights)
 
 
 def test_a_ban_for_the_result_that_this_machine_gets_is_a_fault(original):
