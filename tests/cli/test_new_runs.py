@@ -112,26 +112,28 @@ def test_a_backup_that_is_restored_at_a_reboot_founds_a_run_that_replaces_no_ste
 
 
 def test_an_archive_that_is_behind_follows_only_when_told_to_and_can_still_complete_its_run(collective):
-    collective.found(min_peers=2, checkpoint_steps=4)
+    collective.found(min_peers=3, checkpoint_steps=4)
     organizer = collective.join("organizer", "--archive")
+    friend = collective.join("b", *collective.invite())  # A run of two would pause without the archive.
     archive = collective.join("a", *collective.invite(), "--archive", "--steps", 2)
     assert archive.wait() == 0
     organizer.advances(8)
-    organizer.leave()
+    friend.leave(), organizer.leave()
     hashes = {event["step"]: event["state_hash"] for event in organizer.events("applied")}
     own, last, old, line = archive.step, organizer.step, run_id(archive.home), successor(collective)
+    friend = collective.join("b", line, "--trust-founder")
     (founder := collective.join("organizer")).advances(2)
     told = refusal(collective.join("a", line))
     assert f"step {last}, which this peer cannot check, as its own last step is {own}" in told
     (follower := collective.join("a", line, "--trust-founder")).advances(1)
-    follower.leave(), founder.leave()
+    follower.leave(), friend.leave(), founder.leave()
 
     new = run_id(archive.home)
-    for folder in organizer.home, archive.home:
+    for folder in organizer.home, friend.home, archive.home:
         collective.succeed("switch", old, "--home", folder)
-    server, again = collective.join("organizer"), collective.join("a")
+    server, friend, again = (collective.join(name) for name in ("organizer", "b", "a"))
     again.until(lambda: again.step > last)
-    again.leave(), server.leave()
+    again.leave(), friend.leave(), server.leave()
     collective.succeed("switch", new, "--home", archive.home)
     for step in own + 1, last - 1:
         assert hashes[step] in exported(collective, archive.home, "--step", step)
