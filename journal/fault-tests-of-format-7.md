@@ -32,7 +32,7 @@ statement, and of counting convictions have no heirs. Four seeds of random sched
 
 ## Still weaker, because the product is
 
-- [Nine time limits](bugs/slower-to-react.md) are missed. Each test keeps its old limit as a strict expected failure, beside a looser one that holds.
+- [Ten time limits](bugs/slower-to-react.md) are missed. Each test keeps its old limit as a strict expected failure, beside a looser one that holds.
 - A [quick turnover on slow lines](bugs/turnover-slows-steps.md) stops the steps. That test had been deleted, and is now a strict expected failure.
 - A pair needs both of its members. So many tests have a third member, or a leave for good where a rest was enough.
   A lone founder can no longer hand its run to one newcomer and rest (`test_last_voters.py`).
@@ -55,13 +55,18 @@ A third reader went through these. Several files that were deleted whole held te
 |---|---|
 | `ledger`, `floor` | Restored in `test_ledger.py`: broken blocks, thin or false certificates, bad applications and announcements, the cap on invitations, and the floor of seats against leaders that omit votes. |
 | `total_odds` | `test_ledger.py` sums the allowances of all calls, and `test_ring.py` counts the rings that the hostile can use. |
-| `round_changes`, `waiting` | Restored in `test_round_changes.py`: hung leaders, gradients that slow down 20,000 times, hostile votes to end a round, and the rations of a greedy voter and of a lost disk. |
+| `round_changes`, `waiting` | Restored in `test_round_changes.py`: hung and dead leaders, gradients that slow down 20,000 times, hostile votes to end a round, and the rations of a greedy voter and of a lost disk. |
 | `society` | `test_society.py` is a smaller heir. In random histories of invitations, arrivals, leaves and crashes the hostile never hold a third of the seats. The same histories catch a build without the floor. |
 | `bad_memory` | `tests/faults/test_faulty_machines.py` |
-| `collector` | `tests/faults/test_collectors.py` |
+| `collector` | `tests/faults/test_collectors.py`, and the test of false sums in `test_round_changes.py` |
+| `walk` | `test_fuzz.py`, `test_odd_fields.py` and `test_entries.py` cover odd values. Its floods and its guests are restored in `test_floods.py`, with one kind of swarm and simpler guests. |
 | `counting_the_invited`, `successors_seats` | `test_inheritance.py` |
 
-All the restored tests pass on the unchanged product. `test_full_disk.py` was not changed by the switch.
+The floods found two faults, and both are mended. A member from whom a peer had taken an input could send it again
+without limit, and each copy waited in memory for its check. And polls under made-up member numbers each opened an account
+of replies until the next heartbeat. The replacement of two dead leaders misses its old limit. All the rest passed at once.
+
+`test_full_disk.py` was not changed by the switch.
 The changes to the tests of guests and of large swarms keep their limits. The bounds on a relay's links are
 looser, as [hubs.md](hubs.md) explains. The checker's verdict `trains-on-state` no longer asks that an honest peer has computed
 each update, but `gradient-audit` still asks that of the same updates.
@@ -72,13 +77,9 @@ after about 20 s, so the test that demanded no pause in 25 s was not restored.
 
 ## Scenarios that still lack a test
 
-- The walk through every field of every message (`test_walk.py`). `test_fuzz.py`, `test_odd_fields.py` and `test_entries.py`
-  cover odd values. They do not show that a flood of one field costs bounded memory and upload, that guests who have gone
-  leave nothing behind, or that true messages at the wrong time do no harm.
+- True messages at the wrong time, floods from guests, and floods of one unchanged message (all from `test_walk.py`).
 - Random histories with expiry, sign-up keys, pauses and successors, and the search through all short histories.
-- Two dead leaders in a row are replaced while gradients are computed.
-- Two proposals end a round without a timeout. Format 7 waits for the timeout.
-- A false sum does not displace a smaller true one in a leader's tally.
+- Two proposals end a round without a timeout. Nothing in format 7 ends a round for that reason.
 - A quarter of the members hang at once, and are not waited for twice as long as the rest.
 - A sole dialable leaver keeps its seat. The rule for seats no longer looks at addresses.
 

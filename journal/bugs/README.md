@@ -37,7 +37,7 @@ A limit has an argument that no fix is possible.
 - [A run waits once 65,536 batches are missing](missing-batches-stop-the-run.md)
 - [`verify` of an unmigrated folder checks no evidence for its bans](old-bans-are-not-verified.md)
 - [A peer exited with 0 although the run had ended worse than it began](signal-skips-the-last-loss.md)
-- [Format 7 misses nine time limits that format 6 met](slower-to-react.md)
+- [Format 7 misses ten time limits that format 6 met](slower-to-react.md)
 
 ## Limits of the design
 

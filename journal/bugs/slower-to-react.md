@@ -1,4 +1,4 @@
-# Format 7 misses nine time limits that format 6 met
+# Format 7 misses ten time limits that format 6 met
 
 **Found by** a second reading of the [fault tests](../fault-tests-of-format-7.md), whose limits had been raised in the port.
 
@@ -14,8 +14,9 @@
 | Full speed after a member loses its power | 5 steps | 8 steps | It must first miss its turn to lead. |
 | A leave just after a crash | 15 s | 25 s | The dead show only after a whole tick of silence. |
 | A pause names the missing | 20 s | 25 s | A pause is declared after two missed ticks. |
+| Two dead leaders in a row are replaced during a long step | 10 s | 15 s (it takes 12) | No block is due before the next tick. |
 | A newcomer trains within three steps | among 64 | among 30 | In a larger swarm it waits for the next shuffled ring. |
 
-**Open.** All nine. The causes are those that the port gave, and only the misses were checked again.
+**Open.** All ten. The causes are those that the port gave, and only the misses were checked again.
 
 **Test.** Each test has a case with the old limit, which `missed` in `tests/faults/limits.py` makes a strict expected failure.

@@ -7,13 +7,17 @@ import pytest
 from swarmgrad.lab.attacks import BUILT_IN, Attack
 from swarmgrad.lab.attacks.base import statement_in
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Phase, Proposal, Vote
 from swarmgrad.protocol.types.entries import Step
 from swarmgrad.protocol.types.net_messages import Give
 from swarmgrad.protocol.types.signing import NO_SUBJECT
 from swarmgrad.protocol.types.sync_messages import Commits
+
+from ..faults.limits import missed
 
 
 def test_a_leader_that_hangs_after_proposing_a_step_costs_no_new_try():
@@ -114,3 +118,32 @@ def test_a_voter_that_comes_back_without_its_disk_is_not_rationed():
     host, step_seconds = swarm.hosts[2], swarm.hosts[0].peer.ctx.step_seconds
     swarm.restart([host], wipe=True)
     assert swarm.expect(lambda: swarm.step_of(host) >= 12, 600) < 4 * step_seconds
+
+
+@pytest.mark.parametrize("seconds", [15, missed(10)])
+def test_two_dead_leaders_are_replaced_while_the_gradients_are_made(seconds):
+    swarm = WatchedSwarm(21, delay=0.05, gradient=30)
+    swarm.advance(3, seconds=1000)
+    view = swarm.view
+    for round in range(2):
+        swarm.pause(swarm.hosts[view.leader(round)])
+    assert swarm.run_until(lambda: swarm.view.height > view.height, seconds)
+    assert swarm.checker.blocks[-1].round == 2
+    swarm.advance(1, seconds=5 * 30)
+
+
+def test_a_false_sum_does_not_displace_a_smaller_true_one_and_no_vote_counts_twice():
+    swarm = WatchedSwarm(12)
+    ctx, message = swarm.hosts[0].peer.ctx, b"message"
+    tally = Tally(ctx, message, 0, lambda voters: len(voters) >= 6)
+
+    def add(author, signers, named=None):
+        signatures = [swarm.hosts[peer].identity.bls_sign(message) for peer in signers]
+        return tally.add(author, ctx.view.verifier.bls_combine(signatures), frozenset(named or signers))
+
+    assert not add(1, [1], named=range(5))
+    assert not add(2, range(4)) and not add(3, range(2, 5)) and not add(10, [10])
+    assert ctx.forgers == {1}
+    certificate = add(11, [11])
+    assert bitmap.unpack(certificate.signers) == [0, 1, 2, 3, 10, 11]
+    assert ctx.view.certificates.verify_bls([0, 1, 2, 3, 10, 11], message, certificate.signature)

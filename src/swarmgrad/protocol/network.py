@@ -53,8 +53,9 @@ class Network:
         """The peers that have made me check a forgery since the last heartbeat."""
 
     def may_reply(self, sender: PeerId, author: PeerId | None = None) -> bool:
-        """Charge one reply. What is relayed for an `author` has an account of its own."""
-        return self._replies.spend((sender, sender if author is None else author))
+        """Charge one reply. What is relayed for a member, its `author`, has an account of its own."""
+        is_member = author is not None and author < len(self._ctx.view.state.roll.members)
+        return self._replies.spend((sender, author if is_member else sender))
 
     def reject(self, sender: PeerId, author: PeerId, error: Invalid) -> None:
         """A relay does not answer for what it has passed on.

@@ -28,6 +28,7 @@ class Intake:
         self._orders: dict[Part, _Order] = {}
         self._offered_by: dict[Part, set[PeerId]] = {}
         self._taken_from: dict[Part, set[PeerId]] = {}
+        self._delivered: set[tuple[Part, PeerId]] = set()
         self._asked: dict[PeerId, set[Part]] = {}
         self._extra: set[PeerId] = set()
         """The members that supply me although they are not my neighbours."""
@@ -71,6 +72,7 @@ class Intake:
         # Each further source gets longer, since it may be my own link that is slow.
         patience = stage.timing.for_bytes(order.bytes_ahead) * 2 ** len(sources)
         sources.add(source)
+        self._delivered.discard((part, source))
 
         def check() -> None:
             if self._orders.get(part) is order:
@@ -87,7 +89,7 @@ class Intake:
         self.ask_for(dict.fromkeys([part, *lost]))
 
     def accepts(self, sender: PeerId, part: Part) -> bool:
-        """Whether I have taken this part from the sender. A late delivery still counts."""
+        """Whether I have taken this part from the sender. A late delivery counts, and a second does not."""
         stage = self._stage
         if sender not in self._taken_from.get(part, ()):
             return False
@@ -97,7 +99,10 @@ class Intake:
             stage.timing.pace.record("byte", seconds / order.bytes_ahead)
         if not (is_needed := self._needs(part)):
             self._orders.pop(part, None)  # Nobody is late with a part that I no longer need.
-        return is_needed
+        if not is_needed or (part, sender) in self._delivered:
+            return False
+        self._delivered.add((part, sender))
+        return True
 
     def on_good(self, sender: PeerId, part: Part) -> None:
         self._stage.ctx.detector.answered(sender, "part", late=False)
