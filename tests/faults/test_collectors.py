@@ -1,6 +1,6 @@
 """In a large swarm, relays add up signatures for the leader. They can cost time, but nothing else."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
 import pytest
 from msgspec.structs import replace
@@ -239,3 +239,20 @@ def test_members_behind_nat_restart_join_and_leave_although_half_of_the_relays_d
         lambda: has_worked(restarted) and has_worked(wiped) and newcomer.peer.ctx.seated, 90
     )
     assert not leaver.peer and not swarm.stars()
+
+
+def test_about_as_many_members_offer_to_train_at_once_as_a_block_can_take(monkeypatch):
+    """Otherwise it is still reading them when the votes for its block arrive."""
+    monkeypatch.setattr(pool, "REQUEST_COPIES", 0)
+    monkeypatch.setattr(pool, "FEWEST_REQUESTS", 10)
+    swarm, senders = Swarm(), defaultdict(set)
+
+    def count(host, effect):
+        if isinstance(effect, fx.Send) and isinstance(sent := statement_in(effect.message), Submission):
+            is_own = any(isinstance(e, Announcement) and e.member == host.number for e in sent.entries)
+            if is_own and host.number not in host.peer.ctx.view.state.workers.ready:
+                senders[sent.height].add(host.number)
+
+    swarm.observers.append(count)
+    assert swarm.run_until(lambda: len(swarm.checker.view.state.workers.ready) == PEERS, 30)
+    assert max(map(len, senders.values())) <= 20

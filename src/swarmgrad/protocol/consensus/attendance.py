@@ -4,7 +4,10 @@ from collections.abc import Callable
 from dataclasses import replace
 from math import inf
 
+from swarmgrad.crypto import draws
+from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid
+from swarmgrad.protocol.consensus.pool import room_for_requests
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import NOBODY
 from swarmgrad.protocol.effects import Issued
@@ -120,8 +123,21 @@ class Attendance:
         )
         if profile == state.roll.profiles[ctx.me] and not has_lapsed:
             return None
+        if profile.attendance == "here" and not ctx.membership.needs_entry and self._waits_for_a_turn:
+            return None
         signature = ctx.options.identity.sign(view.domain.announcement(ctx.me, view.last_height, profile))
         return Announcement(ctx.me, view.last_height, profile, signature)
+
+    @property
+    def _waits_for_a_turn(self) -> bool:
+        """If more members are not ready than a block has room for, they draw lots for each block.
+
+        Otherwise every leader would still be reading their announcements when its round had run out.
+        """
+        me, view = self._ctx.me, self._ctx.view
+        unready = view.seated - view.state.workers.ready.keys()
+        lot = draws.fraction(derive("announcing", view.height, me))
+        return me in unready and lot * len(unready) >= room_for_requests(view)
 
     def invitations(self) -> Invitations | None:
         ctx = self._ctx

@@ -24,6 +24,10 @@ REQUEST_COPIES, FEWEST_REQUESTS = 400_000, 64
 """A block goes to every member, so in a large swarm it takes only so many of the members' own requests."""
 
 
+def room_for_requests(view: View) -> int:
+    return max(FEWEST_REQUESTS, REQUEST_COPIES // len(view.seated))
+
+
 class Pool:
     """There is one for each height. It tries each entry as it comes, so it holds only valid news."""
 
@@ -106,7 +110,7 @@ class Pool:
         announced, first, rest = self._view.state.roll.announced, list[Entry](), list[Entry]()
         for entry in self._entries:
             (first if isinstance(entry, Tally | Draw | Petition) else rest).append(entry)
-        if len(rest) > (room := max(FEWEST_REQUESTS, REQUEST_COPIES // len(self._view.seated))):
+        if len(rest) > (room := room_for_requests(self._view)):
             # Those who have waited longest go first, so that members who never stop talking delay nobody.
             rest.sort(key=lambda entry: announced[entry.member] if isinstance(entry, Announcement) else -1)
         return presences + first + rest[:room]
