@@ -16,6 +16,8 @@ STRICT_EVERY = 7
 STEPS_AWAY = 4
 """How long a peer that was killed or lost its power stays down."""
 NIGHT_SHARE = 1 / 3
+TURNOVER = 0.02
+"""The share of a collective's honest members that goes to sleep each minute."""
 
 Range = tuple[float, float]
 
@@ -35,9 +37,6 @@ class Case:
     gradient_seconds: Range = (0, 0)
     """Of a whole round, if there are `local_steps`."""
     local_steps: int = 1
-    trainers: int = 32
-    few_train: str = ""
-    """With "true" or "false", it overrules the product's choice for single steps."""
     nat: float = 0
     punch_odds: float = 0.95
     """Of a peer behind NAT, unless it is one of the strict. A third of the pairs behind NAT then fail."""
@@ -53,8 +52,6 @@ class Case:
     """Within so long, each honest peer goes to sleep once, half of them without notice."""
     dusk_seconds: float = 0
     """That day begins so long after the first attack."""
-    cores_per_peer: float = 4
-    """In the simulator. With 0, work and headers take no time."""
     seed: int = 0
 
     @property
@@ -62,14 +59,10 @@ class Case:
         return self.peers - int(self.hostile * self.peers)
 
     def scenario(self) -> str:
-        """The TOML text, for `swarmgrad local --scenario`. a9ad0b6 reads it if `punch_odds` is 0."""
+        """The TOML text, for `swarmgrad local --scenario`."""
         tables = [table("peer", number=number, **traits) for number, traits in enumerate(self._traits())]
         if self.local_steps > 1:
-            tables.insert(
-                0, f"[task]\nlocal_steps = {self.local_steps}\n[rules]\ntrainers = {self.trainers}\n"
-            )
-        elif self.few_train:
-            tables.insert(0, f"[rules]\nfew_train = {self.few_train}\n")
+            tables.insert(0, f"[task]\nlocal_steps = {self.local_steps}\n")
         if attackers := self.peers - self.honest:
             tables.append(table("attack", name=self.attack, count=attackers, first_step=FIRST_ATTACKED_STEP))
         churned = self._some("churn", self.churn)
@@ -117,9 +110,7 @@ class Case:
         return peers
 
 
-_FAR = Case(
-    peers=1000, steps=30, mbit=(0, 0), delay_ms=(40, 40), gradient_seconds=(1.5, 2.5), cores_per_peer=0.128
-)
+_FAR = Case(peers=1000, steps=30, mbit=(0, 0), delay_ms=(40, 40), gradient_seconds=(1.5, 2.5))
 CASES = {
     "home": Case(),
     "home-nat": Case(nat=0.85),
@@ -128,7 +119,7 @@ CASES = {
     "far-attacked": replace(_FAR, attack="mixed", hostile=0.15, stragglers=0.1, churn=0.05, blackout=0.02),
     "collective": Case(
         peers=1800, floats=4_000_000, steps=100, gradient_seconds=(0.15, 0.25), nat=0.85, attack="mixed",
-        hostile=0.15, dusk_seconds=720, day_seconds=600, cores_per_peer=0.18,
+        hostile=0.15, dusk_seconds=720, day_seconds=60 / TURNOVER,
     ),
     "small": Case(peers=200, floats=10_000, mbit=(0, 0), delay_ms=(100, 100)),
 }  # fmt: skip

@@ -24,11 +24,14 @@ from swarmgrad.node.events import Event, parse_events
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 
-ATTACKS = "purge", "lurk", "sign-flip", "purge", "lurk", "swarmgrad.lab.attacks.trials:Coup"
+ATTACKS = "purge", "lurk", "sign-flip", "purge", "lurk", "cry-wolf"
 DIALABLE_SHARE = 0.15
 RUN = """\
 name = "collective"
 steps = {steps}
+
+[expect]
+peers = {peers}
 
 [task]
 name = "text"
@@ -95,7 +98,7 @@ class Collective:
 
     def say(self, what: str) -> None:
         with closing(Reader(Home(self.home(0)))) as reader:
-            voters = len(reader.view().grid.voters)
+            voters = len(reader.view().voters)
         print(
             f"{time.monotonic() - self._start:5.0f} s, step {self.step}, {voters} voters: {what}", flush=True
         )
@@ -103,7 +106,7 @@ class Collective:
 
 def grow(swarm: Collective, folder: Path, peers: int, steps: int) -> list[int]:
     """Returns the numbers of the honest volunteers' folders."""
-    (folder / "run.toml").write_text(RUN.format(steps=steps))
+    (folder / "run.toml").write_text(RUN.format(steps=steps, peers=peers))
     swarm.command("init", folder / "run.toml", "--home", swarm.home(0), "--address", free_address())
     invitations = ["", *swarm.command("invite", "--home", swarm.home(0), "--count", peers - 1).split()]
     swarm.start(0)

@@ -1,6 +1,6 @@
 """The CPU time of one peer's arithmetic in one step: an encode, two tiles, a slice and a preview.
 
-    python benchmarks/native_kernels.py --floats 10000000 --rows 21 --columns 6 --processes 32
+    python benchmarks/native_kernels.py --floats 10000000 --columns 6 --processes 32
 
 With several processes, all run at once and compete for the memory bus.
 """
@@ -18,7 +18,7 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
-STEP = {"encode": 1, "tile": 2, "slice": 1, "preview": 1}
+STEP = {"encode": 1, "slice": 1, "preview": 1}
 """How often a peer makes each call in a step."""
 RADIUS = 1e9
 
@@ -31,10 +31,11 @@ def run_peer(args: argparse.Namespace, start: Barrier) -> dict[str, list[float]]
     codec = Codec(args.floats, args.columns, Precision(*map(int, args.bits)))
     gradient = np.random.default_rng(0).standard_normal(args.floats, np.float32)
     model, twin = (Model(OptimizerSpec(), args.floats, gradient.copy()) for _ in range(2))
-    inputs = [codec.encode(gradient, b"%d" % peer)[0] for peer in range(args.columns)]
-    tiles = [codec.tile(0, inputs, RADIUS, b"%d" % row).data for row in range(args.rows)]
-    weights = [args.columns] * args.rows
-    slices = [bytearray(codec.slice(0, tiles, weights, RADIUS, b"").data) for _ in range(args.columns)]
+    inputs, weights = (
+        [codec.encode(gradient, b"%d" % crew)[0] for crew in range(args.columns)],
+        [1] * args.columns,
+    )
+    slices = [bytearray(codec.slice(0, inputs, weights, RADIUS, b"")) for _ in range(args.columns)]
     spare = gradient.copy()
 
     def preview() -> None:
@@ -44,8 +45,7 @@ def run_peer(args: argparse.Namespace, start: Barrier) -> dict[str, list[float]]
 
     calls = {
         "encode": lambda: codec.encode(gradient, b""),
-        "tile": lambda: codec.tile(0, inputs, RADIUS, b""),
-        "slice": lambda: codec.slice(0, tiles, weights, RADIUS, b""),
+        "slice": lambda: codec.slice(0, inputs, weights, RADIUS, b""),
         "preview": preview,
         "apply": lambda: twin.apply(codec, slices, RADIUS),
         "hash alone": model.state_hash,
@@ -63,9 +63,8 @@ def run_peer(args: argparse.Namespace, start: Barrier) -> dict[str, list[float]]
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--floats", type=int, default=10_000_000)
-    parser.add_argument("--rows", type=int, default=21)
     parser.add_argument("--columns", type=int, default=6)
-    parser.add_argument("--bits", default="", help="input, tile and slice bits, such as 444")
+    parser.add_argument("--bits", default="", help="input and slice bits, such as 48")
     parser.add_argument("--build", help="scalar, vector128, avx2 or avx512; the fastest by default")
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--steps", type=int, default=20)

@@ -10,11 +10,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from local_rounds import Case, dealt
 from torch.nn import functional
 
 from swarmgrad.node.memory import keep_freed_memory
 from swarmgrad.numeric.muon import ADAM_RMS, Arithmetic
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES
 
 TIMED_STEPS = 11
 
@@ -55,6 +55,14 @@ class _Products(Arithmetic):
     product = staticmethod(torch.mm)
 
 
+def dealt(batches: int) -> Iterator[bytes]:
+    """Seeds that name each of the dataset's batches once in an epoch, as the ledger's do."""
+    draws = np.random.default_rng(0)
+    while True:
+        for number in draws.permutation(batches).tolist():
+            yield draws.bytes(32 - BATCH_NUMBER_BYTES) + number.to_bytes(BATCH_NUMBER_BYTES)
+
+
 class Loop:
     def __init__(self, task: Any, recipe: Recipe, kernels: Kernels) -> None:
         torch.set_num_threads(1)
@@ -88,7 +96,7 @@ class Loop:
     def steps(self, count: int) -> Iterator[float]:
         """Takes a whole schedule, and yields the seconds of each step."""
         task, model = self._task, self._model
-        seeds = dealt(Case(), task._corpus._setup.dataset.batches)
+        seeds = dealt(task._corpus._setup.dataset.batches)
         for step in range(count):
             rows = [
                 task._corpus.batch(seed, task._sizes.batch) for seed in islice(seeds, self._recipe.batches)

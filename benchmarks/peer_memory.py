@@ -4,7 +4,7 @@ python benchmarks/peer_memory.py DIR --peers 16 --floats 20e6
 python benchmarks/peer_memory.py DIR --peers 2 --floats 1.317e9 --steps 3 --interval 2 --cap-gb 14 --no-faults
 
 The peers are real. In place of the GPU, each round takes as much memory as `round_memory.py` finds that a
-12 GB device leaves on the host. One peer lies and is tried, one restarts, and one joins late. Linux only.
+12 GB device leaves on the host. One peer lies, one restarts, and one joins late. Linux only.
 """
 
 import argparse
@@ -116,11 +116,9 @@ def main() -> None:
     ):
         middle, most = np.median(found) / floats, max(found) / floats
         print(f"{kind}: {middle:.1f} bytes a float, at most {most:.1f}, and {foretold / floats:.1f} foretold")
-    relay = capacity.lone_relay_bytes(replace(run, expected_peers=args.peers)) / floats
-    print(f"and {relay:.1f} more of both foretold for a lone relay")
     print(f"beside {least / 1e6:.0f} MB for the bare process")
     events = Counter(event["event"] for home in honest for event in events_of(home))
-    print({name: events[name] for name in ("checked", "skipped", "downloading", "banned", "failed")})
+    print({name: events[name] for name in ("computed", "skipped", "downloading", "convicted", "failed")})
 
 
 if __name__ == "__main__":

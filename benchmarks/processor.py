@@ -70,7 +70,7 @@ def measure(options: argparse.Namespace, scratch: Path) -> None:
             calls = total.get(f"calls of {name}", 0) / steps
             print(f"{name:<12}{ms:7.1f} ms" + (f" in {calls:.1f} calls" if calls else ""))
     rate = sum(report["honest_gradients"][1:][late]) / sum(report["step_seconds"][late])
-    print(f"after step {FIRST_STEP}: {rate:.1f} gradients a second")
+    print(f"after step {FIRST_STEP}: {rate:.1f} batches a second")
 
 
 if __name__ == "__main__":

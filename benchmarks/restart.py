@@ -4,17 +4,14 @@ python benchmarks/restart.py DIR --peers 100
 """
 
 import argparse
-from contextlib import closing
-from itertools import pairwise
+from itertools import chain, pairwise
 from pathlib import Path
 from statistics import median
 
 from launching import events_of, home_of, run_swarm, synthetic, table
 
+from swarmgrad.lab.records import open_records
 from swarmgrad.node.events import Event
-from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.protocol.types import bitmap
 
 KILL_AT, RESTART_AT, STEPS, WINDOW = 20, 35, 60, 6
 
@@ -33,19 +30,15 @@ def first_applied(logs: list[list[Event]]) -> dict[int, float]:
     return dict(sorted(times.items()))
 
 
-def contributors(home: Home) -> dict[int, set[int]]:
-    with closing(Reader(home)) as reader:
-        return {
-            block.step: {peer for result in block.work.slices for peer in bitmap.unpack(result.contributors)}
-            for block in reader.history.blocks(1)
-            if block.work
-        }
+def contributors(run: Path) -> dict[int, set[int]]:
+    with open_records(run) as records:
+        return {view.step + 1: set(chain(*view.crews)) for view, _ in records.works()}
 
 
 def report(run: Path, peers: int, victims: list[int]) -> None:
     homes = [home_of(run, number) for number in range(peers)]
     logs = [events_of(home) for home in homes]
-    times, used = first_applied(logs), contributors(homes[0])
+    times, used = first_applied(logs), contributors(run)
     normal = median(later - earlier for earlier, later in pairwise(times.values()))
     print(f"median step: {normal:.3f} s")
     for name, step in (("kill", KILL_AT), ("restart", RESTART_AT)):
@@ -55,7 +48,9 @@ def report(run: Path, peers: int, victims: list[int]) -> None:
         before = max(step for step, time in times.items() if time <= latest["started"])
         back = next((step for step in used if step > before and victim in used[step]), STEPS + 1)
         resumed = latest["resumed"] - latest["started"]
-        print(f"peer {victim} resumed after {resumed:.2f} s, and was in step {back - before} after its start")
+        print(
+            f"peer {victim} resumed after {resumed:.2f} s, and trained {back - before} steps after its start"
+        )
 
 
 def main() -> None:
@@ -66,7 +61,7 @@ def main() -> None:
     options = parser.parse_args()
     options.dir.mkdir(parents=True)
     victims, run = list(range(7, options.peers, 10)), options.dir / "run"
-    run_swarm(run, *synthetic(options.peers, options.floats, STEPS), scenario=scenario(victims))
+    run_swarm(run, *synthetic(options.peers, options.floats, STEPS), "--archive", scenario=scenario(victims))
     report(run, options.peers, victims)
 
 

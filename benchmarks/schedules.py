@@ -1,11 +1,7 @@
 """Run seeded fault schedules in the simulator: `python benchmarks/schedules.py --count 10000`.
 
-`--lifetimes` runs the long ones, of a collective's life, and `--rounds` those of runs with local rounds.
-`--pledges` takes swarms that are large enough for late lines.
-`--volunteers` mixes sleep, breaks and leaving for good with lost disks and restores.
-`--beats` does that within long steps.
-`--amendments` adds amendments, pauses and a rolling upgrade.
-`--show SEED` prints one schedule's faults and every peer's log.
+`--kind` chooses other schedules than the usual ones. `--show SEED` prints one schedule's faults and every
+peer's log.
 """
 
 import argparse
@@ -15,13 +11,23 @@ import time
 import traceback
 from collections import Counter
 from functools import partial
+from math import inf
 
 from swarmgrad.lab.amendments import AmendingSchedule
 from swarmgrad.lab.lifetimes import Lifetime
 from swarmgrad.lab.promises import BrokenPromise
-from swarmgrad.lab.schedules import FewSchedule, PledgingSchedule, RoundsSchedule, Schedule
-from swarmgrad.lab.volunteers import BeatsSchedule, VolunteersSchedule
+from swarmgrad.lab.schedules import LargeSchedule, RoundsSchedule, Schedule, SlowSchedule, VolunteersSchedule
 from swarmgrad.protocol.sync import stripes
+
+KINDS: dict[str, type[Schedule | Lifetime]] = {
+    "usual": Schedule,
+    "rounds": RoundsSchedule,
+    "large": LargeSchedule,
+    "volunteers": VolunteersSchedule,
+    "slow": SlowSchedule,
+    "amendments": AmendingSchedule,
+    "lifetimes": Lifetime,
+}
 
 
 def use_pieces_of(size: int) -> None:
@@ -54,37 +60,33 @@ def show(kind: type[Schedule | Lifetime], seed: int) -> None:
     failure = attempt(schedule)
     for now, host, note in schedule.simulation.notes:
         print(f"{now:.3f} host {host}", note.event, {k: v for k, v in note.fields.items() if k != "marks"})
-    log = schedule.log if isinstance(schedule, Lifetime) else schedule.mishaps.log
-    print(schedule.setting, *log, failure or "passed", sep="\n")
+    print(schedule.setting, *schedule.log, failure or "passed", sep="\n")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--count", type=int, default=200)
+    parser.add_argument("--seconds", type=float, default=inf, help="stop after so long")
     parser.add_argument("--processes", type=int, default=8)
-    parser.add_argument("--lifetimes", dest="kind", action="store_const", const=Lifetime, default=Schedule)
-    parser.add_argument("--rounds", dest="kind", action="store_const", const=RoundsSchedule)
-    parser.add_argument("--few", dest="kind", action="store_const", const=FewSchedule)
-    parser.add_argument("--pledges", dest="kind", action="store_const", const=PledgingSchedule)
-    parser.add_argument("--volunteers", dest="kind", action="store_const", const=VolunteersSchedule)
-    parser.add_argument("--beats", dest="kind", action="store_const", const=BeatsSchedule)
-    parser.add_argument("--amendments", dest="kind", action="store_const", const=AmendingSchedule)
+    parser.add_argument("--kind", choices=KINDS, default="usual")
     parser.add_argument("--show", type=int, metavar="SEED")
     parser.add_argument("--piece-bytes", type=int, default=stripes.CHUNK_BYTES, help="try 64")
     options = parser.parse_args()
     use_pieces_of(options.piece_bytes)
     if options.show is not None:
-        return show(options.kind, options.show)
+        return show(KINDS[options.kind], options.show)
     start, totals, healings = time.monotonic(), Counter[str](), []
     with multiprocessing.Pool(options.processes, use_pieces_of, [options.piece_bytes]) as pool:
         for failure, counts, healing in pool.imap_unordered(
-            partial(run, options.kind), range(options.first, options.first + options.count)
+            partial(run, KINDS[options.kind]), range(options.first, options.first + options.count)
         ):
             totals.update(counts, schedules=1)
             healings.append(healing)
             if failure:
                 print(failure, flush=True)
+            if time.monotonic() > start + options.seconds:
+                break
     print(f"{totals['failed']} of {totals['schedules']} failed, in {time.monotonic() - start:.0f} s")
     print("Schedules with each event, and blocks in all:", dict(sorted(totals.items())))
     healings.sort()

@@ -1,4 +1,4 @@
-"""Which rule should clip the inputs of format 7 and set its radii? See journal/slices.md.
+"""Which rule should clip the inputs and set the radii? See journal/slices.md.
 
     python benchmarks/slice_rules.py learn --seeds 3 --jobs 3
     BATCHES=16 python benchmarks/slice_rules.py learn --scenes rare liar
@@ -16,10 +16,10 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import torch
-from precision import swarm_step
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.numeric.aggregation import rule_named
@@ -28,12 +28,10 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.inputs import pack_update
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.pieces import Shape
-from swarmgrad.numeric.radii import Radii
+from swarmgrad.numeric.radii import CAP, FLOOR, Radii
 from swarmgrad.numeric.rates import learning_rate
 from swarmgrad.numeric.slices import compute_slice
 from swarmgrad.numeric.specs import CENTERED_CLIPPING, OptimizerSpec, Precision
-from swarmgrad.protocol.rules.parts import radius as format6
-from swarmgrad.protocol.types.run import Calibration
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests" / "parity"))
 import steep
@@ -180,7 +178,7 @@ def task_of(scene):
 @functools.cache
 def codec_of(floats, step):
     """The number of columns changes in every step."""
-    return Codec(floats, min((1, 4, 2, 15, 3)[step], Shape.of(floats, 1).pieces), Precision(8, 8, 8))
+    return Codec(floats, min((1, 4, 2, 15, 3)[step], Shape.of(floats, 1).pieces), Precision(8, 8))
 
 
 def updates(scene, weights, seed, step):
@@ -194,7 +192,7 @@ def calibration(scene):
     task = task_of(scene)
     found = np.concatenate([updates(scene, task.initial(), seed, 0) for seed in range(100, 108)])
     first = float(max(2 * np.median(norm(found - found.mean(0), axis=1)), 2.5 * norm(found.mean(0))))
-    return Calibration(found.shape[1], task.trainable, b"", first, 1e-9 * first, 1e12 * first)
+    return SimpleNamespace(floats=found.shape[1], radius=first)
 
 
 @dataclass(frozen=True)
@@ -255,7 +253,7 @@ class Rival:
                 rare = np.maximum(rare * 0.5 ** (1 / self.rare_half_life), stood_out)
                 usual = np.clip(asked, usual * 0.5 ** (1 / self.half_life), usual * self.growth)
                 radii = np.minimum(np.maximum(usual, rare), self.growth * radii)
-            radii = np.clip(radii, measured.radius_floor / groups**0.5, measured.radius_cap / groups**0.5)
+            radii = np.clip(radii, FLOOR * measured.radius / groups**0.5, CAP * measured.radius / groups**0.5)
             return np.resize(limits, codec.columns)
 
         return advance
@@ -265,25 +263,14 @@ def shortening(vector, column, limits):
     return np.minimum(1, limits / np.maximum(np.sqrt(np.bincount(column, vector**2)), 1e-300))[column]
 
 
-class Format6:
-    def start(self, model, measured):
-        model.spec, radii = with_brakes(model.spec), format6.first(measured, b"")
-
-        def advance(codec, vectors, step):
-            nonlocal radii
-            fixed = codec_of(measured.floats, 2)
-            radii = swarm_step(model, fixed, measured, radii, list(vectors * (len(vectors) / B)), step)
-
-        return advance
-
-
 @dataclass(frozen=True)
 class Product:
     """The real arithmetic, with rounded inputs."""
 
     rule: str = CENTERED_CLIPPING
     brakes: bool = True
-    bits: int = 8
+    bits: tuple[int, int] = 8, 8
+    """Of the inputs and the slices."""
 
     def start(self, model, measured):
         model.spec = with_brakes(model.spec) if self.brakes else model.spec
@@ -291,7 +278,9 @@ class Product:
 
         def advance(codec, vectors, step, forged=None):
             nonlocal radii
-            codec = Codec(codec.floats, codec.columns, Precision(self.bits, 8, self.bits), rule)
+            codec = Codec(
+                codec.floats, codec.columns, Precision(input_bits=self.bits[0], slice_bits=self.bits[1]), rule
+            )
             packed = [pack_update(codec, derive("update", step, n), each) for n, each in enumerate(vectors)]
             slices = []
             for column in range(codec.columns):
@@ -308,7 +297,6 @@ class Product:
 TWO = Rival(half_life=32, reach=64)
 RULES = {
     "nothing-cut": Rival(pieces=False, half_life=1e30, margin=1e30, growth=1e6),
-    "format6": Format6(),
     "crews": Rival(clip="tight", centred=True, spread=True, brakes=True),
     "spread": Rival(spread=True, brakes=True),
     "peak-128": Rival(),
@@ -324,7 +312,10 @@ RULES = {
     "two-centred": replace(TWO, clip="tight", centred=True),
     "product": Product(),
     "product-no-brakes": Product(brakes=False),
-    "product-4-bits": Product(bits=4),
+    "product-4-bits": Product(bits=(4, 4)),
+    "product-2-bits": Product(bits=(2, 2)),
+    "product-2-4-bits": Product(bits=(2, 4)),
+    "product-4-8-bits": Product(bits=(4, 8)),
     "product-mean": Product("mean"),
     "product-trimmed": Product("trimmed-mean"),
 }
@@ -384,8 +375,9 @@ def capture(options):
         "The median slice's radius in honest slices. The distance after 1, 10 and 50 forged steps, in honest"
     )
     optimizers = OptimizerSpec("sgd", 0.03, 0, weight_decay=0), OptimizerSpec(learning_rate=0.01)
-    rules = [rule for rule in options.rules if rule != "format6"]
-    for scene, spec, rule in itertools.product(options.scenes or ["tails", "statistics"], optimizers, rules):
+    for scene, spec, rule in itertools.product(
+        options.scenes or ["tails", "statistics"], optimizers, options.rules
+    ):
         task = task_of(scene)
         model, moves, widths = Model(spec, task.trainable, task.initial()), [], []
         advance = RULES[rule].start(model, calibration(scene))

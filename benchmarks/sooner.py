@@ -169,7 +169,7 @@ def foretold(run: Run, shards: Path, expected: Expectation) -> dict[str, float]:
     task, stopwatch = load_task(run.task, Machine(Shelf(shards).path)), Stopwatch()
     stopwatch.time(task, task.initial(), 0)
     expected = expected.measured(stopwatch)
-    forecast = Forecast(expected, "internet", run.rules, run.task, run.task.tensors, run.optimizer.name)
+    forecast = Forecast.of(run, expected, "internet")
     worth = forecast.worth(run.task.local_steps, run.steps, run.precision)
     return {"worth": worth, "timed gradient": stopwatch.seconds, "plain share": stopwatch.plain_share}
 
@@ -203,7 +203,8 @@ def race(given: argparse.Namespace, run: str, rival: Rival) -> dict[str, object]
         "task CPU": report["task_cpu_seconds_per_peer_step"],
         "one core's batch": rival.seconds_for_batch(),
     } | foretold(founded, home_of(folder, 0).shards, Expectation(int(peers), **expect))
-    plan = {"run": run, "steps": f"{founded.steps} x {founded.task.local_steps}", "banned": report["banned"]}
+    plan = {"run": run, "steps": f"{founded.steps} x {founded.task.local_steps}"}
+    plan |= {key: report[key] for key in ("suspended", "banned")}
     return plan | {key: float(f"{value:.4g}") for key, value in figures.items()}
 
 

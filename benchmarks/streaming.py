@@ -28,23 +28,18 @@ from launching import events_of, home_of, local, report_of, table
 from swarmgrad.lab.records import Records, open_records, simulated_records
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.node.memory import peak_resident_bytes
-from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.node.setup import workload
+from swarmgrad.protocol.rules import order
+from swarmgrad.protocol.types.run import Rules
 from swarmgrad.tasks.registry import prepare_task
 
 SHARE = 100
 """The corpus is this many times each volunteer's room."""
 
 
-def used_batches(records: Records) -> Iterator[tuple[int, int]]:
-    """The step and the batch of each gradient that was used, in any slice."""
-    dataset, seen = records.run.task.dataset, set()
-    assert dataset
-    for view, work in records.works():
-        for peer in view.grid.place:
-            spec = gradients.due(view, peer, b"")
-            if work.share_of(peer) and (peer, spec.draw) not in seen:
-                seen.add((peer, spec.draw))
-                yield spec.step, dataset.batch(spec.batch_seed).number
+def used_batches(records: Records) -> list[int]:
+    """The number of each batch that a step has counted, in order."""
+    return [order.batch_at(records.run, batch) for _, plan in records.works() for batch in plan.batches]
 
 
 def documents(size: int) -> Iterator[str]:
@@ -92,23 +87,29 @@ def _goodput(options: argparse.Namespace, data: Path, seed: int, room: int | Non
         )
         for number in range(options.peers)
     ]
-    swarm = Simulation(profiles, seed, steps=options.steps, task="records:make", options={}, data=[data])
+    rules = Rules(workload=workload.of_single_steps(Rules(), options.peers, None, options.peers))
+    swarm = Simulation(
+        profiles,
+        seed,
+        steps=options.steps,
+        rules=rules,
+        task="records:make",
+        options={},
+        data=[data],
+    )
     if not swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) >= options.steps, 60 * options.steps):
         sys.exit("the swarm stalled")
-    records = simulated_records(swarm)
-    work = sum(work.share_of(peer) for view, work in records.works() for peer in view.grid.place)
-    used = len(list(used_batches(records))) * swarm.run.task.dataset.batch_bytes
-    return work / swarm.now, sum(host.shelf.fetched_bytes for host in swarm.hosts) / used
+    batches = len(used_batches(simulated_records(swarm)))
+    fetched = sum(host.shelf.fetched_bytes for host in swarm.hosts)
+    return batches / swarm.now, fetched / (batches * swarm.run.task.dataset.batch_bytes)
 
 
 def epoch(options: argparse.Namespace) -> None:
     folder, peers, rows, context = options.dir / "run", options.peers, 176, 64
     options.dir.mkdir(parents=True, exist_ok=True)
     write_text(text := options.dir / "corpus.jsonl.gz", options.corpus_mb * 1_000_000)
-    # A shuffle buffer holds an epoch's last batches for a while, and some gradients go unused.
-    steps = int(1.25 * options.corpus_mb * 1e6 / (rows * context * peers)) + 100
+    steps = int(1.1 * options.corpus_mb * 1e6 / (rows * context * peers))  # Some steps are not full.
     scenario = f"[task]\nwidth = 16\nlayers = 1\ncontext = {context}\nbatch = {rows}\n"
-    scenario += "[rules]\nshuffle_batches = 16\n"
     scenario += table("peer", numbers=[number for number in range(peers) if number % 4], nat=True)
     for turn in range(1, 9):
         action = "lose-disk" if turn == 4 else "restart"
@@ -121,10 +122,10 @@ def epoch(options: argparse.Namespace) -> None:
             time.sleep(1)
     report, seconds = report_of(folder), time.monotonic() - start
     with open_records(folder) as records:
-        task, used = records.run.task, list(used_batches(records))
-    counts, room = Counter(number for _, number in used), home_of(folder, 1).settings().data_bytes
+        task, used = records.run.task, used_batches(records)
+    counts, room = Counter(used), home_of(folder, 1).settings().data_bytes
     fetched = sum(_fetched(events_of(home_of(folder, number))) for number in range(peers))
-    first = [number for _, number in used[: int(0.8 * task.dataset.batches)]]
+    first = used[: int(0.8 * task.dataset.batches)]
     print(f"{peers} peers took {report['steps']} of {steps} steps in {seconds:.0f} s.")
     print(f"The loss went from {report['first_loss']:.2f} to {report['last_loss']:.2f}.")
     print(f"The corpus takes {task.data_bytes:,} bytes. A volunteer may hold {room:,}, and held {most:,}.")

@@ -21,13 +21,13 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import redirect_stdout
 from dataclasses import fields, replace
 from io import StringIO
+from math import ceil
 from pathlib import Path
 
 import msgspec
-import numpy as np
 from cases import CASES, Case
 from launching import local, report_of, synthetic
-from simulating import simulate
+from simulating import precision_of, simulate
 
 from swarmgrad.cli import local as local_command
 from swarmgrad.lab.internet import Line, internet
@@ -35,11 +35,12 @@ from swarmgrad.lab.local.plan import Plan
 from swarmgrad.lab.local.report import Report
 from swarmgrad.lab.local.scenario import Scenario, Traits
 from swarmgrad.lab.local.sites import Houses
+from swarmgrad.node.setup import workload
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol.types.run import Rules
 
-FEWEST_ROUND_TRIPS = 2.5
-"""Input, tile, slice, and a vote there and back."""
+FEWEST_ROUND_TRIPS = 3
+"""Shares, inputs, shares again, slices, and a vote there and back."""
 
 
 def plan_of(case: Case) -> Plan:
@@ -48,14 +49,18 @@ def plan_of(case: Case) -> Plan:
 
 
 def roofline_seconds(case: Case, honest: list[Traits]) -> float:
-    """The shortest step that the honest links allow, with no time for arithmetic.
+    """The shortest step of one batch for each peer that the honest links allow, with no time for sums.
 
-    Each peer uploads its own gradient, and on average one aggregate. Bytes and round trips can overlap.
+    Each crew computes its share of the batches. On average a member then uploads one update and one
+    aggregate. Bytes and round trips can overlap.
     """
-    bits = 8 * Codec(case.floats, 1, Precision()).size("input")
-    rates = [1e6 * (peer.upload_mbit or float("inf")) for peer in honest]
-    sending = max(bits / min(rates), 2 * bits / statistics.fmean(rates))
-    return statistics.fmean(case.gradient_seconds) + max(sending, FEWEST_ROUND_TRIPS * round_trip(case))
+    crews = workload.crews(Rules(), case.peers, case.peers)
+    bits = 8 * Codec(case.floats, 1, precision_of(plan_of(case))).size("input") * (1 - 1 / crews)
+    rate = statistics.fmean(1e6 * (peer.upload_mbit or float("inf")) for peer in honest)
+    computing = statistics.fmean(case.gradient_seconds) * (
+        1 if case.local_steps > 1 else ceil(case.peers / crews)
+    )
+    return computing + max(2 * bits / rate, FEWEST_ROUND_TRIPS * round_trip(case))
 
 
 def round_trip(case: Case) -> float:
@@ -66,20 +71,14 @@ def describe(name: str, case: Case, report: Report, *, marks: bool) -> str:
     scenario, seconds = plan_of(case).scenario, report["step_seconds"]
     honest = [scenario.traits(number) for number in range(case.honest)]
     best, median = roofline_seconds(case, honest), report["median_step_seconds"]
-    struck = {number for fault in scenario.event for number in fault.named}
-    punctual = [
-        share / statistics.fmean(seconds)
-        for number, share in ((int(number), share) for number, share in report["peer_shares"].items())
-        if number not in struck and honest[number].slowdown == 1
-    ]
-    upload = report["upload_bytes_per_peer_step"]
+    upload, most = report["upload_bytes_per_peer_step"], max(report["honest_gradients"])
     lines = [
         f"{name}, {case.peers} x {case.floats:,}, seed {case.seed}: goodput {report['goodput']:.2f}/s "
-        f"(roofline {case.honest / best:.1f}), {report['honest_share']:.1%} of honest work used",
+        f"(roofline {most / best:.1f}), {report['honest_share']:.1%} of honest work used",
         f"  step: median {median:.2f} s (roofline {best:.2f}), p99 {report['p99_step_seconds']:.2f}, "
         f"longest {max(seconds):.2f}; {report['late_rounds']} blocks needed a later round",
-        f"  a punctual peer's gradients a second: mean {np.mean(punctual):.3f}, "
-        f"5th percentile {np.percentile(punctual, 5):.3f}, least {min(punctual):.3f}",
+        f"  {report['failed_tries']} tries failed; {len(report['suspended'])} peers convicted, "
+        f"{len(report['banned'])} banned",
         f"  per peer and step: {upload / 1e6:.2f} MB sent; {report['median_links']:.0f} links",
     ]
     if cpu := report["cpu_seconds_per_peer_step"]:
@@ -117,7 +116,7 @@ def measure(options: argparse.Namespace, case: Case) -> Report:
     if options.command == "show":
         return json.loads(options.report.read_bytes())
     if options.command == "simulate":
-        return simulate(plan_of(case), case.peers * case.cores_per_peer)[0]
+        return simulate(plan_of(case))[0]
     with tempfile.TemporaryDirectory() as scratch:
         folder = options.dir or Path(scratch, "run")
         size = synthetic(case.peers, case.floats, case.steps)

@@ -1,6 +1,6 @@
 # Where an attacked step's time goes
 
-**Changed in part.** [Running ahead is gone](bugs/running-ahead.md), and with it the first cause below. The figures also predate [a line of attesters](bugs/allies-attest-wrong-tiles.md) for each tile.
+**Reversed.** Format 7 has no grid and no tiles. [Crews on a ring](ring-rules.md) compute each step, and [offers](offers.md) carry its bytes.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Attacks on lines, pledges and the coin
 
+**Reversed.** Format 7 has no lines of checkers. In [crews on a ring](ring-rules.md), every member of a crew computes the same job and signs its root.
+
 Once [lines](lines.md) and [late lines](late-lines.md) were built, we read their rules as a hostile 15% would. The arithmetic held. The holes were all where a line meets something else: a new layout, the form of a statement, the next round, or a checker that gives up.
 
 ## What broke

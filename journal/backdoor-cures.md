@@ -1,6 +1,8 @@
 # What keeps a backdoor out of single steps
 
-**Status: changed in part.** [Lines](lines.md) says how the first stage was built, which closed [the bug](bugs/backdoor-in-single-steps.md). [Computing once](computing-once.md) has the ladder. The rivals are models, committed in 2e93f33, and the attack is in 8c0f672.
+**Changed in part.** Nothing counts until others have repeated it, as before. Format 7 does that by [crews on a ring](ring-rules.md), in place of lines.
+
+[Lines](lines.md) says how the first stage was built, which closed [the bug](bugs/backdoor-in-single-steps.md). [Computing once](computing-once.md) has the ladder. The rivals are models, committed in 2e93f33, and the attack is in 8c0f672.
 
 The goal: in any swarm of 7 or more, an optimized attack by 15% leaves its trigger under 0.01 in 99 runs of 100.
 

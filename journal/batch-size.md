@@ -1,6 +1,6 @@
 # Who chooses the size of a batch?
 
-**Changed in part.** The size in the ledger still holds. Batches are no longer known from the start: [the beacon draws them, and a withheld slice stays due](steering.md).
+**Reversed.** In format 7 every job takes whole batches, and the run file sets [the size of a step](step-size.md).
 
 ## The problem
 

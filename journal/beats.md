@@ -1,7 +1,9 @@
 # Beats: seats that follow the clock
 
+**Reversed.** Format 7 has no beats. [The ticking ledger](ticking-agreement.md) makes blocks by itself, and a change of seats disturbs no step.
+
 This builds "Blocks during a step" of [the lifecycle](lifecycle.md). Before it, 60 simulated members who slept half of each day took 3 of 37 steps of rounds, and then stood for 42 hours.
-Today's figures are in [Results](../docs/results.md#sleep).
+Today's figures are in [Results](results-of-format-6.md#sleep).
 
 ## What lasts how long
 

@@ -1,6 +1,6 @@
 # Behind NAT: what being dialable was worth
 
-**Changed in part.** The relays and lapses still hold. Peers behind NAT [now own tiles too](punching.md), and a thin tile [brings a lapse only where inputs or owners are scarce](bugs/hostile-relays-rest-owners.md).
+**Changed in part.** Messages still take several relays at once. Owners and their lapses went with format 6, and [collectors](hubs.md) has the present routes.
 
 ## The problem
 

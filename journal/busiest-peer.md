@@ -1,5 +1,7 @@
 # Nobody carries the whole swarm
 
+**Reversed.** The gateways went with format 6, and only the batches remain. [Collectors without hubs](hubs.md) has the present routes.
+
 ## The problem
 
 With 15% dialable, the busiest of 240 simulated members read 39,200 messages in a calm step, and each relay was linked to everybody. The aim for 10,000 members is 20,000 messages and 1,000 links.

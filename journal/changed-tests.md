@@ -797,3 +797,36 @@ Both refused changes were ours. The first is undone, and its bug [is fixed](bugs
 | `test_founding_again_from_the_same_key_or_backup_gives_another_id` (e85a8b17), and the test of an archive's missed steps (e599bd76) | The first adds `--at-step 0`. The second has helpers, and its founder takes two steps | Accepted. The assertions are the same, and the old form of the second passes too |
 | test_each_file_damaged.py (fe32413a) | Its Python is unbuffered | Accepted. Its forked commands lost their output |
 | The test of a distant helper's damaged file (77fa582d) | One case is an expected failure again | Weaker on purpose, since its fix was undone. The bug is listed as open |
+
+## Format 7: batches, commands, migration, attacks and promises
+
+A reader who wrote none of these changes compared them with 0286e299. Most deleted tests were about mechanisms that are gone: tiles, juries, exhibits, accusations, hands, part batches, probation and the live rules of format 6. Many tests of real peers gained a member, because a run of two now pauses while one is away.
+
+These had been weakened without need, and are strict again. They pass without any change to the product.
+
+| Test | What is back |
+|---|---|
+| `test_failing_batches.py` | Outages near the end by an ordinary error, and not only by a lack of memory |
+| `test_amendments.py` | A new rate is replayed to the byte. The floors are 150 and 250 batches, with the old eight batches in a step. `cry-wolf` must be convicted |
+| `test_attacks_on_costs.py` | Junk is neither kept nor passed on, and requests for old blocks do not overtake a step. The limits are the old ones |
+| `test_folders.py` | A migrated successor trains on. The stored one had reached its last step, so the test founds a further one |
+
+These stay weaker, because the product does less.
+
+| Test | What the product does now |
+|---|---|
+| `test_failing_batches.py` | A spell of errors [gave up batches or ended the run](bugs/errors-give-up-sound-batches.md). That is mended for spells of under about half a minute, and both expected failures pass. A batch that always fails costs four tries in each epoch, and not one |
+| `test_float64.py` | [A tie](bugs/ties-convict-in-float64.md) can suspend an honest machine that is unlike its crew. The deleted expected failure is back |
+| `test_bad_batches.py` | A batch that the task refuses is left out and named. A liar that signs an update for a failing batch is not convicted, though the update never counts. A peer that lacked memory tries again only after 5 s |
+| `test_attacks.py` | A lie in a run's last step never counts, but is not punished |
+| `test_pruned_folders.py` | Once the model of a ban's step is pruned, `verify` checks the signature and cannot compute the result again |
+| `test_each_file_damaged.py` | One of two members that has lost its ledger needs a renewed invitation or `--moved` |
+
+These were accepted, with the gaps that are named.
+
+- Muon's parity is a new test, and compares only losses. The swarm's weights end 25% of the way from PyTorch's, but PyTorch's own end 19% away if its gradients get 1% of noise. `test_muon.py` holds the optimizer itself to 3%.
+- `test_a_peer_that_stays...` now waits for the last loss. A peer that is stopped before it has measured that exits with 0, as it did before.
+- `test_requests_do_not_swamp_slow_uplinks` is new, and times 14 of 20 members. It does not bound the slowest six.
+- `test_invited_blocks.py` changed only its set-up.
+- In `tests/promises`, `two-thirds` and the audits of slices are stricter. `churn` has no limit on a wait but that on a stall. No broken build makes `batches-once` fail, since `verify` refuses such a ledger first. The `text` design of `machines.py` has lost its audit of the archives.
+- No test with whole peers checks that hostile leaders cannot choose their successors. No test compares format 6's reader with that format's own rules, but only with stored folders.

@@ -1,6 +1,6 @@
 # Who must repeat a round before it counts?
 
-**Changed in part.** The lines of checkers still hold. A task that is not exact [has no rounds any more](no-inexact-rounds.md), and rounds have [no tiles](direct.md).
+**Reversed.** Format 7 has no lines of checkers. In [crews on a ring](ring-rules.md), every member of a crew computes the same job and signs its root.
 
 ## The problem
 

@@ -1,8 +1,6 @@
 # What may an audit let pass?
 
-**Changed in part.** The tolerance is gone, with its wobble and rooms: see [one check](one-check.md). The code and scripts that this names are in dda24482.
-
-**Changed in part.** [The halt is gone](bugs/one-fault-lets-liars-halt.md), and an owner that crashes with its disk intact [is not suspended](bugs/crashed-owner-suspended.md). The two kinds of audit still hold, and the inexact one has gained [near misses](bugs/rounding-suspends-honest-peers.md) and [room for fitted models](fitted-models.md), but [a bias within its tolerance can plant a backdoor](bugs/backdoor-within-tolerance.md).
+**Reversed.** Format 7 has no accusations and no juries. In [crews on a ring](ring-rules.md), a share that differs from a certified root is the evidence. The code and scripts that this page names are in dda24482.
 
 Audits accepted a gradient whose distance from the auditor's was small against the length of its whole slice
 ([audit thresholds](audit-thresholds.md)). Four faults followed from that and from its surroundings:

@@ -44,7 +44,7 @@ By a mistake in our script, a start before this one had every disk unproven, as 
 ## The second run stalled at night
 
 It had the same faults at the same times, on 5788315f and other machines. That commit also has quicker evictions and other work, so not all of the gain need come from the changes above.
-[The results](../docs/results.md#1800-peers) have its figures. Calm steps took half as long, and the first came after 40 s instead of 94. A peer's step took 3.1 s of processor time instead of 5.5, and the busiest had 508 links.
+[The results](results-of-format-6.md#1800-peers) have its figures. Calm steps took half as long, and the first came after 40 s instead of 94. A peer's step took 3.1 s of processor time instead of 5.5, and the busiest had 508 links.
 Steps went on through both cuts. Peers took up to 370 MB, and 13 attackers were banned.
 
 **Step 16 never came.** The site's 350 peers lost their seats half a minute after it was back, and the nights began 15 s later, so the two faults are not separated.

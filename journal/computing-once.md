@@ -1,5 +1,7 @@
 # Computing once
 
+**Changed in part.** Work is still computed once by each signer. Checkers and jurors went with format 6, and [crews on a ring](ring-rules.md) have notices in place of this ladder.
+
 One wrong bit in signed work was a ban, so every peer computed each gradient, packing, tile and slice twice. Since others [repeat all work before it counts](backdoor-cures.md), the second pass protects only its own signer.
 A mark does that more cheaply: only a machine that has erred pays for two passes.
 

@@ -1,5 +1,7 @@
 # Credit
 
+**Changed in part.** Credit is still kept in the ledger. The credit for checks and juries went with format 6, since the members of [a crew](ring-rules.md) all do the same work.
+
 ## The problem
 
 At 5bb052e checking earned nothing, although it took 79% of the volunteers' time in a run of rounds, and `status` told a peer that trained 7% of the time that "100% of your work" was used. At dda24482 a migration still set the leaderboard to zero.

@@ -1,6 +1,8 @@
 # Few trainers with several batches each, and spare checkers
 
-**Status: current.** Full lines of attesters had cut `home-attacked` from about 8 gradients a second to 2.2. [That race](tile-checks.md) chose the remedy: one member of each line trains for all of it.
+**Reversed.** Format 7 has no lines of checkers. In [crews on a ring](ring-rules.md), every member of a crew computes the same job and signs its root.
+
+Full lines of attesters had cut `home-attacked` from about 8 gradients a second to 2.2. [That race](tile-checks.md) chose the remedy: one member of each line trains for all of it.
 All figures here are simulated, with one seed unless more are named.
 
 ## What it gains
@@ -46,7 +48,7 @@ All trainers take equally many, since one more would hold up the step. That roun
 So an organizer who guessed wrongly needs `init --from`. Few in place of all loses the overlap and late lines, and all in place of few up to nine times.
 
 **Unused batches pass to the next trainers,** four steps later. At first they waited for their member, as in rounds. Its next turn in that lane is 40 steps away among 100, and a second miss waived them.
-Trainers and leaders who leave out whatever leans the wrong way ([crews_steering.py](crews_steering.py), 20 peers) shift a step by 0.055 ± 0.005 if such batches are lost, and by -0.002 ± 0.004 now. Rounding errors cannot stay due, so [choices among them run out](bugs/trainers-rounding-is-a-choice.md).
+Trainers and leaders who leave out whatever leans the wrong way (`journal/crews_steering.py`, 20 peers) shift a step by 0.055 ± 0.005 if such batches are lost, and by -0.002 ± 0.004 now. Rounding errors cannot stay due, so [choices among them run out](bugs/trainers-rounding-is-a-choice.md).
 
 **A batch that fails takes its trainer's others with it.** To skip it within the mean would have a machine with an error of its own sign a wrong root. So leftovers are dealt to different trainers, and each is waived after four misses.
 By our sum, one bad batch in 100 then fails a third of the gradients among 100 members. After a renewed draw each trainer takes one batch, so the run goes on.

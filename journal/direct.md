@@ -1,6 +1,6 @@
 # No owners where few train
 
-**Status: current.**
+**Reversed.** Format 7 has no grid and no tiles. [Crews on a ring](ring-rules.md) compute each step, and [offers](offers.md) carry its bytes.
 
 ## The problem
 
@@ -28,7 +28,7 @@ That makes 3.7 s, or 23 a second.
 
 ## The design
 
-[The specification](../docs/specification.md#where-few-train) has it. These were the choices.
+The specification has it. These were the choices.
 
 **A signed root, and no signed inputs.** Otherwise a line could send nothing until it had fifteen signatures of its trainer's, through hostile relays. But the root covers neither a column's padding nor an empty column's key,
 so any holder could have made its own version of an input, and split a committee. A member checks both.
@@ -41,7 +41,7 @@ Only a source sees its queue. The protocol is not told when a blob has left, so 
 
 ## What each part gains
 
-`home-attacked` in the simulator, with seed 41 and 13 steps. [direct.py](direct.py) switches one part off, on commit b0a83e6a.
+`home-attacked` in the simulator, with seed 41 and 13 steps. `journal/direct.py` switches one part off, on commit b0a83e6a.
 
 | Code | Gradients a second | Median step, s | Uplinks busy |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Speeds of earlier versions
 
-**Status: superseded** by [today's results](../docs/results.md#speed). Up to 0.2.0, single steps were checked only by samples.
+**Status: superseded** by [today's results](results-of-format-6.md#speed). Up to 0.2.0, single steps were checked only by samples.
 
 ## Version 0.4.0 in the making
 

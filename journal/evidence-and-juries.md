@@ -1,6 +1,6 @@
 # Evidence and juries
 
-**Changed in part.** The gaps `suspend_gap` and `ban_gap` have given way to [roots that must be equal](one-check.md). A failed accusation [no longer switches vetoes off](bugs/vetoes-abused.md), and some auditors [check every slice](audit-policy.md#a-second-pass).
+**Reversed.** Format 7 has no accusations and no juries. In [crews on a ring](ring-rules.md), a share that differs from a certified root is the evidence.
 
 The starting design fixed what must hold: a ban needs evidence, no lie is free, and accusations cannot stop the
 steps. These are the places where we left its mechanisms, and why. Unless a figure is given, the reason is an

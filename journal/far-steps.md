@@ -1,8 +1,10 @@
 # Steps where processors set the pace
 
-**Status: current.** This is the cost of [late lines](late-lines.md) in `far` and `far-attacked`, and what was done about it.
+**Reversed.** Format 7 has no lines of checkers. In [crews on a ring](ring-rules.md), every member of a crew computes the same job and signs its root.
 
-The targets were 110 a second for `far-attacked` and 220 for `far`. **Both are missed by far**, and [the results](../docs/results.md#1000-peers) have today's figures. 5bb052e is quicker, and lets backdoors in.
+This is the cost of [late lines](late-lines.md) in `far` and `far-attacked`, and what was done about it.
+
+The targets were 110 a second for `far-attacked` and 220 for `far`. **Both are missed by far**, and [the results](results-of-format-6.md#1000-peers) have today's figures. 5bb052e is quicker, and lets backdoors in.
 
 - In `far-attacked` the checks alone allow 89 a second before any lie, and 45 at the lead of 7 that this attack leaves.
 - In the simulator the checks set the pace. There a calm step went from 19 s to 14, and a burst of lies from 71 s to 41.

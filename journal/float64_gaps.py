@@ -5,8 +5,7 @@
 The models train here, and other processes repeat 8 batches at several steps. A row gives, for one kind of
 machine, how many packings of 8 bits differ without a grain and with it. That is too rare to count, so it also
 gives the chance of it, from each value's true difference and the width of its level, at the first step and at
-the worst. Last come the largest difference, as a share of what a judge allows, and the share of gradients
-about which a judge is sure.
+the worst.
 """
 
 import os
@@ -21,7 +20,7 @@ import torch
 from torch import nn
 from torch.nn.utils import parameters_to_vector, vector_to_parameters
 
-from swarmgrad.node.compute import last_digits
+from swarmgrad.node.compute import updates
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.tasks.builtin.text_model import ByteTransformer
@@ -111,16 +110,14 @@ def compare(own, theirs, radius):
     )
 
     def packed(values):
-        return bytes(Codec(len(own), 1, Precision(8, 8, 8)).encode(values, b"")[0])
+        return bytes(Codec(len(own), 1, Precision(8, 8)).encode(values, b"")[0])
 
     pair = own.astype(np.float32), theirs.astype(np.float32)
-    mine, given = (packed(last_digits.settled(run, each)) for each in pair)
+    mine, given = (packed(updates.settled(run, each)) for each in pair)
     gaps, sizes = np.abs(own - theirs), np.abs(own)
-    grain = last_digits.COARSEST_GRAIN
+    grain = updates.COARSEST_GRAIN
     chance = (gaps / np.maximum(sizes * LEVEL, grain))[sizes > grain / 4].sum()
-    allowed = sizes * last_digits.LAST_DIGITS / 2 + last_digits.LASTING_ERROR * max(1, radius)
-    sure = all(packed(each) == mine for each in last_digits.extremes(run, pair[0]))
-    return packed(pair[0]) != packed(pair[1]), mine != given, chance, (gaps / allowed).max(), sure
+    return packed(pair[0]) != packed(pair[1]), mine != given, chance
 
 
 def main():
@@ -131,12 +128,12 @@ def main():
         reply = subprocess.check_output(command, input=pickle.dumps(jobs), env=os.environ | variables)
         radius = 2 * np.linalg.norm(gradient(*jobs[0]))
         rows = [compare(gradient(*job), x, radius) for job, x in zip(jobs, pickle.loads(reply), strict=True)]
-        raw, settled, chance, used, sure = np.transpose(rows)
+        raw, settled, chance = np.transpose(rows)
         chances = chance.reshape(-1, BATCHES).mean(1)
         print(
             f"{name:11} {len(jobs[0][1]):10,} {machine:6} of {len(jobs):2}:",
             f"{raw.sum():2.0f} {settled.sum():2.0f}",
-            f"{chances[0]:.0e} {chances.max():.0e} {used.max():.0e} {sure.mean():.0%}",
+            f"{chances[0]:.0e} {chances.max():.0e}",
             flush=True,
         )
 

@@ -1,5 +1,7 @@
 # Three choices that the rest stands on
 
+**Changed in part.** All three choices still hold. The grid that this page mentions is gone, and the radius now has [another rule](slices.md).
+
 These were made on paper before the first line of code, and no rival was built.
 
 ## The radius is kept by projection

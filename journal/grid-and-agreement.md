@@ -1,6 +1,6 @@
 # One certificate for agreement and audit
 
-**Changed in part.** One certificate still proves both. A tile now needs [a line of attesters](bugs/allies-attest-wrong-tiles.md), [each slice has its own radius](radius.md), and large swarms [add up votes on their way](vote-sums.md).
+**Reversed.** In format 7 no vote waits for a step. [The ticking ledger](ticking-agreement.md) agrees on blocks, and [crews on a ring](ring-rules.md) certify the work.
 
 ## The problem
 

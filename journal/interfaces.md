@@ -1,5 +1,7 @@
 # Interfaces
 
+**Reversed.** These layers went with format 6, and the shared parts now use the rules directly. 0286e299 is the last commit with the old step, and with both formats side by side.
+
 How can a peer of format 7 use the network, the data loader and the sync code of format 6 without a fork?
 
 ## The problem
@@ -11,7 +13,7 @@ their lines needed any of that, but no second kind of peer could have imported t
 ## What a format supplies
 
 The shared parts get a `Core` ([core.py](../src/swarmgrad/protocol/core.py)), and know the format only through
-[interfaces.py](../src/swarmgrad/protocol/interfaces.py). `protocol/format6.py` and `format7/adapters.py` implement it.
+`interfaces.py`. `protocol/format6.py` and `format7/adapters.py` implement it.
 
 | Interface | Holds | Read by |
 |---|---|---|

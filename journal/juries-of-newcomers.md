@@ -1,5 +1,7 @@
 # Why every voter is an equal juror
 
+**Reversed.** Format 7 has no accusations and no juries. In [crews on a ring](ring-rules.md), a share that differs from a certified root is the evidence.
+
 An organizer can invite itself many times, and then fill a jury. So for a day after an admission, a verdict also needed over a third of the older jurors.
 
 | Design | Commit | What went wrong |

@@ -1,5 +1,7 @@
 # Pledges, the coin and late lines
 
+**Reversed.** Format 7 has no lines of checkers. In [crews on a ring](ring-rules.md), every member of a crew computes the same job and signs its root.
+
 An early line is known before its gradient is, so a liar can wait for a good one, and the lead must withstand every step of the run. A swarm of 100 then computes each gradient 11 times, and one of 1,000 does so 16 times.
 [The race](backdoor-cures.md) chose the remedy: fix the root first, and draw the line afterwards. This is how it was built, and where it departs from that design.
 
@@ -86,7 +88,7 @@ Sleepers, crashes and leavers do not, since their pledges are confirmed without 
 Two things do. A flaky machine's wrong root looks just like a lie, so the bound must charge it. Such a machine computes twice from then on, so each costs about one failure.
 And a step that needs new batches fails all its pledges, of which at most f voters' are charged. That takes six redraws in a row in place of three, or a pause for lack of fit members.
 
-[The lead](../docs/specification.md#late-lines) grows by about one and a half for ten times the failures. The account never forgets, and no refund is sound: a liar can wait as long as the run lasts. Where the late lead reaches the early one, pledging stops.
+The lead grows by about one and a half for ten times the failures. The account never forgets, and no refund is sound: a liar can wait as long as the run lasts. Where the late lead reaches the early one, pledging stops.
 
 ## Not shown
 

@@ -1,6 +1,6 @@
 # Leaving stops no run that could go on
 
-**Changed in part.** Handovers still need no model. `leave` now [succeeds only once a block records it](bugs/leave-not-recorded.md), and leavers wait [for a successor that is catching up](bugs/last-voter-leaves-its-successor.md) and [count silent voters](bugs/leavers-miscount-the-silent.md).
+**Changed in part.** A leaver still votes until its seat is free. Format 7 has no handover blocks, since [the ticking ledger](ticking-agreement.md) changes seats at any time, and [a pair needs both members](bugs/pair-pauses-while-one-is-away.md). `leave` now [succeeds only once a block records it](bugs/leave-not-recorded.md), and leavers wait [for a successor that is catching up](bugs/last-voter-leaves-its-successor.md) and [count silent voters](bugs/leavers-miscount-the-silent.md).
 
 ## The problem
 

@@ -37,3 +37,15 @@ Twenty real peers took 24 steps on 480 batches. Three attacked, three were kille
 So the run's figures are true, but [it cannot name those batches, or keep their weights even](bugs/batches-count-unevenly.md).
 
 Our first count read each copy of a mark by itself, and found parts missing in calm runs. At 8 bits, rounding moves a lone mark by up to a tenth. It now averages the copies.
+
+## Format 7
+
+The ledger now has a queue of batches, so the account is read from it, and the module has shrunk from about 300 lines to under 150. The file of failed batches is gone. Only the words of the first error still come from a peer's log, whose summary keeps the first eight such lines.
+
+One choice remained: what fails a run by `steps` that ends while batches are postponed.
+
+| Option | Why it was taken or not |
+|---|---|
+| Only the batches that the ledger has given up | No. That takes three failures, so a batch that fails in the last steps would pass in silence |
+| Every batch that is still postponed | No. Data that is late once, in the very last step, would fail a sound run |
+| **Every batch that has failed, and missing data that was dealt over four steps before the end** | Yes. Both can only follow from the word of a whole crew, so attackers alone cannot fail a run |

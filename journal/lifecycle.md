@@ -1,6 +1,8 @@
 # One lifecycle, and seats that follow the clock
 
-The states of a peer, the rule for leaving, beats and the margin in `init` are built. The design came from two models: [lifecycle.pml](../tests/model/lifecycle.pml) for safety, and [nights.py](nights.py), which only counts seats.
+**Changed in part.** The states of a peer still hold. Beats went with format 6, since [the ticking ledger](ticking-agreement.md) changes seats at any time.
+
+The states of a peer, the rule for leaving, beats and the margin in `init` are built. The design came from two models: [lifecycle.pml](../tests/model/lifecycle.pml) for safety, and `journal/nights.py`, which only counts seats.
 Neither runs the protocol.
 
 ## The problem

@@ -1,6 +1,8 @@
 # A line for every gradient
 
-**Status: current.** This is the first stage of [the cure for backdoors](backdoor-cures.md): nothing counts unconfirmed, and lines are drawn before the work. All figures are from before pledges and the coin.
+**Reversed.** Format 7 has no lines of checkers. In [crews on a ring](ring-rules.md), every member of a crew computes the same job and signs its root.
+
+This is the first stage of [the cure for backdoors](backdoor-cures.md): nothing counts unconfirmed, and lines are drawn before the work. All figures are from before pledges and the coin.
 
 ## What the attack leaves now
 

@@ -1,6 +1,6 @@
 # Which mechanisms earn their place?
 
-**Changed in part.** Two mechanisms that the table keeps are gone: [running ahead, and precommits to the next leader](bugs/running-ahead.md). So is the suspicion of tiles whose attesters are suspects, since every tile has [a line of attesters](bugs/allies-attest-wrong-tiles.md).
+**Changed in part.** These are the mechanisms of format 6 and earlier. Those of the grid, the audits and the trials have given way to [crews on a ring](ring-rules.md).
 
 ## The problem
 

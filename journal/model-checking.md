@@ -146,3 +146,7 @@ hostile share of every layout as under a third. Evicting honest members raises t
 | stored | each of six mutants | most honest voters lack the step | 681 to 6,455 |
 
 The seats' model has no newcomers, and its hostile member always votes. Its leavers wait as long as they have a seat, while a real one stops at once if the run cannot spare it. A run that had shrunk to one member keeps one voter until a second is there. The other model does not show that later voters get the step, which is the leavers' duty.
+
+## Models that went with format 6
+
+`handover.pml` and `eviction.pml` described layouts and their windows, and 0286e299 has them. `seats.pml` now covers a change of voters. `roll.pml` and `lifecycle.pml` stay, because the floor of seats, expiry and the rule for lost disks still hold. They call a change of seats a layout, and leave out that it takes effect two blocks later.

@@ -1,7 +1,9 @@
 # Days and nights: what whole days showed
 
+**Changed in part.** These days were simulated with format 6, whose beats and columns are gone. [The old faults, against the new peer](faults-on-the-ring.md) has what format 7 does.
+
 [Beats](beats.md) had been tried only in short days. A full day of hour-long rounds among 60 members was stopped after 21 CPU minutes, at 1.5 GB, and had printed nothing.
-Today's figures are in [Results](../docs/results.md#sleep).
+Today's figures are in [Results](results-of-format-6.md#sleep).
 
 ## Why that day never ended
 

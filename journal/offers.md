@@ -1,6 +1,6 @@
 # How the parts of a try travel in format 7
 
-The code is in `src/swarmgrad/format7/training/`. It has run only on the modelled links of `tests/format7/trainers.py`, beside a ledger that never fails. Nothing in it has been tuned.
+The code is in `src/swarmgrad/protocol/training/`. It has run only on the modelled links of `tests/protocol/trainers.py`, beside a ledger that never fails. Nothing in it has been tuned.
 
 ## The problem
 

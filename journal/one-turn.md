@@ -1,6 +1,6 @@
 # Rounds in one turn
 
-**Changed in part.** Trainers are no longer chosen by rows, and lines now have [spares](crews.md#a-silent-or-departed-checker).
+**Reversed.** Format 7 has no lines of checkers. In [crews on a ring](ring-rules.md), every member of a crew computes the same job and signs its root.
 
 A *turn* is the time of one round. Ten members, or a quarter, trained in each step, whatever their lines took. So a calm step took 2 to 3 turns and an attacked one up to 7, each of two passes.
 Rounds gain little from more trainers and much from more steps. `init` also left out the ledger's floor of one trainer for most rows, and could be off threefold.

@@ -1,6 +1,6 @@
 # Should computing overlap the exchange?
 
-**Changed in part.** A step still computes and then exchanges. Local steps are now part of the protocol, which [checks each round](checked-rounds.md), and `init` [chooses them](../docs/local-steps.md#what-init-chooses) for slow links.
+**Changed in part.** A step still computes and then exchanges. Local steps are now part of the protocol, [a whole crew](ring-rules.md) computes each round, and `init` [chooses them](../docs/local-steps.md#what-init-chooses) for slow links.
 
 A step computes and then exchanges, so either the processor or the link is idle. With 10M floats on home links
 the exchange takes about 5 s. Two rivals were built on commit 36d7fb9, and judged by the time to a held-out loss.

@@ -1,6 +1,6 @@
 # Few tiles in narrow columns
 
-**Changed in part.** Narrow columns still hold. A bundle now goes to [a line of attesters](bugs/allies-attest-wrong-tiles.md) in place of one, so a step of 100 peers uploads about three times the bytes given here.
+**Reversed.** Format 7 has no grid and no tiles. [Crews on a ring](ring-rules.md) compute each step, and [offers](offers.md) carry its bytes.
 
 ## The problem
 

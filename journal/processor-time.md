@@ -63,7 +63,7 @@ The first, second and fourth were checked against the old code on random grids, 
 job queues and medians (c6cac2e), and a leader that checks no report that repeats its column's majority (595c0bb).
 
 All of that raised goodput by less than runs differ: 277 and 308 a second before, and 302 and 322 after. The leader spent 1.2 to 2 s of processor time on a
-height, and everybody waited for it. [Adding up votes on their way](../src/swarmgrad/protocol/consensus/collector.py) then gave 364.
+height, and everybody waited for it. Adding up votes on their way then gave 364.
 
 Neither change shows in `far-attacked`. Over 20 steps 89778c5 made 69 a second in one run, and b8e0847 made 66 in two, each with a step of about 25 s as the attack began.
 Earlier, 70c8c36 had made 73 over 30 steps on other machines. The release made 55 and 71 here, and 70 there.
@@ -171,3 +171,12 @@ Attesters could skip each input's digest, since the root covers every byte that 
 Checking that a gradient is finite while it is packed would save 1.3 ms for each, and was not built.
 
 What is left is in the design. Attesting, with its bytes and signatures, is about half of a step, so shorter lines for tiles would gain most. Among 1,000, each voter's check of every pledge would take 55 ms.
+
+## Signatures that were checked twice in format 7
+
+A count in four real peers showed 18 pairings for each peer and step, and half of them repeated an earlier one: a tally, a slice's certificate or a block's certificate is checked when it arrives, and again in the block that holds it. `Verifier` now remembers its last 2,048 answers by the sum of the keys, the message and the signature. We ran `swarmgrad local --peers 4 --steps 80 --task synthetic --floats 1000` alternately, on a busy machine.
+
+| | CPU for each peer and step, ms | Median step, s |
+|---|---|---|
+| Before | 80, 82, 79 | 0.160, 0.183, 0.149 |
+| With the cache | 62, 63, 60 | 0.128, 0.103, 0.101 |

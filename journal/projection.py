@@ -14,10 +14,10 @@ TENSORS = [TensorSpec(f"w{i}", (2048, 6600), "trained", hidden=True) for i in ra
 for peers, mbit in (7, 20), (16, 20), (40, 20), (100, 20), (1800, 20), (1800, 100):
     swarm = Forecast(Expectation(peers, mbit, device="gpu"), "internet", Rules(), TASK, TENSORS)
     for rounds in count(20):
-        trainers = swarm.trainers(rounds)
+        trainers = swarm.counted_batches(LENGTH)
         if taught(rounds * LENGTH, trainers * TOKENS, excess_of_rounds(trainers, rounds)) >= GOAL:
             break
-    seconds = swarm.step_seconds(LENGTH, rounds, Precision(FITTED_BITS, FITTED_BITS, FITTED_BITS))
+    seconds = swarm.step_seconds(LENGTH, Precision(input_bits=FITTED_BITS, slice_bits=FITTED_BITS))
     rate, alone = (
         trainers * LENGTH * TOKENS / seconds,
         TOKENS / swarm.gradient_seconds / PLAIN_SHARES["exact"],

@@ -1,5 +1,7 @@
 # Hole punching: letting peers behind NAT carry their share
 
+**Changed in part.** The punch still holds. Tiles and their owners went with format 6, and [offers](offers.md) now carry a step's bytes.
+
 ## The problem
 
 With 85% of the honest behind NAT, the few dialable peers owned every tile and uploaded nearly everything. Attackers are

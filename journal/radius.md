@@ -1,5 +1,7 @@
 # A radius for each slice
 
+**Reversed.** In format 7 the radius follows the committed slices, and not each member's inputs. See [slices and radii](slices.md).
+
 ## The problems
 
 - Inputs were cut at 1.5 times their median distance. With 1% positives, the few batches that hold one are the outliers, and logistic regression

@@ -1,6 +1,6 @@
 # Crews on a ring: the rules of format 7
 
-The rules are in `src/swarmgrad/format7/rules/`, and their tests in `tests/format7/`. No command starts this format yet.
+The rules are in `src/swarmgrad/protocol/rules/`, and their tests in `tests/protocol/`.
 
 ## The problem
 
@@ -46,7 +46,7 @@ The first seed, while 15% refuse every call in turn, with three seeds. Without t
 
 ## The rules under attack
 
-`tests/format7/swarm.py` plays members second by second against the real rules. It has no network and no gradient: a batch takes 1 s, a block 1 s and an exchange 2 s. So the table shows what the rules allow, and not what real peers will reach. Each cell is the share of the calm rate, from one seed, over 60 steps, or 30 among 1,000. A step holds a batch for each member.
+`tests/protocol/swarm.py` plays members second by second against the real rules. It has no network and no gradient: a batch takes 1 s, a block 1 s and an exchange 2 s. So the table shows what the rules allow, and not what real peers will reach. Each cell is the share of the calm rate, from one seed, over 60 steps, or 30 among 1,000. A step holds a batch for each member.
 
 | 15% of the members | 7 | 20 | 100 | 1,000 |
 |---|--:|--:|--:|--:|

@@ -1,5 +1,7 @@
 # Pieces and roots
 
+**Changed in part.** An update still has one root for any number of columns. The grid and the pledges went with format 6, in favour of [crews on a ring](ring-rules.md).
+
 A gradient was named by one digest for each column. So a new layout with other columns voided every gradient and every check of its step, and a step of rounds can take an hour.
 Pledges, and work that outlasts blocks, need a name that holds on any grid.
 

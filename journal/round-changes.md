@@ -1,5 +1,7 @@
 # When to leave a round
 
+**Changed in part.** A voter still gives up on a leader that fails. In format 7 no round waits for a step's work, and [the ticking ledger](ticking-agreement.md) has the present rule.
+
 ## The problem
 
 Five mechanisms dealt with a failed leader: deputies, skipping a resting leader, a memory of failed leaders, relays' bounces, and several early

@@ -1,5 +1,7 @@
 # Sign-up, crowds and watchers
 
+**Changed in part.** Sign-up keys and watchers still hold. In format 7 an open run is a sign-up key that anybody may use, and a member without a vote [does not train](bugs/spare-invitations-idle-newcomers.md).
+
 ## The problem
 
 At 5bb052e no way of letting the public in worked. A form needed the organizer's voting key on the web server. Printing 200 invitations for it left two of three newcomers idle. An open run took 73 steps to admit 14.

@@ -1,6 +1,6 @@
 # What silence costs, and why it cost so much
 
-**Changed in part.** A tile now has [a line of attesters](bugs/allies-attest-wrong-tiles.md) in place of two candidates. A resting leader is no longer skipped, but [comes last in the order](round-changes.md).
+**Reversed.** Format 7 has no grid and no tiles. [Crews on a ring](ring-rules.md) compute each step, and [offers](offers.md) carry its bytes.
 
 ## The problem
 

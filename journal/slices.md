@@ -1,6 +1,6 @@
 # Slices and radii in format 7
 
-The code is `numeric/inputs.py`, `numeric/slices.py` and `numeric/radii.py`. No peer calls it yet.
+The code is `numeric/inputs.py`, `numeric/slices.py` and `numeric/radii.py`. `numeric/bounded.py` joins the radii to the model, and `node/compute/updates.py` has the jobs.
 
 ## The problem
 
@@ -87,6 +87,28 @@ A larger step separates the ways of clipping. With `BATCHES=16`:
 | **product** | 0.0 | 0.0 | 2e3 | 7e27 | 7e27 |
 | product-trimmed | 134 | 99 | 0.0 | 0.0 | 0.0 |
 
+The format6 rows were measured at 0286e299, and that rival has since left the benchmark with its rules.
+
+## A language model, Muon and rounds
+
+`python benchmarks/text_slices.py adamw muon rounds` trains a transformer of two layers and width 48 on the built-in text, with B = 4. It takes 300 single steps, or 30 rounds of 10 local steps under Muon. Each cell gives the excess held-out loss over nothing-cut as the mean of three seeds, and then the width: the median radius over its honest slice, in the middle third of the run. The seeds themselves differ by 0.7 to 2%.
+
+| Rule, and bits of inputs and slices | AdamW | Muon | Rounds |
+|---|---|---|---|
+| crews | +0.01%, 3.7 | +0.06%, 4.1 | 0.00%, 4.3 |
+| **product**, 8 and 8 | +0.03%, 9.1 | +0.12%, 5.9 | -0.03%, 14.5 |
+| 4 and 8 | +0.03% | **+2.0%** | |
+| 4 and 4 | | | +0.27% |
+| 2 and 4 | | | +0.13% |
+| 2 and 2 | | | -0.10% |
+
+- The rule costs a language model nothing that we can measure, and its projection never cut the median slice.
+- **Four-bit inputs cost Muon 2%** in all three seeds, and AdamW nothing. So single steps default to 8 bits for inputs too.
+- Under Muon the weights end far from one process's even at 8 bits: a quarter of the way on `StatisticsInALargerModel`, against 2 to 3% for AdamW and SGD on other problems. We take the cause to be that it lengthens a gradient's faintest directions, with their rounding errors. So the test of parity compares only its loss.
+- Rounds lost nothing at two bits, although no residue makes up for that rounding any more, so they keep that default. This was one small model for 30 rounds, and the seeds' spread hides anything under about 0.5%.
+- On this model a forged slice can be 1.4 to 3.4 times as long as under the crews rule, and not eight times. The eight times of the next section belong to heavy tails, where the room is for true gradients: the crews rule doubles the loss on a rare class. Rounds are the widest, and their outer optimizer is SGD, so there a captured ring moves the weights about seven honest steps at once.
+- We keep the rule. The narrower one fails the promise that protection does not change the answer in every calm run with a rare class. The wider radius costs only once the ring is captured, and then neither rule holds for more than a few steps.
+
 ## A captured ring
 
 `python benchmarks/slice_rules.py capture` trains honestly for 170 steps, and then forges every slice to push the weights in one direction. The distances are in honest steps, from one seed. The width is the median radius over the length of its honest slice, with 15 columns and under SGD.
@@ -115,7 +137,7 @@ A larger step separates the ways of clipping. With `BATCHES=16`:
 - No rule that lets honest gradients grow holds a ring that stays captured, since a peer cannot tell the two apart. The budget held it best, and could not leave the saddle. Promise 3 bounds a step, and only the odds of the ring protect a run.
 - **The default rule does not survive a false input in every step.** The radii take it for a loud class and make room. Format 6 survived only a liar who lied from the start. Such an input needs a captured ring, poisoned data, or a faulty machine with `least_signers = 1`. `trimmed-mean` survives it if it is under a fifth of the weight, but loses rare classes.
 - Running statistics in large units widen the radius of their whole column, and a forger can spend that room on the column's weights. Separate radii for weights and statistics should cure this. They need a kernel that projects a part of a column, and were not built.
-- Local rounds, Muon, language models and 2-bit slices were not raced. Two bits round with a bias that no residue now makes up, so measure them before rounds use them.
+- A step that counts only a part of B moves the running statistics by that part too, so they average over more steps. A flag that a batch clears may then need several steps to flip.
 
 ## Wrong guesses
 
@@ -125,16 +147,13 @@ A larger step separates the ways of clipping. With `BATCHES=16`:
 - That the usual room could always shrink slowly. The first radius is shared evenly, so one loud piece left the others 60,000 times too wide after 170 steps. Quick shrinking brought that to 41, and changed the excess loss on the rare classes and the loud batch by about 0.01 points.
 - That SGD's momentum would need braking again. These radii shrink so slowly that both scenes converged without it. Two scenes are too few to delete it, so it still applies.
 
-## What the engine must do
+## The radii in a peer
 
-| When | Call |
-|---|---|
-| A run or its successor begins | `Radii.initial(calibration.floats, calibration.radius)`. The floor and the cap follow from that radius |
-| `ComputeUpdate` | `pack_update(codec, name, task.mean(...))`. Check first that the values are finite, since others are packed as zero |
-| `OpenInput` | `input_opens(codec, name, root, column, path, blob.data)` |
-| `ComputeSlice` | `compute_slice(codec, radii, name, column, inputs, batches, plan.divisor)`, with the radii of the plan's step |
-| Before signing `Stored` | Check that each slice has `codec.size("slice")` bytes. Any such bytes can be applied, and other sizes raise an error |
-| A step is committed | `model.apply(codec, slices, radii.published(codec, model.spec))`, or its preview. Then `radii = radii.after(codec, slices)` |
-| A checkpoint | Store `radii.to_bytes()` under the checkpoint's root, and read it with `Radii.from_bytes` |
+| Question | Chosen | Rival |
+|---|---|---|
+| How do peers find that their radii differ? | `Model.radii` in the ledger is their digest, beside the state hash. `Stored` signs both, and a peer whose digest differs loads its checkpoint again | One hash over parameters and radii. The hash that `export` prints could then not be checked against the exported weights, and would change in a migration |
+| Where does a checkpoint keep them? | In its manifest, as they were when its first stripe was taken. Replaying the steps between its stripes brings them forward | The published radii in each step's record, which would add 8 bytes for each column to every step's block |
+| How is a step's radius read? | `History.radii_from` replays a manifest's radii over the stored slices, without any parameters. The log's `applied` has the whole vector's | As above |
+| How are the last parameters kept for a trial? | Each step is written over the parameters of two steps before, so nothing is copied. A peer that maps its model from files does the same | Applying in place and replaying from the disk for a trial, which takes a whole model's memory |
 
-`codec` is the view's codec for the plan's columns, which holds the run's rule. `Model.state_hash` covers only the parameters, so the hash in `Stored` should cover the radii too. A checkpoint's stripes are of different steps, and catching them up needs each step's published radii, so keep those in the step's record. Add the digest of `tests/numeric/test_slices.py` to the self-test, and choose 8 bits for slices as single steps do today, since no residue makes up for rounding.
+A slice of another size cannot be applied, so a peer neither takes nor stores one, whoever has certified it.

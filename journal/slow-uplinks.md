@@ -1,6 +1,6 @@
 # A gradient that cannot arrive in time
 
-**Changed in part.** Deferred gradients still hold. Only an archive keeps its tiles' inputs on disk, and a crash [gets no owner suspended](bugs/crashed-owner-suspended.md).
+**Reversed.** Format 7 has no grid and no tiles. [Crews on a ring](ring-rules.md) compute each step, and [offers](offers.md) carry its bytes.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Tiles by measured speed
 
+**Reversed.** Format 7 keeps no speeds of uplinks in the ledger. With [offers](offers.md), quick uplinks carry more by themselves.
+
 ## The problem
 
 A tile costs its owner 2.3 gradients of upload. At 20 Mbit/s and 10M floats that is 4.8 s, so slow owners' tiles were late, and a sixth of the work was lost with them. A peer's own word for its speed would hand the tiles to attackers.

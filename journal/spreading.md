@@ -1,5 +1,7 @@
 # Spreading the aggregate
 
+**Reversed.** Format 7 has no grid and no tiles. [Crews on a ring](ring-rules.md) compute each step, and [offers](offers.md) carry its bytes.
+
 ## The problem
 
 Each peer needs every slice, which is 33 Mbit at 10M floats. The owners of its row pushed them, so an uplink of 20 Mbit/s carried as much

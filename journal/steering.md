@@ -1,6 +1,6 @@
 # Steering by choice
 
-**Changed in part.** Debts and carries still hold. A carry now has [8 bits on every grid](bugs/steering-by-choice.md), which about halves the shift at 20 peers.
+**Reversed.** Format 7 has no debts and no carries. In [crews on a ring](ring-rules.md), unused batches return to one queue, and a step's divisor is fixed.
 
 Attackers can move a model without one false statement. They choose, slice by slice, which of their own values
 to send, which inputs to keep as owners, which tiles to plan as leaders, and which subset makes the rounding

@@ -1,6 +1,6 @@
 # Streaming data
 
-**Changed in part.** The shuffle buffers and the Merkle tree still hold. A batch now [leaves its hand when it is drawn](steering.md#making-the-total-level-off), and the check of mapped files [follows the page cache](bugs/rot-reaches-a-gradient.md).
+**Changed in part.** The Merkle tree and the keepers still hold. The hands are gone, since [crews share their batches](crews-data.md), and the check of mapped files [follows the page cache](bugs/rot-reaches-a-gradient.md).
 
 ## The problem
 

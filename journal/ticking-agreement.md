@@ -37,7 +37,7 @@ no wait for the seat to go, a leader that ignores locks, and a restart that forg
 ## Under attack
 
 These are simulated seconds for a step, over 20 steps and one seed. Two of 14 members are hostile, a batch takes
-0.2 s, and a message 20 ms. The attacks are in `lab/ring/attacks.py`, and the arithmetic is faked.
+0.2 s, and a message 20 ms. The attacks are in `lab/attacks/`, and the arithmetic is faked.
 
 | Attack | All can be dialled | Only the hostile and one other can |
 |---|--:|--:|
@@ -56,9 +56,5 @@ had 150 members.
 ## Not built
 
 - All votes go through the star. There are no collectors or hubs yet.
-- The peer streams no dataset, keeps no archive, and does not go on from memory when its disk is full.
-- It does not hold back from training under an amendment that its owner has refused, and cannot propose a workload.
-- The organizer's withdrawals reach other peers only through blocks.
-- The simulated disk knows no damage, so mending blocks and comparing rival ledgers are wired in but untested.
 - If all members but one go away together, the two seats that the rules require have no quorum that is here. So all
   the old seats stay, and a quorum of those must return instead of one member.

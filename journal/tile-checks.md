@@ -1,6 +1,8 @@
 # A cheaper way to keep wrong tiles out
 
-**Status: built.** Where few train there are [no tiles at all](direct.md). Elsewhere every tile still goes to a full early line of attesters.
+**Reversed.** Format 7 has no grid and no tiles. [Crews on a ring](ring-rules.md) compute each step, and [offers](offers.md) carry its bytes.
+
+In format 6, a swarm in which few trained had [no tiles at all](direct.md). Elsewhere every tile went to a full early line of attesters.
 
 ## The problem
 
@@ -9,7 +11,7 @@ gradients to each member's upload. On home links that is three quarters of all b
 
 ## The race
 
-[tile_checks.py](tile_checks.py) imitates each rival's traffic in the simulator of 9001c29, whose processors are free and which does not yet check each gradient.
+`journal/tile_checks.py` imitates each rival's traffic in the simulator of 9001c29, whose processors are free and which does not yet check each gradient.
 The case is `home-attacked`: 100 peers, 10M floats, gradients of 0.05 s and 13 steps. Ranges are over seeds 41 to 43, and single figures are of 41.
 
 | Rival | Batches a second | Median step, s | Upload in a step, MB | Safe |

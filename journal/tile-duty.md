@@ -1,6 +1,6 @@
 # Tile duty: by the draw, or by the record?
 
-**Changed in part.** An owner that misses steps still rests. Rows are no longer paired since [narrow columns](pieces.md), and tiles are [dealt by speed](speeds.md).
+**Reversed.** Format 7 has no grid and no tiles. [Crews on a ring](ring-rules.md) compute each step, and [offers](offers.md) carry its bytes.
 
 When an owner is silent or slow, its row's inputs to that slice are lost at every step until the next layout. So
 an owner that misses two steps rests for 24 blocks, and another member of its column stands in. The rival, commit

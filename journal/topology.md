@@ -1,5 +1,7 @@
 # A grid, or a flat butterfly with three replicas?
 
+**Reversed.** Format 7 has no grid and no tiles. [Crews on a ring](ring-rules.md) compute each step, and [offers](offers.md) carry its bytes.
+
 The grid moves 4 to 7 times a gradient's bytes for each peer and step. A model on paper had a flat butterfly up to
 25% faster. Commit 44b52e1 builds it on commit 36d7fb9, in two forms. Both give each slice three members, link every
 pair of peers, and need two of the three to sign the slice.

@@ -1,6 +1,6 @@
 # What may a trial cost?
 
-**Changed in part.** The juries, examiners and rota still hold. Redraws [count towards a hung jury](bugs/step-waited-for-a-case.md), and the accused [no longer makes an exhibit again](claims.md#exact-tasks-compare-digests).
+**Reversed.** Format 7 has no accusations and no juries. In [crews on a ring](ring-rules.md), a share that differs from a certified root is the evidence.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Adding up votes on their way
 
+**Changed in part.** Votes are still added up on their way. The committees went with format 6, and [collectors](hubs.md) now do that.
+
 ## The problem
 
 The leader of 1,000 real peers spent 1.2 to 2 CPU-s on a calm height, and 2.5 to 4.8 under attack. It read two relayed copies of each vote, and checked an Ed25519

@@ -1,6 +1,6 @@
 # How long to wait, and for whom
 
-**Changed in part.** Today's rule is [waiting by each peer's record](#waiting-by-each-peers-record). [Deputies are gone](round-changes.md), and a tile has [a line of attesters](bugs/allies-attest-wrong-tiles.md) in place of two candidates.
+**Reversed.** Format 7 has none of these waits. In [crews on a ring](ring-rules.md), a phase ends when its work is certified, or at a deadline that a quorum has signed.
 
 ## The problem
 

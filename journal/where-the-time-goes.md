@@ -51,6 +51,48 @@ The second run spent all its time on blocks, so its table shows the phases of a 
 
 We had guessed that processors would be the limit. Even the busiest machine was idle for 16% of the time, although one leader may still fill its core. A simulation of 600 members got its ring at block 3, so the simulator does not show these faults at that size.
 
+### Why those three faults happen
+
+**Shown by the run's marks: the first round's leader is buried.** It proposes about 1 s into the height. If it gets its own prevote certificate at all, that is after 4 to 11 s, and it often commits last, up to 10 s after the median member. Its wait is a quarter of the patience, so the others must give up at about 4 s. That patience hardly grows, since it is learned only from the proposal to the commit of the round that succeeds.
+
+**Inferred: announcements bury it.** Every member that is not ready sends one to every leader, through five collectors. That is 6,000 to 9,000 statements for a block with room for 222, and the votes queue behind them. Here an Ed25519 check takes 0.11 ms and a draw 2 ms, which a leader that has proposed still pays. Since 99367f3b a leader also spends a quarter of the patience before it proposes. Nobody profiled a real leader.
+
+The simulator has no processor time, which is why it showed nothing. For the next table, a leader read its messages in turn, at their measured cost. That was doubled for slow machines, and for entries also scaled up to 1,800 members. Each row is one run of 440 members of the `collective` case, on the grid.
+
+| | Submissions that leaders read in blocks 2 and 3 | Of 67 draws, in the ledger after each block | All are ready at block |
+|---|--:|---|--:|
+| All announce at once | 1,098 and 615 | 33, 54, 65, 67 | 8 |
+| They draw lots | 300 and 181 | 34, 55, 59, 67 | 9 |
+
+Members that are not ready now draw lots for each block, if there are more of them than it has room for. This changes nothing below 633 members. **It cuts the leader's reading, but it is not shown to mend the first round.** No first round failed in either row. One did among 400 members without lots, when a single large crew was training too.
+
+**Shown in the simulator: draws are not lost, but late.** A leader proposes when its wait is over, with whatever it has read. That was about half of the missing draws, and the rest must be sent again to the next leader. Five or six such blocks leave 10 to 40 of 271 if each takes 30 to 45%. The lots did not change this. The simulated call only just succeeded, in its closing.
+
+**The 619 ready members are only partly explained.** The blocks held 122 announcements on average, probably since their leaders had not read enough to fill them. A block that is not full takes whoever came first, and not whoever has waited longest. In the run of 400, one such block had 48 announcements, and 24 were from members that were ready already. Three more causes can be read in the code, and none was seen:
+
+- A member announces itself before it has timed a batch, and then goes to the back of the queue.
+- A member stops being ready if no block shows it for six ticks. Certificates hold the fastest two thirds, and the others' presences wait behind the announcements.
+- Silent drawers, and the silent members of a failed try, must announce themselves again.
+
+The run's blocks would decide between these, but they were not kept.
+
+### A proposal for the first seed
+
+This is not built, and nobody has reviewed it.
+
+Tolerating missing drawers costs too much. If any 271 of 281 draws made a seed, there would be 2^59 seeds to choose from, and 2^168 with 40 to spare. Taking only the lowest draws fails too, since a joiner can choose its key to win at a given height.
+
+**So the first ring should need no drawers.** Shuffle it by the hash of its list of members and the run's id, and let it pay for 2^128 seeds. Each seed that anybody looks at costs a hash, and an attacker who could afford so many could also forge signatures. In `odds.expected_stretches` that is one factor. This ring takes the place of the plain ring wherever its crews are smaller. Its first crew draws the next seed by today's rule.
+
+| Members of the ring, 270 of them hostile | 541 | 900 | 1,200 | 1,800 |
+|---|--:|--:|--:|--:|
+| Signers that a plain ring needs | 271 | 271 | 271 | 271 |
+| With 2^128 seeds paid for | 124 | 80 | 67 | 54 |
+| With 2^80 | 90 | 57 | 47 | 38 |
+| With one drawn seed | 23 | 14 | 12 | 9 |
+
+Training then starts without any call, and a failed call only delays smaller crews. The price is that the run's odds rest on a bound for the attackers' work, as its signatures do. A call still needs all of about 54 drawers, so a leader should also wait for as long as draws keep coming, within the round's patience.
+
 ## 100 peers on home links, under attack
 
 This is the case `home-attacked`, with 10M floats, on one idle machine of 32 cores. The two commits ran in turns.

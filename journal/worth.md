@@ -1,6 +1,6 @@
 # What a swarm is worth
 
-Four real peers on home links took 379 s to a loss that one core reached in 25 s. `benchmarks/sooner.py` now measures that race, and [Results](../docs/results.md#sooner-than-one-core) has its figures.
+Four real peers on home links took 379 s to a loss that one core reached in 25 s. `benchmarks/sooner.py` now measures that race, and [Results](results-of-format-6.md#sooner-than-one-core) has its figures.
 Everything below is one seed. The machine was busy, so times are the processor's and good to about 20%. Losses are held out, on PyTorch's Python sources, and a batch has 1,024 tokens.
 
 ## The bound
@@ -54,7 +54,7 @@ A cell is how many batches one tuned machine needs for each local step.
 So it is a little hopeful for many trainers. Nothing checks it on a large model, a fine-tune or a script. AdamW needed 1.55 times Muon's tokens on `text`, and far more on the Llama, at one rate each.
 
 **What a step takes** (`node/setup/forecast`). `init` now times a gradient, since one rate of operations was up to three times off. The choice of rounds still uses a formula, so that it does not vary from one founding to the next.
-Our first version was 1.4 to 3.6 times too gloomy. We had told it the slowest uplink, and it counted four vectors where [few trainers](../docs/specification.md#where-few-train) need two. After the fit, these ran on other links:
+Our first version was 1.4 to 3.6 times too gloomy. We had told it the slowest uplink, and it counted four vectors where few trainers need two. After the fit, these ran on other links:
 
 | Real peers, 20 to 100 Mbit/s | Foretold step, s | Mean step, s |
 |---|---|---|

@@ -17,10 +17,6 @@ import pytest
 from hypothesis import HealthCheck, settings
 
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.lab.simulator import simulation
-from swarmgrad.protocol.rules.parts.pledges import Account
-from swarmgrad.protocol.rules.state.state import Mark
-from swarmgrad.protocol.rules.trials import ladder
 
 MISSING_TOOL = re.compile("could not import|spin is not|chromium|nftables|byzfl|older interpreters")
 """The reasons for a skip that name something which `.ci/run` installs."""
@@ -46,6 +42,8 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     if draw := config.getoption("draw"):
+        from swarmgrad.lab.simulator import simulation
+
         simulation.seeded_id = lambda seed: derive("another run", seed, draw)
 
 
@@ -106,27 +104,6 @@ def pytest_make_collect_report():
 def any_rounds(monkeypatch):
     """`init` founds rounds of any task, as it did for the stored runs that still go on with them."""
     monkeypatch.setattr("swarmgrad.node.setup.runfile.require_measured_rounds", lambda *_: None)
-
-
-@pytest.fixture
-def short_leads(monkeypatch):
-    """Late lines keep revision 1's odds under today's other rules, so that a small swarm has them."""
-    monkeypatch.setattr(Account, "narrowed", lambda account: account)
-
-
-@pytest.fixture
-def no_second_chance(monkeypatch):
-    """In this process, a member is sentenced as if it had been marked and put on notice before the run."""
-    convict = ladder.convict
-
-    def as_marked(view, state, peer, *details):
-        if peer not in state.membership.banned:
-            state.trials.marks.setdefault(peer, Mark(0, 0))
-            if state.follows(2):
-                state.trials.notices[peer] = ladder.FOR_GOOD
-        return convict(view, state, peer, *details)
-
-    monkeypatch.setattr(ladder, "convict", as_marked)
 
 
 @pytest.fixture(scope="module")

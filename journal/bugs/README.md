@@ -1,41 +1,27 @@
 # Bugs
 
-Each bug has a file here. Those that are not listed below are fixed. A title may also cover a part that is fixed:
-the paragraph that begins with **Open.** or **Limit.** says what remains. An open bug names a strict expected failure that shows it, or says that it has none.
+Each bug has a file here. Those that are not listed below are fixed, or their mechanism is gone. A title may also cover a part that is fixed:
+the paragraph that begins with **Open.** or **Limit.** says what remains. Each listed file names a strict expected failure that shows it, or says that it has none.
 A limit has an argument that no fix is possible.
 
 ## Open
 
-- [A run can shrink to one voter, which can vouch for an old disk of its own and train a second ledger](folder-vouches-for-itself.md)
-- [In a run by steps, only the peer that drew a failed batch reports it](data-left-out-in-silence.md)
+- [Enrolment passed for a sign of life, and for a vote (I7, F2)](last-arrival-seats-the-dead.md)
 - [A widened task compares in float32 after a library's cast by `dtype`](single-times-lose-their-digits.md)
-- [Under faults, batches count in part or at another weight](batches-count-unevenly.md)
-- [A run is not held to the epochs of an amendment](amended-epochs-unchecked.md)
-- [An outage near a run's end costs some of its last batches](outage-costs-the-last-batches.md)
-- [With spare invitations, an upgrade seats members who have gone](upgrade-seats-the-departed.md)
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
-- [At revision 1, an amendment from a pause can pause the run again](amendment-outlasts-a-lifted-pause.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
 - [Training resumes slowly after faults](slow-resumption.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
-- [Where few train, attackers can supply most of a step's inputs](hostile-trainers-are-most-of-a-step.md)
-- [Where few train, attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
+- [Spare invitations keep newcomers idle](spare-invitations-idle-newcomers.md)
+- [Attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
-- [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
-- [A hostile leader could pass its turn for nothing, and so choose draws](early-interludes-choose-draws.md)
-- [Choices among true values still drag the model a little](steering-by-choice.md)
-- [Members without a vote can be most of a step, and all hostile](voteless-are-most-of-a-step.md)
-- [A few leaders or owners can make an honest member look slow](few-words-make-a-member-slow.md)
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
 - [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
 - [When a run diverges, some peers never stop and never learn why](diverged-peers-wait.md)
-- [Hostile relays cost honest owners their tiles](hostile-relays-rest-owners.md)
 - [Some scripts failed at `init` with a misleading message](misleading-script-errors.md)
 - [A newcomer may never catch up](newcomer-never-catches-up.md)
 - [Founding made a script delete its newest checkpoints, and its false clock can hang a gradient](false-date-deletes-files.md)
-- [A rare batch can stop a peer](rare-batch-stops-a-peer.md)
-- [A redraw forgave every debt](redraw-forgives-debts.md)
 - [With very few dialable members, each is linked to everybody](relays-link-to-everybody.md)
 - [Rot in a task's files can reach a signed gradient](rot-reaches-a-gradient.md)
 - [BLS signing is not strictly constant in time](signing-time-varies.md)
@@ -47,18 +33,24 @@ A limit has an argument that no fix is possible.
 - [A volunteer with another version of a script's helper was admitted and then banned](helper-not-in-digest.md)
 - [Rare hidden state in a task escapes founding](rare-hidden-state.md)
 - [A member on 0.3.0 is not told to upgrade for a new successor](old-member-gets-no-advice.md)
+- [A slow majority sets the pace](slow-majority-sets-the-pace.md)
+- [A run waits once 65,536 batches are missing](missing-batches-stop-the-run.md)
+- [`verify` of an unmigrated folder checks no evidence for its bans](old-bans-are-not-verified.md)
+- [A peer exited with 0 although the run had ended worse than it began](signal-skips-the-last-loss.md)
+- [Format 7 misses ten time limits that format 6 met](slower-to-react.md)
 
 ## Limits of the design
 
+- [A passing spell of errors gave up sound batches, or ended the run](errors-give-up-sound-batches.md)
 - [What only a script's loop did was dropped without a word](only-the-loop-does-it.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
-- [Careful liars in a large model in float64 are not banned, and could veto steps without end](acquitted-liars-veto-steps.md)
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
 - [A flaky machine signed wrong results, and one whose fault repeats still does](flaky-machine-signs.md)
 - [The only voter can vouch for an old disk of its own, and train a second ledger](folder-vouches-for-itself.md)
 - [A run whose founders leave before its first step cannot begin](founders-leave-before-the-start.md)
 - [A lone relay whose disk was full stopped peers that cannot punch](full-relay-stops-the-swarm.md)
+- [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
 - [The last voter leaves without waiting for its successor](last-voter-leaves-its-successor.md)
 - [A member can make its neighbours dial a third party](members-aim-dials.md)
 - [An old disk that was restored at a reboot still counts as a witness for others (K2, a limit of the design)](old-disks-as-witnesses.md)
@@ -68,10 +60,9 @@ A limit has an argument that no fix is possible.
 - [An honest peer was banned when both of its passes erred alike](both-passes-err-alike.md)
 - [Rare hidden state in a task escapes founding](rare-hidden-state.md)
 - [One reboot during a handover stopped a run whose voters were all up](reboot-during-a-handover.md)
-- [A slow majority sets the pace](slow-majority-sets-the-pace.md)
-- [Spare invitations keep newcomers idle](spare-invitations-idle-newcomers.md)
-- [A true accusation can expire, and its accuser pays](true-accusation-expires.md)
 - [An unused invitation reads the data and the model without joining](unused-invitation-reads-the-run.md)
 - [A calm swarm learns rare classes worse than one process](rare-classes-are-clipped.md)
 - [With very few dialable members, each is linked to everybody](relays-link-to-everybody.md)
 - [A newcomer can follow the ledger of a liar that once was the only voter](lost-disk-follows-a-past-only-voter.md)
+- [A careful liar is never banned](careful-liar-is-never-banned.md)
+- [A pair of members pauses while one is away](pair-pauses-while-one-is-away.md)

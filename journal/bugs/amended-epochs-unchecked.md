@@ -4,6 +4,6 @@
 
 **Cause.** An amendment carries only the steps that its `epochs` come to, and peers of the last release would drop a longer record.
 
-**Open.** After an amendment to more epochs, the run is still held only to those that it was founded with. After one to fewer steps or to new data, it is held to none. With too few peers it can then exit with 0, although its last line gives the batches that it used. The next run format must let an amendment name its epochs.
+**Fix.** In format 7 an amendment carries the total of batches, and the ledger ends the run by it.
 
-**Tests.** `test_a_run_is_held_to_the_epochs_of_its_amendment` in `tests/cli/test_amend_files.py` is a strict expected failure.
+**Tests.** `test_a_run_is_held_to_the_epochs_of_its_amendment` in `tests/cli/test_amend_files.py`, and `test_a_run_by_batches_reads_each_once_although_its_steps_change_their_size` in `tests/faults/test_amendments.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The run now [says how many batches it used and dropped](../../docs/left-out.md), and a run by `epochs` fails if it left out more than its file allows.
 
-**Open.** The ledger holds only the totals, so the run cannot name those batches, and it says nothing of their weights. To count every batch whole and with one divisor takes a new run format.
+**Answered by format 7.** A crew computes whole batches or none, a step adds up whole updates over a fixed divisor, and the batches that it does not use return to the front of the queue.
 
-**Tests.** `tests/counting`, where `test_every_batch_counts_once_whole_and_at_one_weight_despite_faults` is a strict expected failure.
+**Tests.** `test_every_batch_counts_once_whole_and_at_one_weight_despite_faults` in `tests/counting/test_simulated_runs.py`, and the same faults among 20 real peers in `tests/counting/test_local_runs.py`.

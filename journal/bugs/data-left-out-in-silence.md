@@ -10,6 +10,6 @@
 
 **Cost.** A run by `epochs` now fails when a peer is absent or slow, unless its file allows for that. Its members need this release.
 
-**Open.** The ledger does not record a failed batch. So in a run by `steps`, only the peer that drew it exits with 2, and the organizer's peer may still exit with 0. `test_a_peer_that_did_not_draw_the_failed_batch_fails_too` in `tests/cli/test_left_out.py` is a strict expected failure for a run by `steps`. A run by `epochs` reports its unused batches, but does not go on until it has used them. The rules of format 7 do both (`tests/format7/test_batches.py`), but no command starts that format yet.
+**Answered by format 7.** The ledger records each batch on which the task fails, so every peer exits with 2, also in a run by `steps`. A run by `epochs` goes on until it has used its batches.
 
-**Tests.** `tests/cli/test_left_out.py`, `tests/counting` and `tests/node/test_failed_batches.py`.
+**Tests.** `tests/cli/test_left_out.py` and `tests/counting`.

@@ -41,8 +41,8 @@ That doubles the clipping and the packing, and adds a pass of hashing over their
 ## What remains
 
 **Limit.** A fault that repeats exactly cannot be told from a lie. Others see only the signed bytes, and a liar can sign the very same ones, so any rule that spares this machine spares that liar.
-The machine itself has nothing to compare with but its own results and the references that it passed at its start. So it is suspended. Unless the result is a tile or a slice, revision 2 [keeps it from a ban](both-passes-err-alike.md).
+The machine itself has nothing to compare with but its own results and the references that it passed at its start. So it is suspended. Its notice [keeps it from a ban](both-passes-err-alike.md). No expected failure shows this limit.
 
 ## Tests
 
-`test_machines_that_spoil_a_few_of_their_computations_are_not_banned` in `tests/faults/test_flaky.py`, and `tests/faults/test_flipped_bits.py`.
+`tests/faults/test_faulty_machines.py`.

@@ -35,10 +35,10 @@ It is not automatic. Retiring at each clean stop would need `--moved` after each
 The first machine has the same disk, memory and clock in both histories, and no peer answers it. So any rule does the same in both, and is wrong in one.
 A rule that always waits for the owner would end resuming after a crash. Owners would then put `--moved` into every script, where it guards nothing. A rule that refuses every copy of a folder that was not retired would prevent B, but also every recovery from a dead machine's backup.
 
-**Open.** This argument holds only for a single voter. With two, the copy needs the other voter's signature, and that voter then refuses a second ledger. Format 6 lets a run shrink to one voter when the others take a break, which is a choice of its seat rule and not a necessity. A ledger that kept two seats would leave this limit only to a run with one member, and to copies from that time. The rules of format 7 keep two seats (`test_a_run_of_several_never_has_one_voter`), but no command starts that format yet. Once two such ledgers meet, [the fork is reported](rival-ledger-unnoticed.md).
+**Two seats.** This argument holds only for a single voter. With two, the copy needs the other voter's signature, and that voter then refuses a second ledger. Format 6 let a run shrink to one voter when the others took a break. Format 7 keeps two seats while the run has two members, so the limit is left only to a run with one member, and to copies from that time. The price is that a pair pauses while one of them is away. Once two such ledgers meet, [the fork is reported](rival-ledger-unnoticed.md).
 
 An unproven disk still counts as a witness for others ([the rest of K2](old-disks-as-witnesses.md)), since a swarm in which all have rebooted looks the same as one in which all disks went back.
 
 **Tests.** tests/node/test_marks.py, tests/faults/test_old_disks.py and tests/cli/test_restores.py, which has the retired folder. tests/cli/test_one_ledger.py puts real peers through a seeded mix of these faults, and each of its three seeds fails on dad6e3a.
 
-For the folder whose copy goes on elsewhere, `test_the_only_voter_does_not_fork_a_run_that_its_copy_took_further` in `tests/faults/test_copied_folders.py` is expected to fail.
+`test_a_folder_whose_copy_has_gone_on_elsewhere_begins_no_second_ledger` in tests/cli/test_restores.py shows the two seats with real peers. For a copy from the time of a single member, `test_the_only_voter_does_not_fork_a_run_that_its_copy_took_further` in `tests/faults/test_copied_folders.py` is expected to fail.

@@ -10,3 +10,5 @@
 is asleep, so it lowers no bound. Founders that run `leave` do shrink the roll, and the run then begins. This is the floor of seats, and the threat model lists it.
 
 **Test.** `test_a_run_whose_founders_go_before_its_first_step_pauses_until_they_are_back` in `tests/faults/test_leaving.py` shows the pause and its end.
+
+No expected failure shows this limit.

@@ -20,8 +20,10 @@ At first the last call also waited for rows of one or two senders, where nothing
 **Cost.** Where owners are not scarce, a hostile one can leave out all but one input of its row, as long as the column keeps enough for a step. What it leaves out stays due, and goes to another owner after a second miss.
 A step takes longer by the last call while over a third of a column's tiles are missing, which silent owners can bring about until their lapse.
 
-**Open.** The threat model states what is left. A column that has too little for a step must replace its owners, or hostile ones could stop the run. So must one whose owners are scarce, since most of those may be hostile.
+**In format 6 this remained.** The threat model states what is left. A column that has too little for a step must replace its owners, or hostile ones could stop the run. So must one whose owners are scarce, since most of those may be hostile.
 It sees the same whether they or their relays failed, and likewise if an owner has got no input at all. A lapse costs a chore, and no vote, gradient or record. A tile that is late for two steps in a row can also still rest its owner for 24 blocks.
 Blaming the relays by the senders' missing receipts was not tried. `test_owners_keep_their_tiles_while_relays_lose_too_much_of_a_column_for_a_step` in `tests/faults/test_fair_trials.py` is a strict expected failure.
 
 **Test.** The first two tests named `test_owners_keep_their_tiles_while_relays_lose_...` in `tests/faults/test_fair_trials.py`. The one after them shows that silent owners still get a lapse.
+
+**Answered by format 7.** There are no tiles or owners, and silence in the exchange costs nobody a miss. See `test_attacks_on_the_exchange_cost_time_but_no_step`.

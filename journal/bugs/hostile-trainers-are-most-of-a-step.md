@@ -12,6 +12,8 @@ Before that rule, leaders kept their allies' gradients and as few others as they
 
 **What does hold.** Where few train, the verdict also asks that an honest peer has computed *every* input, and that a step has over a third of its trainers. No rule of the ledger changed for this.
 
-**Open.** Attackers can still be most of a step's trainers, and `contributors` then fails. `test_most_inputs_of_each_step_are_honest` is a strict expected failure.
+**In format 6 this remained.** Attackers can still be most of a step's trainers, and `contributors` then fails. `test_most_inputs_of_each_step_are_honest` is a strict expected failure.
 
 **Test.** `test_an_honest_member_has_made_every_input_although_attackers_are_half_of_the_trainers` in `tests/faults/test_few_train.py`.
+
+**Answered by format 7.** No member supplies an input by itself. An honest member has computed every update that counts, which the simulator's checker requires of each step in `tests/lab/test_attacks.py`.

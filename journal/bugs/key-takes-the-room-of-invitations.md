@@ -10,6 +10,6 @@
 
 **Cost.** With a key that has the default `--uses`, the organizer's peer must run for `invite`.
 
-**Open.** The check knows only keys that were made at revision 2, and a key can still take a place before a block has the organizer's word. To close that, `invite` would have to wait for such a block before it prints.
+**Open.** A key can still take a place before a block has the organizer's word. To close that, `invite` would have to wait for such a block before it prints.
 
 **Test.** `test_no_invitation_is_printed_whose_place_a_key_could_take_unseen` in tests/cli/test_sign_up.py. `test_a_sign_up_in_the_block_before_the_organizers_word_takes_no_printed_invitations_place` in tests/protocol/test_invited.py is expected to fail.

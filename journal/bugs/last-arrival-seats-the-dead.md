@@ -10,4 +10,6 @@
 
 **Cost.** One more number in the state for each member. Newcomers answer a roll call before their first layout. A run at revision 1 has both faults until it upgrades.
 
-**Test.** `test_the_last_arrival_seats_nobody_who_has_crashed` and `test_a_member_that_was_enrolled_in_its_sleep_has_lost_no_disk` in tests/faults/test_census.py. tests/protocol/test_society.py finds both by itself at revision 1.
+**Open.** In format 7 a member counts as answering for up to two ticks after it has crashed. An arrival within that time can still seat it, and the run then pauses until it is back. The test below is a strict expected failure for that case.
+
+**Test.** `test_the_last_arrival_seats_nobody_who_has_crashed` and `test_a_member_that_was_enrolled_in_its_sleep_has_lost_no_disk` in tests/faults/test_roll.py. tests/protocol/test_society.py finds both by itself at revision 1.

@@ -30,4 +30,4 @@ For the same reason a lost folder must trust whoever answers its code. An early 
 
 This follows from letting a founder train alone and invite people later. A run whose id were fixed only once all its first voters are known would not have this limit. But its founder could not invite anybody before that, and could still give a newcomer the id of another run. A newcomer must trust its inviter for the run's id in any design.
 
-Test: `test_a_liar_that_once_was_the_only_voter_does_not_make_a_lost_disk_resume`. Its case without a new invitation is a strict expected failure, which shows both.
+Test: `test_a_liar_that_once_was_the_only_voter_does_not_make_a_lost_disk_resume`. Its case without a new invitation is a strict expected failure, since format 7 has the same limit.

@@ -17,3 +17,5 @@ That is for each neighbour. The guard for a peer's own router has still been tri
 The cost is that a restart no longer brings a run of quick dials to a member whose address has never answered. Its presence in the ledger, or a pause, still shortens the wait. `test_a_restart_adds_one_dial_of_a_false_address_even_after_a_crash` shows the bound.
 
 **Test.** `test_a_false_address_is_dialled_ever_less_whatever_its_owner_does` in `tests/node/test_connecting.py` holds the bound, and passes.
+
+No expected failure shows this limit.

@@ -10,7 +10,8 @@
 
 **Four more (Z55),** from a review of the known bugs. Torch allows `set_num_interop_threads` once in a process, so a second build now ignores its refusal. TorchScript rewrote a function after its first calls, which passed for hidden state, so runs founded at revision 2 switch that off. Both kinds of script now train.
 
-**Open.** A fixed batch size, and a SQLite file in WAL mode that a batch first reads, are still refused, but by name and with the edit that mends them. A slow peer needs smaller batches, and a write in the data's folder looks like damage.
-A run whose peers always take whole batches was not tried. `test_a_script_may_count_on_its_batch_size` in `tests/tasks/test_ordinary_scripts.py` is a strict expected failure.
+**In format 7** every job takes whole batches, so a script may count on its batch size. `test_a_script_may_count_on_its_batch_size` in `tests/tasks/test_ordinary_scripts.py` now passes.
+
+**Open.** A SQLite file in WAL mode that a batch first reads is still refused, since a write in the data's folder looks like damage. The message gives the edit that mends it. There is no expected failure.
 
 **Tests.** `test_a_script_may_tune_torch` and the next two in `tests/tasks/test_ordinary_scripts.py`, `test_a_model_in_float64_is_refused_by_name_unless_it_trains_in_float32` and the next in `tests/tasks/test_script_like_pytorch.py`, and `test_a_script_that_rewrites_a_file_while_it_is_built_is_told_so` in `tests/tasks/test_script.py`.

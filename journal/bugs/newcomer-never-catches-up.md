@@ -23,4 +23,4 @@ All of them share an allowance of about two minutes, which comes back at a tenth
 **Open.** Two or more voters do not slow down for a newcomer whose link cannot carry their aggregates, since it could not use a seat among them at their pace. They could rest as a lone one does, which was not tried.
 `test_a_few_voters_slow_down_for_a_newcomer_that_they_outrun` in `tests/faults/test_narrow_links.py` is a strict expected failure with two.
 
-**Test.** `test_a_distant_newcomer_gets_the_model_of_a_quick_swarm` in `tests/faults/test_delays.py`. The bounds, and `test_a_lone_voter_slows_down_for_a_newcomer_that_it_outruns`, are in `tests/faults/test_narrow_links.py`.
+**Test.** `test_a_distant_newcomer_gets_the_model_of_a_quick_swarm` in `tests/faults/test_comings_and_goings.py`. The bounds, and `test_a_lone_voter_slows_down_for_a_newcomer_that_it_outruns`, are in `tests/faults/test_narrow_links.py`.

@@ -14,4 +14,4 @@
 
 The manual tells members to upgrade first.
 
-**Test.** `test_a_successors_line_makes_the_last_release_ask_for_an_upgrade` in tests/cli/test_rolling_upgrade.py is expected to fail.
+**Test.** There is no expected failure any more. The one that ran release 0.3.0 went with format 6, and that release has not been tried against a run of format 7.

@@ -13,3 +13,5 @@
 **Limit.** A loop is an arbitrary program, so no test that is shorter than the training can show all that it will do. `init` says how far it looked. Reading the source for a `break` was rejected, since sound scripts have one for a dry run.
 
 **Tests.** `test_what_only_the_loop_does_is_refused`, `test_a_loop_that_cuts_its_epochs_short_is_refused` and `test_what_a_loop_does_only_late_in_an_epoch_is_refused` in `tests/tasks/test_script_loop.py`.
+
+No expected failure shows this limit.

@@ -17,8 +17,7 @@ A real lone peer that lacked memory for 20 s near its end computed 29 of its 30 
 
 **No longer silent.** A run by `epochs` [counts those batches](../left-out.md), exits with 2, and gives the steps that would use them.
 
-**Open.** A swarm that allows for a liar can still lose one step's batches. It takes three redraws there to postpone a step's worth. Each further draw would be a further chance for a liar, and voters refuse to renew the draw of a long step that has its gradients, so to give up a try could stop the run. We did not build that.
-Where few train, a swarm of any size loses some, as an independent test of the fix found: each trainer takes only one batch after a renewed draw. Six simulated peers used 45 of 48, which `test_an_outage_near_the_end_costs_no_batch_where_few_train` expects to fail.
-A second outage in the run's last steps can cost batches in any swarm. A run with a few steps to spare loses nothing to one outage. To let the run grow by a step was not tried, since a script's schedule may end with its last.
+**Answered by format 7.** A run by `epochs` ends when its queue is empty, and not at a step. A crew that lacks memory signs that it has no result, and such batches are never given up.
+If every batch raises an error, as with a failed disk, the peers stop and say so, and after a restart they use all the batches.
 
-**Tests.** `test_an_outage_near_the_end_costs_no_batch`, `test_a_run_ends_although_its_last_batches_always_fail` and `test_an_outage_costs_no_batch_if_the_run_is_longer_than_its_epoch` in `tests/faults/test_failing_batches.py`, and the expected failure `test_an_outage_near_the_end_costs_no_batch_in_a_swarm_that_allows_for_a_liar`.
+**Tests.** `test_outages_near_the_end_cost_no_batch` in `tests/counting/test_simulated_runs.py` has two outages among 1, 6 and 7 peers. The test after it has the failed disk.

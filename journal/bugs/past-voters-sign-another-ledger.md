@@ -20,3 +20,5 @@ The peer has the same folder in both histories, and can be sent the same bytes. 
 Keys that change over time, with the old ones erased, would stop a later thief. They would not stop voters who keep their old keys, and they would end recovery from a saved `key` file.
 
 **Test.** The guard is tested in tests/cli/test_membership.py.
+
+No expected failure shows this limit.

@@ -18,3 +18,5 @@ Both now name the voters that they wait for, and say to call those back or to fo
 so a voter that is linked and silent is named only by those who lost theirs.
 
 **Test.** `test_a_pause_after_lost_disks_ends_when_the_silent_voter_returns` and `test_a_pause_after_lost_disks_names_the_voter_that_can_end_it` in `tests/faults/test_delays.py`.
+
+No expected failure shows this limit.

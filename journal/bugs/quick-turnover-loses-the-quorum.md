@@ -34,13 +34,16 @@ To discount voters that show themselves only by entries (fd27792e) changed nothi
 To poll all voters as soon as one is found dead saved seven of eight simulated runs at 7 s, against six, and none at 5 s.
 To count leavers against the honest spare votes where steps take only a few round trips made steps of 4 s take 16. To let every hurried beat wait for such steps kept leavers longer and ended more exchanges.
 To end exchanges for hostile votes that were still coming [starved the steps](hurried-beats-starve-steps.md) again: that case on real peers had 5 steps and a gap of 103 s. It now has 13 and 24 s, against 11 and 21 s before the second fix, in one run each.
-`test_a_few_deaths_end_no_exchange_while_the_hostile_share_still_votes` in `tests/faults/test_starved_steps.py` shows it. That mend took one vote for proof that a voter votes, but a withholder signs the blocks that it leads. Our test of 28 simulated peers lost its quorum again, so it now takes two of the last twelve certificates. Eight seeds then held. A withholder that votes that often still passes for a voter.
+That mend took one vote for proof that a voter votes, but a withholder signs the blocks that it leads. Our test of 28 simulated peers lost its quorum again, so it now takes two of the last twelve certificates. Eight seeds then held. A withholder that votes that often still passes for a voter.
+
+**In format 7** a silent voter first kept its seat for six ticks. Among 17 real peers, of which two withheld their votes, one death every 20 s then stopped the ledger after 78 s, before any seat had been freed.
+Silent members now lose their seats after one tick, once they hold over a quarter of the honest spare votes. `test_blocks_go_on_while_over_a_third_die_in_turn_beside_attackers_who_withhold_their_votes` shows it.
 
 **Open.** The window is shorter, but it cannot be closed. Once a third of the seated are silent, the others cannot tell sleep from a partition, so to replace them could fork the run.
-A dead link shows after 10 s, an eviction needs a tick and six blocks, and each dead leader adds 4 s. So the run still pauses if its spare votes go within about half a minute, less those of attackers who withhold theirs.
-The table's last row, simulated with six seeds and two lengths of step, now holds in 11 of 12 runs at 10 s, 9 at 7 s and 7 at 5 s. A draft without the earlier tick held in 8, 7 and 1. Those figures are from before the last small changes.
+A dead link shows after 10 s, and a silent voter keeps its seat for up to two ticks. So the run still pauses if its spare votes go within about half a minute, less those of attackers who withhold theirs.
+In format 6, the table's last row, simulated with six seeds and two lengths of step, held in 11 of 12 runs at 10 s, 9 at 7 s and 7 at 5 s. A draft without the earlier tick held in 8, 7 and 1. Those figures are from before the last small changes.
 On real peers and busy cores that row (U2) still lost the quorum in two runs of two. In the one whose log was read, those who had woken were entered only at 19 s, and the quorum went at 21.
 `init` counts how many are awake, but not how quickly they change.
 
-**Tests.** In `tests/faults/test_nights.py`: `test_steps_go_on_while_members_go_beside_attackers_who_withhold_their_votes`, `test_a_voter_that_cannot_know_of_a_death_grants_an_early_interlude_but_no_regrouping`,
+**Tests.** In `tests/faults/test_nights.py`: `test_steps_go_on_while_members_go_beside_attackers_who_withhold_their_votes`
 and `test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute`, which failed with one death in 10 s and is expected to fail with one in 3 s.

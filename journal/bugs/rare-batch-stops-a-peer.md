@@ -18,7 +18,7 @@ The peer still stops if its seat would hold up the steps: when each gradient is 
 
 **Cost.** The peer computes nothing until it is restarted. Any member can hold back its four due batches by reporting itself unfit, as it could by leaving.
 
-**Open.** The model lacks that batch. In a run by `epochs`, every peer [counts it as left out](../left-out.md) and fails. In a run by `steps` the other peers do not, since the ledger does not record why a batch went unused. Where few train, the batch goes on to other trainers, and is waived after it has made four of them unfit. It is also waived if [a restarted peer](restart-waives-a-refused-batch.md) does not get to it within 64 blocks. A successor with `arithmetic = "plain"` learns from the batches that lacked an operator. [Checkers do not stop](hidden-state-stops-a-checker.md), so a liar gains nothing from such a batch.
-Its peer also trains on no other batch until it restarts. `test_a_peer_whose_batch_is_refused_trains_on_its_other_batches` in `tests/faults/test_bad_batches.py` is a strict expected failure.
+**Answered by format 7.** The whole crew signs that the task has failed on that batch, and goes on training. After three such tries the ledger gives the batch up. Every peer then names it and exits with 2, also in a run by `steps`.
+The model still lacks that batch. A successor with `arithmetic = "plain"` learns from the batches that lacked an operator.
 
-**Tests.** `test_a_peer_whose_batch_is_refused_votes_on_and_the_batch_stays_due` and `test_a_sound_batch_that_the_task_refuses_is_never_skipped` in `tests/faults/test_bad_batches.py`, and on real peers `test_a_peer_whose_task_refuses_a_batch_votes_on_and_ends_with_the_cause` in `tests/cli/test_missing_file.py`.
+**Tests.** `test_a_rare_batch_stops_no_peer_and_every_peer_names_it` in `tests/counting/test_simulated_runs.py`.

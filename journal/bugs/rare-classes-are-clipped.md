@@ -57,7 +57,7 @@ These are simulated peers over 800 steps, with the margin at 0 and at 2:
 | 8 peers | 6% | 98% |
 | 1, 2 and 20 peers | | 83%, 92%, 99% |
 
-Our first version gave the radius room only in a swarm of one committee, and 8 peers got 20%, so a wider reach alone does little. It also let a member that is always loud widen the reach, which `test_liars_do_not_move_a_radius` caught.
+Our first version gave the radius room only in a swarm of one committee, and 8 peers got 20%, so a wider reach alone does little. It also let a member that is always loud widen the reach, which a test caught.
 Clipping had also damped the rounding errors of running statistics at 4 bits, which `init` never chooses for them. One peer's worst held-out loss in 320 steps of a deep network with BatchNorm was 3.1 to 3.5 in four seeds, and is now 1.5 to 19.
 At the default 8 bits it is 0.7 to 1.8 in six seeds, against 0.7 to 1.2 before, and 0.7 to 2.6 for unclipped SGD on other batches.
 Those figures had a fault in them: a lone member's input was doubled twice, so its radius had room for four times a rare input. It now has room for twice that input, as among more.
@@ -66,6 +66,6 @@ The refusal at `init` is gone, and is in dda24482.
 
 **The spikes (Z14).** `init` now refuses a new run with running statistics and under 8 bits (`test_init_refuses_fewer_bits_for_running_statistics`). At first a successor and `local` could still have them, and now they are refused too (`tests/tasks/test_few_bits.py`). A stored run keeps the bits that its organizer chose, since they are part of its id.
 
-**Limit.** The radius is fixed before a step's batches are drawn, so the first outsized gradient of a kind is cut under any rule that keeps promise 3. In a swarm whose committees could be captured, so is one that lies in a few slices only and is longer than all the step's other inputs together. A captured committee can send that very report, so room for it would let one column widen every radius.
+**Limit.** The radius is fixed before a step's batches are drawn, so the first outsized gradient of a kind is cut under any rule that keeps promise 3. Format 7 has replaced the rule above by [one that follows the slices](../slices.md), which has the same limit. No expected failure shows this limit.
 
 The threat model lists this. `tests/parity/test_rare_classes.py` measures it.

@@ -29,6 +29,6 @@ A second reader could not refute the first two rows. They exist only because a r
 | No handover is due, or none of them holds a lock | The lost disk committed the handover, and others went on from it |
 
 The other voter's word alone was the first idea, and each of these histories refutes it. The peer still votes only behind the usual fence. Without such a line it advises one first, and `--moved` second.
-`test_one_of_two_voters_gets_over_a_lost_disk_with_a_line_that_names_the_last_block` and the tests after it in `tests/faults/test_old_disks.py` show this.
+`test_the_word_of_all_other_voters_restores_a_lost_disk` and the tests after it in `tests/faults/test_old_disks.py` show this.
 
-**Test.** In tests/faults/test_old_disks.py, `test_an_heir_that_reboots_before_anybody_has_locked_its_layout_resumes_unaided`, and for the limit `test_a_copy_of_an_heir_does_not_resume_where_the_others_only_locked_its_layout`.
+In format 7 a run keeps two seats while it has two members, so the second row arises only when all the others leave for good. No test covers that case, so there is no expected failure.

@@ -10,7 +10,6 @@
 
 **Cost.** If most members have lost what they owe to one column, the step needs up to three redraws, where one did. The test's eight peers took two.
 
-**Open.** A second redraw in a row has fewer committees, and where that gives another number of columns, only whole batches stay due. To force that takes six hostile leaders in a row. Having their members compute those batches again was not tried.
-`test_withheld_slices_stay_due_until_a_redraw_renews_the_draw` in `tests/protocol/test_debts.py` is a strict expected failure with two redraws.
+**Answered by format 7.** There are no debts any more. An update counts whole or not at all, and the ledger deals its batches again until they count, however many tries fail.
 
-**Tests.** The three with `redraw` in their names that follow `deep_in_debt` in `tests/protocol/test_debts.py` fail without the fix. The next one shows the cost.
+**Tests.** In `test_tries_that_fail_forgive_no_batch_that_attackers_have_held_back` in `tests/counting/test_simulated_runs.py`, attackers hold batches back and then four tries fail in a row. The weights show each batch once.

@@ -26,3 +26,5 @@ We first planned to keep the whole digest of each checkpoint's block. But two le
 A peer has no fingerprints of blocks that it skipped with a snapshot, or that an earlier release pruned. It cannot judge a rival that ends among those.
 
 **Tests.** tests/faults/test_rival_ledgers.py and tests/monitoring/test_silent_trouble.py. For pruned blocks, `test_a_member_is_told_of_a_rival_ledger_that_parted_at_a_pruned_block` and the test after it in tests/faults/test_snapshots.py.
+
+No expected failure shows this limit.

@@ -20,4 +20,4 @@ But libraries, small files and metadata count too, so a corpus larger than the m
 **Open.** That watcher and its tests [are gone](../computing-once.md#the-watchers). Rot that a quick look misses now gives a gradient that others refute, which marks its peer. The peer then hashes all of its files, and mends them.
 The watcher showed that a cure exists. The wrong gradient does not count, but its peer sits out a notice.
 
-**Tests.** `test_a_file_that_rots_again_and_again_bans_nobody` in `tests/faults/test_flaky.py`. `test_a_quick_check_finds_rot_in_what_a_task_has_just_read` in `tests/tasks/test_files.py` is a strict expected failure.
+**Tests.** `test_a_quick_check_finds_rot_in_what_a_task_has_just_read` in `tests/tasks/test_files.py` is a strict expected failure.

@@ -27,4 +27,4 @@ Every first guess would have to be shorter, which the attempts above show to cos
 **A lead that did not repeat.** A leaver that restarted one block behind was reported to resume only after 45 s. In 800 simulated leaves and restarts among two to four peers, none took over 22 s while another peer ran.
 We did see that a restarted leaver which has kept its seat tells only the leader that it is back. Another leaver then stands by until a block has that news, which took 20 and 26 s among seven and eight peers. To let that one take part made it 10 and 26 s, and was not kept.
 
-**Test.** `test_peers_that_have_just_restarted_soon_pass_over_two_leaders_without_power` in `tests/faults/test_delays.py` is expected to fail. It allows 6 s.
+**Test.** `test_peers_that_have_just_restarted_soon_pass_over_two_leaders_without_power` in `tests/faults/test_comings_and_goings.py` is expected to fail. It allows 6 s.

@@ -40,7 +40,7 @@ These are bytes for each float, in three alternating runs of `benchmarks/peer_me
 
 Both stay under the forecast of 12.9 and 30.5. At 1.3B parameters, the busiest member of such a small swarm would need up to 2.4 GB more memory, and each 3 GB more disk. Attesters keep their own carry, so a calm step uploads no more. The shift of a whole run of rounds is unmeasured.
 
-**At 100 peers** (Z6) the total still grew. [steering_sources.py](../steering_sources.py) splits it by cause, in deviations of one gradient. Each row is one run with all tactics, and the bits are those of inputs, tiles and slices.
+**At 100 peers** (Z6) the total still grew. `journal/steering_sources.py` splits it by cause, in deviations of one gradient. Each row is one run with all tactics, and the bits are those of inputs, tiles and slices.
 
 | Peers | Bits | Steps | Total | Unused slices | Displaced | Chosen draws | Rounding and clipping |
 |---|---|---|---|---|---|---|---|
@@ -50,7 +50,7 @@ Both stay under the forecast of 12.9 and 30.5. At 1.3B parameters, the busiest m
 | 20 | 4, 8, 8 | 1,000 | 4.9 | 2.8 | 1.2 | 1.3 | -0.4 |
 
 In the first two rows the last column also has the inputs' own rounding. At 20 peers the chosen draws had ended by step 350, and displaced slices wandered both ways.
-A simulated step of 100 peers took about 4 s, so the long runs are of [steering_model.py](../steering_model.py). That has the real grids, debts and codec, but no messages, clipping or choice of draws.
+A simulated step of 100 peers took about 4 s, so the long runs are of `journal/steering_model.py`. That has the real grids, debts and codec, but no messages, clipping or choice of draws.
 
 | 100 peers, after steps | 250 | 2,000 | 4,000 |
 |---|---|---|---|
@@ -64,10 +64,13 @@ So waivers do level off, although we had suspected them. Rounding does not: a ca
 
 **Its cost.** For those, tiles, slices and stored aggregates take nearly twice the bytes. The effect on speed is unmeasured.
 
-**Open.** Rounding still gains 0.0002 a step, where it gained 0.0035. Earlier runs keep their bits, and built-in local rounds keep 2 or 4. `test_no_rounding_error_is_dropped_as_a_layout_ends` in `tests/protocol/test_carries.py` is a strict expected failure.
+**In format 6 this remained.** Rounding still gains 0.0002 a step, where it gained 0.0035. Earlier runs keep their bits, and built-in local rounds keep 2 or 4. `test_no_rounding_error_is_dropped_as_a_layout_ends` in `tests/protocol/test_carries.py` is a strict expected failure.
 
 **What must remain.** A member knows its value before anybody else, and a step must go on without a member that has crashed. So an attacker can always choose between a step with its value and one without. Counting the value later restores the sum but not the path, since the steps in between used other parameters. Only waiting for every member would remove that choice, and then one silent member would stop the run. This argues that some shift remains, and not that today's is the least.
 
 **Tests.** `test_by_default_a_rounding_error_that_attackers_can_choose_and_drop_is_small` fails without the second fix. `test_an_owner_gains_little_from_what_the_rounding_of_its_carry_loses` in `tests/lab/test_steering.py` failed on three columns, where an owner gained 20 times as much as on six. `test_a_link_has_room_for_the_fullest_tile_and_its_carry` is in `tests/protocol/test_carries.py`.
 
 **Since then,** `test_every_owner_that_serves_no_inputs_loses_its_tile_if_no_attester_serves_them` has gone with 66484c69, "Count no gradient until its line has confirmed it, and delete sampled audits".
+
+**Answered by format 7.** A step holds whole updates over a fixed divisor, and unused batches come back, so choices among true values level off. Three of 20 attackers who vetoed 879 updates in 640 steps, with the bench switched off, had moved the sum by 0.05, 0.28, 0.37 and 0.29 after each quarter.
+Under Muon that was 0.0008 ± 0.0007 a step. `test_the_pull_of_vetoes_levels_off_even_without_the_bench` in `tests/lab/test_steering.py` shows it, and the next test shows that the same vetoes steer if batches are dropped. Choices among rounding errors [remain](trainers-rounding-is-a-choice.md).

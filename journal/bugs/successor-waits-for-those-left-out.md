@@ -6,7 +6,7 @@
 
 **Cause.** The file's `min_peers` and `planned_peers` apply anew at each successor's start.
 
-**Fix.** If as many as they ask for have joined once, but fewer remain, `init` lowers them to those who remain. Followers are shown that. A number that the run has never reached is still waited for.
+**Fix.** If as many as they ask for have joined once, but fewer remain, `init` lowers them to those who remain. Followers are shown that. A number that the run has never reached is still waited for. In format 7, a successor with steps behind it asks only that so many have ever joined, so nothing is lowered.
 
 **Cost.** None.
 

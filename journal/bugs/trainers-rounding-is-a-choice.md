@@ -1,6 +1,6 @@
-# Where few train, attackers can choose among rounding errors
+# Attackers can choose among rounding errors
 
-**Found by** [crews_steering.py](../crews_steering.py).
+**Found by** `journal/crews_steering.py`.
 
 **Cause.** A gradient that is left out passes its batches to other trainers, who round them afresh. So a hostile trainer or leader could leave out each one whose rounding error leaned the wrong way.
 At 20 peers that shifted each of 1,600 steps by 0.018 ± 0.003 deviations of one batch, against 0.004 for all tactics where everybody trains. Adding up only the errors that were left out has less noise, and gave 0.009 to the trainers and 0.006 to the leaders.
@@ -40,8 +40,13 @@ An earlier trial had the trainer step aside instead. It worked as well, but gave
 | Revision 1, 4 bits | 1.84 | 2.32 | 2.65 | 90 |
 | Revision 2, 8 bits | 0.11 | 0.14 | 0.14 | 85 |
 
-**Open.** Attackers may still fail twice as often as honest members do. Each also has three gradients and a step's worth to spare, which in a swarm of 1,000 lasts its leaders some 3,000 steps. By our sum those gain 0.004 meanwhile at 4 bits. Built-in local rounds still have 2 or 4.
+**In format 6 this remained.** Attackers may still fail twice as often as honest members do. Each also has three gradients and a step's worth to spare, which in a swarm of 1,000 lasts its leaders some 3,000 steps. By our sum those gain 0.004 meanwhile at 4 bits. Built-in local rounds still have 2 or 4.
 Each trainer can also withhold twice under each of f leaders before it is charged, anew whenever the counts halve. In a large swarm those 2f² choices do not run out, so they are the 15% of its turns that such leaders lead.
 `test_a_gradient_that_is_left_out_comes_back_with_its_rounding_error` is a strict expected failure.
 
-**Test.** `test_whoever_leaves_out_gradients_by_choice_runs_out_of_turns` in `tests/faults/test_few_train.py`. In 500 steps a leader left out 58 gradients before and 6 now, and a trainer with a shrunk batch 160 and 13. `test_what_hostile_leaders_alone_leave_out_costs_its_trainer_no_turn` and `test_a_trainer_that_withholds_only_under_the_same_leader_runs_out_of_turns` follow it.
+**Measured in format 6.** In 500 steps a leader left out 58 gradients before the fix and 6 after it, and a trainer with a shrunk batch 160 and 13. Those tests went with that format.
+
+**Open.** Format 7 narrows this, but does not end it. A crew's member can veto its update, and the batches are rounded afresh when they return. Each veto is a miss, so the bench leaves an attacker about one in 128 steps.
+Three of 20 attackers then shifted a step by 0.0001 ± 0.0002 at 8 bits. With the bench switched off it was 0.004, and the total grew steadily. At 4 bits one attacker among eight gained 0.12 for each veto.
+The bench is weaker if honest members fill it, if few are awake, or if steps are so slow that misses are forgiven by the clock. Local rounds have both few bits and slow steps, and were not measured.
+There is no strict expected failure. `test_the_bench_leaves_an_attacker_about_one_choice_of_rounding_in_128_steps` and `test_without_the_bench_coarse_rounding_errors_can_be_chosen` in `tests/lab/test_steering.py` show both sides.

@@ -16,7 +16,6 @@ Such a sham could also name parameters that never existed, in a handover's block
 **A second fix** (Z23). In a run of rounds, each peer writes the parameters of a step with an upheld case to its disk, and keeps them until that case ends. They count towards its limit, and come before all history that it can spare.
 From revision 2 an expiry costs the accuser nothing if examiners have upheld the case, or if no other case of its own with exhibits has expired in 1,024 tries.
 
-**Limit.** A case that too few can try still expires, or it would keep the run from ending. That happens if most disks have no room for one more copy of the parameters, or if all who hold its batch or exhibit stay away. An accuser whose exhibits fail to come twice is still suspended as an accuser. The ledger cannot tell it from one that brings shams without end.
+**What remained in format 6.** A case that too few can try still expires, or it would keep the run from ending. That happens if most disks have no room for one more copy of the parameters, or if all who hold its batch or exhibit stay away. An accuser whose exhibits fail to come twice is still suspended as an accuser. The ledger cannot tell it from one that brings shams without end.
 
-**Test.** `test_a_round_is_still_tried_once_small_disks_have_pruned_its_history` and `test_a_true_accusation_that_jurors_cannot_try_suspends_no_accuser` in `tests/faults/test_fair_trials.py`. `test_a_jury_convicts_while_a_third_are_down_and_the_hostile_cast_no_ballots` in `tests/protocol/test_cases.py` failed for four of its ten seeds.
-`test_a_handover_takes_no_accusation_at_parameters_that_are_not_published_yet` is in `tests/protocol/test_second_guards.py`.
+**Gone with format 7.** Nobody accuses any more, so there is no case to expire and no accuser to suspend. A share that differs from a certified root is the evidence, as `test_a_liar_that_prevents_its_crews_certificate_is_convicted_by_a_trial` in `tests/protocol/test_evidence.py` shows. The tests of accusations went with format 6.

@@ -10,3 +10,5 @@
 The threat model counts invited people among those who get the data. Withdrawing the invitation ends the reading at the next block.
 
 **Test.** `test_a_guest_is_served_until_its_invitation_is_withdrawn` in `tests/protocol/test_guest_admission.py`.
+
+No expected failure shows this limit.

@@ -8,6 +8,6 @@
 
 **Fix for successors.** [Their census](../successors-claim-nothing.md#counting-the-invited) names nobody who has gone. If too few members remain for the invited, the first step waits for newcomers or for a withdrawal.
 
-**Open.** The change from revision 1 to 2 still seats them, and only a new rule of the ledger can end that. One crash or one silent liar then pauses the run, until that member is back or a successor leaves it out. Withdrawing the spare invitations avoids that. A lower census would let a liar become the only voter, and an older state does not show whether the leavers and the invitations were ever on one roll. Five seats with a quorum of four may be safe against one liar, but layouts under their floor were not tried.
+**Ended by format 7.** It has no change from revision 1 to 2, and [a migration](../successors-in-format-7.md#too-few-members-for-the-bound) seats nobody who is off the roll.
 
-**Test.** `test_five_members_outlast_a_crash_after_an_upgrade_as_they_did_before` in tests/faults/test_census.py, which is expected to fail. For successors, `test_it_seats_nobody_whom_it_leaves_out_although_invitations_are_spare` in tests/protocol/test_counting_the_invited.py.
+**Test.** `test_members_who_are_too_few_for_the_bound_take_no_step_until_the_invitations_are_withdrawn` and `test_no_origin_gives_a_step_to_fewer_voters_than_its_bound_needs` in tests/protocol/test_inheritance.py.

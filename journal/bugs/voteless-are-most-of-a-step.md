@@ -17,6 +17,8 @@ Rounding at 4 bits and clipping added about 5 to either.
 
 **Cost.** Once such members have used up the waivers, an honest one keeps a batch that fails until it has a vote or the voters' allowance grows. Each such batch costs it a quarter of its steps.
 
-**Open.** They can still be most of a step's inputs. To forbid that would leave no place beside a lone organizer with spare invitations, and five places in turn had given no less shift than 18.
+**In format 6 this remained.** They can still be most of a step's inputs. To forbid that would leave no place beside a lone organizer with spare invitations, and five places in turn had given no less shift than 18.
 
 **Tests.** `test_members_without_a_vote_shed_no_more_batches_together_than_one_could` in `tests/protocol/test_forfeits.py`. `test_the_first_of_many_invited_never_outnumber_the_voters` is a strict expected failure there.
+
+**Answered by format 7.** Only the census trains. See `test_early_newcomers_neither_vote_nor_train_while_they_may_all_be_hostile`.

@@ -12,8 +12,8 @@ from swarmgrad.node.compute import bases
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.setup.invitations import Invite, blank_for, new_secret, read_sign_up_key
-from swarmgrad.protocol.rules.membership.admission import check_delegation
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.admission import check_delegation
+from swarmgrad.protocol.rules.view import View
 
 __all__ = ["UserError", "invitation"]
 
@@ -29,14 +29,13 @@ def invitation(key: str, home: str | os.PathLike[str] | None = None) -> str:
     blank, delegation = made.blank, made.delegation
     if home is not None:
         view, blank = blank_invite(Home(Path(home).expanduser()))
-        earlier = next((each for each in view.run.passes if each.run_id == made.blank.run_id), None)
-        if blank.run_id != made.blank.run_id and not earlier:
+        if blank.run_id != made.blank.run_id:
             raise UserError(f"this sign-up key is for another run than the one in {home}: make a new key")
         try:
-            check_delegation(view, view.state, delegation, earlier)
+            check_delegation(view.rules, view.state, delegation)
         except Invalid as error:
             raise UserError(f"{error}: ask the organizer for a new key") from error
-        if not earlier and (blank.anchor or (0, b"")) < (made.blank.anchor or (0, b"")):
+        if (blank.anchor or (0, b"")) < (made.blank.anchor or (0, b"")):
             blank = made.blank
     secret = new_secret(Identity(made.seed), made.blank.run_id, delegation.issued)
     return str(replace(blank, secret=secret._replace(delegation=delegation)))

@@ -50,7 +50,7 @@ def agree(peers):
     hashes = {}
     for event in (event for peer in peers for event in peer.events("applied")):
         assert hashes.setdefault(event["step"], event["state_hash"]) == event["state_hash"]
-    troubles = "accused", "suspended", "banned", "diverged", "mishandled", "unfit", "ignored"
+    troubles = "convicted", "banned", "diverged", "mishandled", "unfit", "ignored"
     assert not [event for peer in peers for name in troubles for event in peer.events(name)]
     return hashes
 
@@ -89,6 +89,20 @@ def test_a_run_is_retuned_paused_lengthened_and_ended_while_peers_come_and_go(co
 
     more = edited(collective, "100000", "300000")
     assert "0.0007 becomes" in collective.succeed("init", more, "--from", organizer.home)
+
+
+def test_a_step_gets_more_batches_unasked_and_fewer_only_with_consent(collective):
+    collective.found(min_peers=2)
+    peers = organizer, member = gather(collective, ())
+    assert "rules.step_batches: 2 becomes 6" in amend(collective, edited(collective, tail="step_batches = 6"))
+    member.until(lambda: member.events("applied")[-1]["batches"] == 6)
+    assert "each volunteer's word" in amend(collective, edited(collective, tail="step_batches = 3"))
+    member.advances(20)
+    assert member.events("applied")[-1]["batches"] == 6
+    amend(collective, "--accept", name="a")
+    member.until(lambda: member.events("applied")[-1]["batches"] == 3)
+    agree(peers)
+    assert "No fault found" in collective.succeed("verify", organizer.home)
 
 
 def test_a_long_pause_is_still_explained_to_members_and_spectators(collective, monkeypatch):
@@ -208,7 +222,7 @@ def test_a_member_computes_nothing_under_an_amendment_that_it_has_refused(collec
     c.until(lambda: "Taking a break: amendment 1 is in effect, and you have refused it" in c.output)
     organizer.advances(3)
     (last,) = (event["step"] for event in organizer.events("amended"))
-    assert max(event["gradients"] for event in organizer.events("applied") if event["step"] > last) == 3
+    assert all(event["step"] <= last for event in c.events("computed"))
     agree(peers)
 
 
@@ -242,9 +256,9 @@ def test_nobody_trains_on_new_data_without_having_agreed_to_it(collective, lost)
     assert not c.events("computed")
     organizer.advances(3)
     (last,) = (event["step"] for event in organizer.events("amended"))
-    assert max(event["gradients"] for event in organizer.events("applied") if event["step"] > last) == 3
+    assert all(event["step"] <= last for event in peers[3].events("computed"))
     amend(collective, "--accept", name="c")
-    c.until(lambda: any(event["step"] > last and event["share"] for event in c.events("applied")))
+    c.until(lambda: any(event["step"] > last for event in c.events("computed")))
     agree(peers)
     assert "amend --accept" not in organizer.output
 
@@ -298,7 +312,7 @@ def test_a_language_model_goes_on_with_other_text(collective, local_steps):
     assert "the data is new" in amend(collective, edited(collective, "old.txt", "new.txt", rate))
     member.until(lambda: len(member.events("amended")) == 2)
     peers.append(newcomer := collective.join("d", *collective.invite()))
-    newcomer.until(lambda: any(event["share"] for event in newcomer.events("applied")))
+    newcomer.until(lambda: newcomer.events("computed"))
     changed = member.events("amended")[-1]["time"]
     member.until(lambda: sum(event["time"] > changed for event in member.events("applied")) >= 100)
     amend(collective, "--end")
@@ -346,7 +360,7 @@ def test_a_script_gets_other_files_but_no_other_code(collective):
     amend(collective, "--accept", name="a")
     member.until(lambda: member.events("amended"))
     peers.append(newcomer := collective.join("d", *collective.invite()))
-    newcomer.until(lambda: any(event["share"] for event in newcomer.events("applied")))
+    newcomer.until(lambda: newcomer.events("computed"))
     amend(collective, "--end")
     assert [peer.wait() for peer in peers] == [0] * 3, organizer.output
     assert agree(peers)[member.step] in collective.succeed("export", member.home, script.with_name("m"))

@@ -14,10 +14,9 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.node.succession.changes import settings_of
 from swarmgrad.node.succession.swap import share_shards
-from swarmgrad.protocol.rules import revisions
 from swarmgrad.protocol.types.amendments import Edition, with_edition
-from swarmgrad.protocol.types.blocks import encode
-from swarmgrad.protocol.types.run import Origin
+from swarmgrad.protocol.types.records import encode
+from swarmgrad.protocol.types.run import Origin, Workload
 from tests.cli.test_amend import SCRIPT
 
 RECORDS = '[task]\nname = "records:make"\ndata = "records"\nlocal_steps = 1\n'
@@ -67,18 +66,29 @@ def desk(tmp_path, cli, monkeypatch):
     return desk
 
 
-def test_other_held_out_data_is_refused_where_it_would_begin_the_epoch_again(desk, monkeypatch):
-    monkeypatch.setattr(revisions, "KNOWN", 1)
-    desk.found(text := f"epochs = 1\n{RECORDS}{TWO}")
-    desk.write_records(1, 200)
-    with pytest.raises(UserError, match="begin the epoch again"):
-        desk.amended(text)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/amended-epochs-unchecked.md")
 def test_a_run_is_held_to_the_epochs_of_its_amendment(desk):
     desk.found(f"epochs = 1\n{RECORDS}{TWO}")
-    assert desk.amended(f"epochs = 3\n{RECORDS}{TWO}").task.epochs == 3
+    assert desk.amended(f"epochs = 3\n{RECORDS}{TWO}").rules.workload.total_batches == 600
+
+
+def test_the_size_of_a_step_changes_only_if_the_file_names_it(desk):
+    text = f"epochs = 2\n{RECORDS}"
+    assert desk.found(text + TWO).rules.workload == Workload(2, 2, 400)
+    assert desk.amended(f"{text}[expect]\npeers = 30").rules.workload == Workload(2, 2, 400)
+    larger = desk.amended(f"{text}{TWO}[rules]\nstep_batches = 8")
+    assert (larger.rules.workload, larger.steps, larger.optimizer.decay_steps) == (
+        Workload(8, 8, 400),
+        50,
+        50,
+    )
+    assert desk.charter(text, larger).rules.workload == larger.rules.workload
+
+
+def test_a_scripts_run_ends_after_its_own_epochs_however_many_train(desk):
+    desk.write_script(80)
+    for peers, steps in (2, 45), (4, 23):
+        run = desk.found(f"{FITTED}[expect]\npeers = {peers}", str(peers))
+        assert (run.rules.workload.total_batches, run.steps, run.optimizer.decay_steps) == (90, steps, steps)
 
 
 def test_epochs_count_from_the_last_change_of_the_batches(desk):
@@ -109,7 +119,7 @@ def test_a_script_keeps_the_length_of_its_present_data(desk):
 def test_a_migrated_run_of_rounds_does_not_guess_its_files_units(desk):
     task = '[task]\nname = "synthetic"\n'
     run = desk.found(f"steps = 10\n{task}local_steps = 8")
-    migrated = replace(run, origin=Origin(bytes(32), 1, (), ()), nonce=b"")
+    migrated = replace(run, origin=Origin(bytes(32), 1), nonce=b"")
     with pytest.raises(UserError, match="only local_steps = 8"):
         desk.charter("steps = 80", migrated)
     for text, steps in (
@@ -154,9 +164,9 @@ num_hidden_layers = 1
 num_attention_heads = 2
 """
 KINDS = {
-    "a choice of crews": 'steps = 640\n[task]\nname = "synthetic"\nfloats = 2000\n[rules]\nmin_peers = 7\n',
+    "steps": 'steps = 640\n[task]\nname = "synthetic"\nfloats = 2000\n[rules]\nmin_peers = 7\n',
     "epochs": f"epochs = 640\n{RECORDS}{TWO}",
-    "epochs where few train": f"epochs = 640\n{RECORDS}{SLOW}",
+    "epochs on slow links": f"epochs = 640\n{RECORDS}{SLOW}",
     "chosen rounds": f"steps = 64000\n{TEXT}{SLOW}",
     "a script": f"steps = 640\n{FITTED}",
     "a script's rounds": f"steps = 640\n{FITTED}local_steps = 2\n",

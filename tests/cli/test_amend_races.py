@@ -8,19 +8,19 @@ import pytest
 from swarmgrad.cli import amend
 from swarmgrad.errors import UserError
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.amending.answers import offering
+from swarmgrad.node.amending.answers import basis_of, offering
 from swarmgrad.node.amending.counsel import Counsel
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.types.amendments import NO_CHANGE, Change, Motion
+from swarmgrad.protocol.types.entries import Amendment
 
 LONGER = Change(steps=1 << 39)
 
 
 class Organizer(WatchedSwarm):
-    """It stands in for the reader of the organizer's folder too."""
+    """It gives the command a stand-in for the reader of the organizer's folder."""
 
     def __init__(self, home):
         super().__init__(4)
@@ -32,7 +32,7 @@ class Organizer(WatchedSwarm):
     def record(self):
         return self.checker.view.state.amendments
 
-    def view(self):
+    def look(self):
         return self.stale.pop() if self.stale else self.checker.view
 
     def consult(self, seconds):
@@ -42,7 +42,8 @@ class Organizer(WatchedSwarm):
 
     def command(self, *words):
         amend.configure(parser := ArgumentParser())
-        amend._propose(self, parser.parse_args(words))
+        reader = SimpleNamespace(home=self.home, history=self.history, view=self.look)
+        amend._propose(reader, parser.parse_args(words))
 
 
 @pytest.fixture
@@ -55,7 +56,7 @@ def organizer(tmp_path, monkeypatch):
 
 
 def test_another_motion_with_the_same_number_is_named_and_not_confirmed(organizer):
-    organizer.stale.append(organizer.view())
+    organizer.stale.append(organizer.view)
     organizer.propose(LONGER, at=1000)
     with pytest.raises(UserError, match=f"not taken effect.*becomes {LONGER.steps}"):
         organizer.command("--pause")
@@ -64,7 +65,7 @@ def test_another_motion_with_the_same_number_is_named_and_not_confirmed(organize
 
 
 def test_the_same_motion_from_before_a_restore_is_not_confirmed_once_it_is_undone(organizer):
-    organizer.stale.append(organizer.view())
+    organizer.stale.append(organizer.view)
     organizer.propose(then="pause")
     assert organizer.run_until(lambda: organizer.record.paused_at, 60)
     for host in organizer.hosts:
@@ -79,7 +80,7 @@ def test_a_withdrawal_that_comes_too_late_fails(organizer):
     organizer.command("--withdraw")
     assert not organizer.record.pending
     organizer.propose(LONGER, at=organizer.step + 10)
-    organizer.stale.append(organizer.view())
+    organizer.stale.append(organizer.view)
     organizer.advance(12)
     with pytest.raises(UserError, match="Amendment 3 took effect"):
         organizer.command("--withdraw")
@@ -91,31 +92,27 @@ def test_what_takes_effect_during_the_prompt_is_not_said_to_be_replaced(organize
     with pytest.raises(UserError, match="Amendment 1 took effect"):
         organizer.command("--pause")
     organizer.advance(5)
-    assert organizer.record.count == 1
+    assert organizer.record.proposed == 1
 
 
 def test_a_peer_signs_no_motion_once_its_basis_has_gone(organizer):
     organizer.propose(LONGER, at=(last := organizer.step + 10))
     host, motion = organizer.hosts[0], Motion(2, NO_CHANGE, then="pause")
 
-    def note_statements(source, effect):
-        if source is host and isinstance(effect, fx.Amend):
-            signed.extend(host.peer._stance.statements())
+    def accept_with_a_late_wish(block):
+        """The peer has heard of the motion just before the block that enacts the last one."""
+        if host.peer.ctx.view.step == last and block.work:
+            host.peer.ctx.membership.wishes = fx.Wishes(motion)
+        on_view(block)
+        signed.extend(entry for entry in attendance.entries() if isinstance(entry, Amendment))
 
-    def too_late(**options):
-        if host.peer.ctx.view.state.training.step == last:
-            host.peer._stance._wishes = fx.Wishes(motion)
-            host.peer._stance.review = review
-        review(**options)
-
-    signed, review = [], host.peer._stance.review
-    with offering(organizer.home, motion, amending.basis(organizer.view())):
+    signed, attendance, on_view = [], host.peer._attendance, host.peer.on_view
+    with offering(organizer.home, motion, basis_of(organizer.view)):
         organizer.advance(5)
-        host.peer._stance.review = too_late
-        organizer.observers.append(note_statements)
+        host.peer.on_view = accept_with_a_late_wish
         organizer.advance(7, [host])
         organizer.consult(5)
-    assert not signed and (organizer.record.count, organizer.record.enacted) == (1, 1)
+    assert not signed and (organizer.record.proposed, organizer.record.enacted) == (1, 1)
 
 
 def test_the_step_of_a_pause_can_be_named(organizer):

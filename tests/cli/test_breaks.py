@@ -89,9 +89,10 @@ def test_it_yields_to_lasting_load_and_returns_after_a_calm(clock, tmp_path):
 
 
 def test_a_peer_on_a_break_frees_its_seat_and_comes_back(collective, cli):
-    collective.found(min_peers=3)
-    first, second = collective.invite(2)
+    collective.found(min_peers=4)
+    first, second, third = collective.invite(3)
     organizer = collective.join("organizer")
+    collective.join("steady", third)
     paused = collective.join("paused", first, "--name", "Ada <b>")
     capped = collective.join("capped", second, "--monthly-upload-gb", 0.0003)
     capped.until(lambda: "Taking a break: it has used this month's upload" in capped.output)
@@ -105,18 +106,19 @@ def test_a_peer_on_a_break_frees_its_seat_and_comes_back(collective, cli):
     organizer.advances(20)
     assert len(organizer.events("left")) == 2
     cli("resume", paused.home)
-    organizer.until(lambda: organizer.events("readmitted"))
+    organizer.until(lambda: organizer.events("returned"))
     paused.advances()
     assert "Ada <b>" in cli("status", organizer.home)
-    assert not organizer.events("evicted") and not organizer.events("banned")
+    assert not organizer.events("banned")
     capped.leave(signal.SIGTERM)
     paused.leave()
 
 
 def test_a_volunteer_sees_the_costs_and_can_decline_before_anything_is_fetched(collective, cli, monkeypatch):
-    collective.found(task={"name": "synthetic", "floats": 1_000_000})
+    collective.found(task={"name": "synthetic", "floats": 1_000_000}, min_peers=4)
     (invite,) = collective.invite()
-    collective.join("organizer").takes_part()
+    organizer = collective.join("organizer")
+    organizer.until(lambda: organizer.events("started"))
     monkeypatch.setattr("swarmgrad.cli.enrolment.confirm", lambda question: question.startswith("Call"))
     home = collective.folder / "careful"
     assert "invitation is still good" in cli("join", invite, "--home", home, fails=True)
@@ -151,8 +153,9 @@ def test_a_peer_that_stays_after_the_last_step_still_takes_its_breaks(collective
 
 
 def test_a_peer_that_waits_for_an_absent_member_after_the_last_step_stops_for_a_break(collective, cli):
-    collective.found(steps=60, min_peers=2)
+    collective.found(steps=60, min_peers=3)
     peer = collective.join("organizer")
+    collective.join("steady", *collective.invite())
     collective.join("absent", *collective.invite(), "--steps", "2").wait()
     peer.until(lambda: peer.events("expecting"))
     cli("pause", peer.home)

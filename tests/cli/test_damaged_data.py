@@ -1,4 +1,4 @@
-"""Real peers whose data goes bad while they train. Both tasks are exact, so one wrong byte would be a ban."""
+"""Real peers whose data goes bad while they train. Both tasks are exact, so one wrong byte would convict."""
 
 import random
 import shutil
@@ -46,7 +46,7 @@ def spoil(folder, chance):
 
 
 @pytest.mark.parametrize(("task", "file_bytes"), [("records:make", 1 << 20), ("mapped:make", 1 << 14)])
-def test_a_peer_whose_data_goes_bad_fetches_it_again_and_is_never_accused(collective, task, file_bytes):
+def test_a_peer_whose_data_goes_bad_fetches_it_again_and_is_never_convicted(collective, task, file_bytes):
     chance, folder = random.Random(0), collective.folder
     shutil.copy(Path(__file__).parents[2] / "examples/records.py", folder)
     (folder / "mapped.py").write_text(MAPPED)
@@ -68,7 +68,7 @@ def test_a_peer_whose_data_goes_bad_fetches_it_again_and_is_never_accused(collec
         victim.advances(4)
     computed = len(victim.events("computed"))
     victim.until(lambda: len(victim.events("computed")) >= computed + 10)
-    assert not organizer.events("accused") and not victim.events("skipped")
+    assert not organizer.events("convicted") and not victim.events("batch_failed")
     for peer in peers:
         peer.process.kill()
         peer.wait()
@@ -108,7 +108,7 @@ def main(setup):
 """
 
 
-def test_a_script_whose_native_reader_meets_damaged_files_is_never_accused(collective):
+def test_a_script_whose_native_reader_meets_damaged_files_is_never_convicted(collective):
     pytest.importorskip("torch")
     chance, folder = random.Random(0), collective.folder
     (folder / "native.py").write_text(NATIVE)
@@ -125,4 +125,6 @@ def test_a_script_whose_native_reader_meets_damaged_files_is_never_accused(colle
         victim.advances(8)
     computed = len(victim.events("computed"))
     victim.until(lambda: len(victim.events("computed")) >= computed + 10)
-    assert not organizer.events("accused") and not victim.events("skipped") and not victim.events("unfit")
+    assert (
+        not organizer.events("convicted") and not victim.events("batch_failed") and not victim.events("unfit")
+    )

@@ -271,7 +271,10 @@ def check_mending(place, home, path):
 @pytest.mark.real
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_member_whose_swarm_is_up_mends_itself(place, seed):
+    line = place.run.succeed("invite", "--home", place.home).split()[0]
     place.commands().start("join", "--home", place.home, "--archive")
+    # A run of several members goes on only while two of them are there.
+    place.commands().start("join", line, "--home", place.folder / "third")
     home, faults, draw = place.folder / "member", [], random.Random(f"{place.options} {seed}")
     words = "--home", home, *place.options, "--steps", place.step + STEPS[place.kind]
     place.run.succeed("join", place.invitation, *words)

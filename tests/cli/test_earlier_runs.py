@@ -12,7 +12,6 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import verification
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.types.canonical import canonical
 
 
@@ -54,16 +53,17 @@ def test_verify_sees_an_earlier_ledger_that_was_cut_with_its_votes_and_the_log(h
     assert "ends at block 5, but had reached" in cli("verify", home, fails=True)
 
 
-def test_verify_needs_no_rules_for_an_earlier_run_and_finds_a_forged_state(home, cli, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.delattr(ledger, "extend")
-        assert "earlier blocks of format 6, with 12 steps" in cli("verify", home)
+def test_verify_reads_an_earlier_runs_ledger_and_finds_a_forged_state(home, cli):
+    assert "earlier blocks of format 7, with 12 steps" in cli("verify", home)
     (earlier,) = home.glob("earlier/*")
     with closing(Reader(Home(earlier))) as reader:
         state = reader.view().state
     for stored, said in (
         (state, "No fault found"),
-        (replace(state, training=replace(state.training, dealt=1)), "snapshot is not the state"),
+        (
+            replace(state, training=replace(state.training, tries=state.training.tries + 1)),
+            "snapshot is not the state",
+        ),
     ):
         with closing(Store(earlier)) as store:
             store.put(SNAPSHOT, canonical(stored))
@@ -92,8 +92,10 @@ def test_verify_sees_that_an_earlier_ledger_is_an_old_copy(collective, cli):
     more.write_text('name = "test"\nsteps = 30\n')
     cli("init", more, "--from", home)
     (earlier,) = home.glob("earlier/*")
+    with closing(Reader(Home(earlier))) as reader:
+        last = reader.view().last_height
     for name, content in old.items():
         (earlier / name).write_bytes(content)
-    assert "had reached block 13" in cli("verify", home, fails=True)
+    assert f"had reached block {last}\n" in cli("verify", home, fails=True)
     next(earlier.glob("ledger.sqlite.ended.*")).unlink()  # Earlier releases left only the log.
     assert "had reached step 12" in cli("verify", home, fails=True)

@@ -94,7 +94,7 @@ def test_each_disk_error_gets_its_own_remedy(tmp_path, monkeypatch, number, reme
 
 
 def test_an_unexpected_error_is_one_line_unless_verbose(monkeypatch, capsys):
-    monkeypatch.setattr("swarmgrad.cli.verify.verify", lambda home: {}["key"])
+    monkeypatch.setattr("swarmgrad.cli.verify.run", lambda arguments: {}["key"])
     assert main(["verify", "x"]) == 2
     assert capsys.readouterr().err == "swarmgrad: KeyError: 'key' (--verbose shows where)\n"
     assert main(["verify", "x", "--verbose"]) == 2

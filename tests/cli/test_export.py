@@ -3,6 +3,7 @@
 import math
 import shutil
 import sqlite3
+import time
 from contextlib import closing
 from types import SimpleNamespace
 
@@ -93,8 +94,10 @@ def test_a_folder_that_has_lost_steps_replaces_no_later_export(trained, cli, tmp
     assert target.read_bytes() == good and not (tmp_path / "untrained").exists()
 
 
-@pytest.mark.parametrize(("height", "said"), [(1, "Wrote step 40"), (37, "has reached step 40")])
-def test_a_ledger_with_a_damaged_block_exports_what_it_can(trained, cli, tmp_path, height, said):
+@pytest.mark.parametrize(("step", "said"), [(1, "Wrote step 40"), (37, "has reached step 40")])
+def test_a_ledger_with_a_damaged_block_exports_what_it_can(trained, cli, tmp_path, step, said):
+    with closing(offline.Reader(Home(trained))) as reader:
+        height = reader.history.height_of(step)
     with closing(sqlite3.connect(trained / "ledger.sqlite")) as database, database:
         database.execute("UPDATE ledger SET checksum = x'00' WHERE height = ?", (height,))
     assert said in cli("export", trained, tmp_path / "m")
@@ -211,9 +214,10 @@ def test_a_peer_that_stays_gives_that_verdict_at_its_exit_and_not_at_a_break(col
     cli("pause", peer.home)
     peer.until(lambda: "Taking a break" in peer.output)
     assert "worse than it began" not in peer.output
-    measured = len(peer.events("loss"))
+    resumed = time.time()
     cli("resume", peer.home)
-    peer.until(lambda: len(peer.events("loss")) > measured and len(peer.events("lingering")) == 2)
+    peer.until(lambda: len(peer.events("lingering")) == 2)
+    peer.until(lambda: max(event["time"] for event in peer.events("loss") if event["step"] == 50) > resumed)
     peer.process.terminate()
     assert peer.wait() == 2 and "worse than it began" in peer.output
 

@@ -13,15 +13,16 @@ from swarmgrad.node.compute import leftovers
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity, ledger_size
-from swarmgrad.node.setup.choice import best_length, with_best_crews
+from swarmgrad.node.setup.choice import best_length
 from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.runfile import RunFile
-from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision, TensorSpec
-from swarmgrad.protocol.types.messages import Inspect, Part
-from swarmgrad.protocol.types.run import FULL_EFFORT, Rules, TaskSpec
+from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.records import encode
+from swarmgrad.protocol.types.run import FULL_EFFORT, Rules, TaskSpec, Workload
 from swarmgrad.tasks import Machine
 from swarmgrad.tasks.registry import load_task
+from tests.protocol.bench import Bench
 
 TEXT = '[task]\nname = "text"\nwidth = 32\nlayers = 1\ncontext = 16\nbatch = 64\n'
 SLOW = "[expect]\nupload_mbit = 0.05\npeers = 16\n"
@@ -42,7 +43,7 @@ def charter(folder, text, **options):
 
 
 def test_rounds_are_for_exchanges_that_outlast_a_gradient():
-    assert best_length(forecast(1_300_000_000, peers=1800), 7000) > 120
+    assert best_length(forecast(1_300_000_000, peers=1800), 7000) > 100
     assert best_length(forecast(1_300_000_000, "private", peers=1800, gradient_seconds=50), 7000) == 1
     assert best_length(forecast(1_300_000_000, peers=1800, device="cpu"), 7000) == 1
 
@@ -58,67 +59,56 @@ def test_a_round_is_no_longer_than_pays_and_a_run_has_twenty():
     assert best_length(forecast(100_000_000, gradient_seconds=0.01), 500) == 25
 
 
-@pytest.mark.parametrize(("seconds", "few"), [(0.05, True), (30, False)])
-def test_few_train_where_links_set_the_pace(seconds, few):
-    given = forecast(10_000_000, peers=100, gradient_seconds=seconds)
-    assert with_best_crews(given, 1000, Precision()).rules.few_train == few
+@pytest.mark.parametrize(
+    ("expected", "step_batches", "job_batches"),
+    [
+        ({}, 2, 2),
+        ({"peers": 4}, 4, 4),
+        ({"peers": 16}, 15, 8),
+        ({"peers": 100}, 96, 32),
+        ({"peers": 1800, "hours_awake": 12}, 765, 34),
+    ],
+)
+def test_a_step_has_about_a_batch_for_each_member_that_is_awake(expected, step_batches, job_batches):
+    assert forecast(1000, **expected).workload(1) == Workload(step_batches, job_batches)
 
 
-@pytest.mark.parametrize("peers", [8, 20])
-def test_single_steps_are_foretold_with_their_lines(peers):
-    floats = 100_000
-    swarm = WatchedSwarm(peers, options={"floats": floats})
-    swarm.advance(2)
-    whole, parts, precision = swarm.sent(Inspect), swarm.sent(Part), swarm.run.precision
-    swarm.advance(4)
-    sent = sum(len(send.to) * send.blob.size for _, send, _ in whole + parts if send.blob) / 4 / peers
-    size = Codec(floats, 1, precision).size
-    foretold = forecast(floats, peers=peers).upload_bytes(1, swarm.run.steps, precision)
-    assert sent == pytest.approx(
-        foretold - (size("input") + size("tile") + size("slice")) * (1 - 1 / peers), rel=0.25
+@pytest.mark.parametrize(("peers", "length"), [(4, 1), (16, 1), (40, 1), (100, 1), (16, 8), (40, 8)])
+def test_the_crews_fill_each_step_although_the_hostile_and_sleepers_do_not_train(peers, length):
+    """In single steps half of the honest may rest too."""
+    sizes, honest = forecast(1000, peers=peers).workload(length), peers - peers * 15 // 100
+    bench = Bench(peers, workload=sizes)
+    working = range(honest if length > 1 else -(-honest // 2))
+    bench.commit(*(bench.announcement(member, batch_ms=1000) for member in working))
+    if call := bench.state.rings.call:
+        bench.commit(*map(bench.draw, call.drawers))
+        bench.calm_step()
+    bench.calm_step()
+    assert bench.training.last_step.batches == sizes.step_batches
+
+
+@pytest.mark.parametrize(("peers", "floats"), [(4, 1_000_000), (8, 100_000), (20, 2_000_000)])
+def test_a_steps_time_upload_and_ledger_are_foretold(peers, floats):
+    planned, bits = forecast(floats, peers=peers, gradient_seconds=0.2), Precision().for_floats(1)
+    swarm = WatchedSwarm(
+        peers,
+        floats=floats,
+        gradient=0.2,
+        delay=0.075,
+        precision=bits,
+        rules={"workload": planned.workload(1)},
     )
-
-
-def test_a_volunteer_is_told_of_the_lines_of_the_expected_swarm(cli, tmp_path, monkeypatch):
-    task, runs = '[task]\nname = "synthetic"\nfloats = 1_000_000\n[rules]\nfew_train = false\n', []
-    for peers in 8, 100:
-        (tmp_path / "run.toml").write_text(f'name = "n"\nsteps = 100\n{task}[expect]\npeers = {peers}\n')
-        cli("init", tmp_path / "run.toml", "--home", tmp_path / str(peers), "--address", "127.0.0.1:7433")
-        runs.append(Home(tmp_path / str(peers)).run())
-    few, many = (int(dict(costs(run, Settings()))["Upload"].split()[1]) for run in runs)
-    assert many > 1.5 * few
-    mapped = Settings(mapped=True)
-    assert capacity.peak_memory(runs[0], mapped) > capacity.memory_needed(runs[1], mapped)
-    monkeypatch.setattr(capacity, "free_memory", lambda: capacity.memory_needed(runs[0], mapped))
-    capacity.fit_memory(runs[0], mapped)
-    with pytest.raises(UserError, match="of memory"):
-        capacity.fit_memory(runs[1], mapped)
-
-
-@pytest.mark.parametrize("peers", [8, 16])
-def test_a_lone_relay_is_told_what_it_will_hold(peers):
-    swarm, most = WatchedSwarm(peers, hidden=range(1, peers), options={"floats": 100_000}), 0
-    blobs = swarm.hosts[0].peer.ctx.blobs
-
-    def look(*_):
-        nonlocal most
-        most = max(most, sum(blobs.held(name).size for name in blobs._blobs))
-
-    swarm.observers.append(look)
-    swarm.advance(8)
-    more = capacity.lone_relay_bytes(swarm.run)
-    assert most <= more < 2 * most
-    assert capacity.amount(more) in dict(costs(swarm.run, Settings(address="127.0.0.1:7433")))["Relaying"]
-    assert "Relaying" not in dict(costs(swarm.run, Settings()))
-
-
-def test_a_lone_relay_keeps_to_the_least_disk_that_it_may_join_with():
-    swarm = WatchedSwarm(16, hidden=range(1, 16), options={"floats": 100_000})
-    swarm.advance(6)
-    store = swarm.hosts[0].store
-    assert store.size() - sum(size for _, size in store.packs("aggregate")) <= capacity._bundle_bytes(
-        swarm.run
-    )
+    for host in swarm.hosts:
+        host.profile.upload_bytes_per_second = 125_000 * planned.mbit
+    swarm.advance(3)
+    sends, blocks = swarm.sent(object), len(swarm.checker.blocks)
+    assert swarm.advance(4) / 4 == pytest.approx(planned.step_seconds(1, bits), rel=0.25)
+    sent = sum(len(send.to) * send.blob.size for _, send, _ in sends if send.blob) / 4 / peers
+    assert sent == pytest.approx(planned.upload_bytes(1, bits), rel=0.25)
+    written = sum(map(len, map(encode, swarm.checker.blocks[blocks:]))) / 4
+    assert written <= ledger_size.step_bytes(swarm.run, peers) < 2 * written
+    state = len(canonical(swarm.view.state))
+    assert state <= ledger_size.state_bytes(swarm.run, peers) < 2 * state
 
 
 def test_the_forecast_counts_the_history_that_waits_for_downloaders():
@@ -148,18 +138,21 @@ def test_the_data_is_as_if_the_file_had_named_the_length(tmp_path):
     )
 
 
-@pytest.mark.parametrize("line", ["local_steps = 1", 'arithmetic = "plain"', '[optimizer]\nname = "adamw"'])
+@pytest.mark.parametrize(
+    "line",
+    ["local_steps = 1", 'arithmetic = "plain"', '[optimizer]\nname = "adamw"', "[rules]\nstep_batches = 8"],
+)
 def test_the_file_can_insist_on_single_steps(tmp_path, line):
     chosen = charter(tmp_path, f"steps = 400\n{SLOW}{TEXT}{line}")
     assert (chosen.task.local_steps, chosen.steps, chosen.optimizer.name) == (1, 400, "adamw")
 
 
-@pytest.mark.parametrize(("batch", "limit", "said"), [(32, 32, "5 will train"), (8, 3, "3 will train")])
-def test_small_batches_are_joined_and_the_other_members_check(tmp_path, batch, limit, said):
+@pytest.mark.parametrize(("batch", "limit", "said"), [(32, 4, "4 such rounds"), (8, 3, "3 such rounds")])
+def test_small_batches_are_joined_and_a_step_then_has_fewer_rounds(tmp_path, batch, limit, said):
     lines, text = [], f"steps = 400\n{SLOW}{TEXT.replace('64', str(batch))}"
     chosen = charter(tmp_path, text, report=lines.append)
     spec = chosen.task
-    assert (spec.local_steps, spec.options["batch"], chosen.rules.trainers) == (20, 64, limit)
+    assert (spec.local_steps, spec.options["batch"], chosen.rules.workload) == (20, 64, Workload(limit, 1))
     assert spec.dataset.batch_bytes == 20 * 64 * 17 and any(said in line for line in lines)
     task = load_task(spec, Machine(lambda name: tmp_path / "shards" / name.hex()))
     task.set_arithmetic(exact=True)
@@ -167,9 +160,13 @@ def test_small_batches_are_joined_and_the_other_members_check(tmp_path, batch, l
     assert task.loss(start - task.contribution(start, bytes(32), FULL_EFFORT, 5)) < task.loss(start) - 1
 
 
-def test_batches_that_are_too_small_for_three_trainers_keep_single_steps(tmp_path):
+def test_batches_that_are_too_small_for_three_rounds_keep_single_steps(tmp_path):
     chosen = charter(tmp_path, f"steps = 400\n{SLOW}{TEXT.replace('64', '4')}")
-    assert (chosen.task.local_steps, chosen.task.options["batch"], chosen.rules.trainers) == (1, 4, 32)
+    assert (chosen.task.local_steps, chosen.task.options["batch"], chosen.rules.workload.step_batches) == (
+        1,
+        4,
+        15,
+    )
 
 
 def test_both_commands_foretell_the_device_that_will_compute(cli, tmp_path):
@@ -194,7 +191,7 @@ def test_init_says_what_it_chose_and_what_that_will_take(cli, tmp_path):
     said = cli("init", tmp_path / "run.toml", "--home", tmp_path / "home", "--address", "127.0.0.1:7433")
     run = Home(tmp_path / "home").run()
     assert (run.task.local_steps, run.steps) == (50, 20) and "round of 50 local steps" in said
-    assert "8 peers with 2 Mbit/s up, and 100 ms for a gradient" in said
+    assert "8 peers in 4 crews, with 2 Mbit/s up, and 100 ms for a gradient" in said
     assert f"a step takes {run.step_seconds:.2f} s and about 2 MB of upload, and the run 0:04:" in said
 
 
@@ -215,11 +212,11 @@ def test_a_volunteer_is_told_what_it_will_write_in_a_day(monkeypatch):
 
 def test_the_least_disk_has_room_for_a_large_swarms_ledger():
     small = WatchedSwarm(2).run
-    large = replace(small, expected_peers=1800)
+    large = replace(small, expected_peers=10_000)
     with pytest.raises(UserError, match="for its ledger and log"):
         capacity.with_disk_limit(Settings(), large, 2 * capacity.least_disk(small, Settings()))
     least = capacity.with_disk_limit(Settings(), large, capacity.least_disk(large, Settings()))
-    assert least.ledger_bytes == ledger_size.most_bytes(large, 1800)
+    assert least.ledger_bytes == ledger_size.most_bytes(large, 10_000)
 
 
 @pytest.mark.parametrize(("expect", "pays"), [("", False), ("gradient_seconds = 60", True)])
@@ -227,7 +224,7 @@ def test_init_says_when_one_machine_would_be_quicker(cli, tmp_path, expect, pays
     task = '[task]\nname = "synthetic"\nfloats = 100_000\n'
     (tmp_path / "run.toml").write_text(f'name = "n"\nsteps = 1000\n{task}[expect]\npeers = 16\n{expect}')
     said = cli("init", tmp_path / "run.toml", "--home", tmp_path / "home", "--address", "127.0.0.1:7433")
-    worth = float(said.partition("is worth ")[2].split()[0])
+    worth = float(said.rpartition("is worth ")[2].split()[0])
     assert (1 < worth < 16 / 3) == pays == ("would be quicker" not in said)
 
 
@@ -242,8 +239,9 @@ def test_the_worth_is_within_30_percent_of_a_real_race(thousands, seconds, share
     """Of sixteen peers on home links, with the times that `init` took on their machine."""
     task = TaskSpec("text", {"batch": 16, "context": 64})
     expected = Expectation(peers=16, upload_mbit=60, gradient_seconds=seconds, plain_share=share)
-    race = Forecast(expected, "internet", Rules(), task, [TensorSpec("w", (thousands, 1000), "trained")])
-    assert race.worth(length, rounds, Precision(2, 2, 2)) == pytest.approx(sooner, rel=0.3)
+    tensors = [TensorSpec("w", (thousands, 1000), "trained")]
+    race = Forecast(expected, "internet", Rules(), task, tensors, step_batches=5)
+    assert race.worth(length, rounds, Precision(2, 2)) == pytest.approx(sooner, rel=0.3)
 
 
 @pytest.mark.parametrize("rounds", ["local_steps = 1", "local_steps = 8"])
@@ -265,7 +263,9 @@ def test_init_times_plain_pytorch_too(cli, tmp_path, monkeypatch, rounds):
 
         monkeypatch.setattr(LanguageModelTask, "window_loss", timed)
         said = cli("init", file, "--home", tmp_path / str(plain), "--address", "127.0.0.1:7433")
-        return float(said.partition("is worth ")[2].split()[0]), "would be quicker" in said
+        return float(said.rpartition("is worth ")[2].split()[0]), "would be quicker" in said.rpartition(
+            "is worth "
+        )[2]
 
     (alike, warned_if_alike), (unlike, warned) = worth(10), worth(1)
     assert unlike == pytest.approx(alike / 10, abs=0.01) and warned and not warned_if_alike

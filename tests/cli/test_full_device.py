@@ -1,14 +1,14 @@
-"""A real peer whose device is full neither stops nor accuses, whichever library reports it."""
+"""A real peer whose device is full neither stops nor blames a batch, whichever library reports it."""
 
 import pytest
 
 FULL = """
 import os, pathlib
-from swarmgrad.node.compute import accuracy, calculator
+from swarmgrad.node.compute import accuracy, failures
 from swarmgrad.tasks.founding.calibrate import proven_batches
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 
-calculator.MEMORY_WAITS, accuracy.INTERVAL_BATCHES = (), 4
+failures.MEMORY_WAITS, accuracy.INTERVAL_BATCHES = (), 4
 flag, sound = pathlib.Path(__file__).with_name("full"), SyntheticTask.gradient
 
 class AcceleratorError(RuntimeError):
@@ -38,12 +38,11 @@ def test_a_peer_sits_out_a_full_device_and_then_trains_again(collective, library
     peer = collective.join("b", second, PYTHONPATH=str(site), LIBRARY=library)
     peer.advances()
     (site / "full").touch()
-    peer.until(lambda: len(peer.events("skipped")) >= 12 or peer.events("suspect"))
+    peer.until(lambda: peer.events("skipped"))
+    peer.advances(12)
     (site / "full").unlink()
     computed = len(peer.events("computed"))
-    peer.until(lambda: len(peer.events("computed")) > computed + 2 or peer.events("suspect"))
+    peer.until(lambda: len(peer.events("computed")) > computed + 2)
     for each in peer, *others:
-        assert not [
-            event for name in ("suspect", "suspended", "banned", "unfit") for event in each.events(name)
-        ]
+        assert not any(map(each.events, ("batch_failed", "left_out", "convicted", "banned", "unfit")))
     assert all(library in event["reason"] for event in peer.events("skipped"))

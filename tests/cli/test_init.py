@@ -10,15 +10,18 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad import terminal
+from swarmgrad.cli.main import main
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.net import greeting
 from swarmgrad.node.settings import Contact
-from swarmgrad.node.setup import capacity
+from swarmgrad.node.setup import capacity, founding
 from swarmgrad.node.setup.bootstrap import _Caller, fetch_run
 from swarmgrad.node.setup.invitations import check_admission, new_secret, read_invite
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
+from swarmgrad.protocol.types.run import Rules, Workload
+from swarmgrad.tasks.registry import load_task
 
 RUN = 'name = "bowl"\nsteps = 10\n[task]\nname = "synthetic"\nfloats = 100\n'
 
@@ -78,7 +81,10 @@ def test_the_only_copy_of_the_data_is_on_disk_before_the_run_exists(init, tmp_pa
         (RUN + "min_peers = 3", "belongs under [rules]"),
         (RUN + "[optimizer]\nlearning_rate = inf", "optimizer.learning_rate"),
         (RUN + "[rules]\nadmission = 'anyone'", "rules.admission is 'anyone': choose 'invitation' or"),
-        (RUN + "[rules]\nadmission = 'open'\nmin_peers = 2", "set min_peers = 1"),
+        (RUN + "[rules]\nsign_ups_per_day = 2", 'set admission = "open"'),
+        (RUN + "[rules]\nstep_batches = 0", "rules.step_batches"),
+        (RUN + "[rules]\nstep_batchs = 3", "did you mean 'step_batches'"),
+        (RUN + "[rules]\nopen_ended = true", "there is no key 'open_ended'"),
         (RUN.split("[task]")[0] + "[task]\nname = 'hf'", "needs a model"),
         (
             RUN.split("[task]")[0] + "[task]\nname = 'hf'\nmodel = './absent'",
@@ -221,8 +227,76 @@ def test_a_slow_stage_of_founding_is_named_again_while_it_lasts(monkeypatch):
         assert re.fullmatch(r"  0:\d\d:\d\d  gradient 1 of 4", next(named)) and next(named)
 
 
-def test_an_open_run_cannot_plan_for_peers_that_its_first_step_would_wait_for(cli, tmp_path):
-    rules = '[rules]\nadmission = "open"\nplanned_peers = 7\n'
-    (file := tmp_path / "run.toml").write_text(f'name = "a"\nsteps = 5\n[task]\nname = "synthetic"\n{rules}')
-    words = "init", file, "--home", tmp_path / "home", "--address", "127.0.0.1:1"
-    assert "planned_peers" in cli(*words, fails=True)
+def test_keys_that_have_lost_their_meaning_are_named_and_found_the_same_run(init, tmp_path):
+    gone = (
+        "trainers = 8",
+        "few_train = true",
+        "layout_blocks = 48",
+        "absence_blocks = 64",
+        "shuffle_batches = 9",
+    )
+    said = init(RUN + "[rules]\n" + "\n".join(gone) + "\n[precision]\ntile_bits = 4")
+    for key in (*(line.split()[0] for line in gone), "tile_bits"):
+        assert re.search(rf"{key} under \[\w+\] has no effect, since", said)
+    run = Home(tmp_path / "home").run()
+    assert run.rules == Rules(workload=Workload(2, 2)) and run.precision.slice_bits == 8
+
+
+@pytest.mark.parametrize(
+    ("tables", "per_day", "in_all"),
+    [
+        ("", 5, 100_000),
+        ("[expect]\npeers = 40", 39, 100_000),
+        ("sign_ups_per_day = 3\nmax_invitations = 9", 3, 9),
+    ],
+)
+def test_an_open_run_admits_the_expected_members_on_its_first_day(init, tmp_path, tables, per_day, in_all):
+    assert f"up to {per_day} new members a day" in init(f"{RUN}[rules]\nadmission = 'open'\n{tables}")
+    assert Home(tmp_path / "home").run().rules.max_invitations == in_all
+
+
+def test_the_organizer_learns_if_it_invites_more_members_than_a_step_has_work_for(cli, home, capsys):
+    for count, is_told in (3, False), (12, True):
+        main(["invite", "--home", str(home.path), "--count", str(count)])
+        assert ("raise step_batches" in capsys.readouterr().err) == is_told
+
+
+def test_a_dry_run_shows_the_data_and_the_forecast_and_leaves_nothing(cli, tmp_path, monkeypatch):
+    pytest.importorskip("torch")
+    monkeypatch.setattr("swarmgrad.node.setup.founding.calibrate", None)
+    monkeypatch.setenv("HOME", str(tmp_path))
+    (tmp_path / "story.txt").write_text("".join(f"Tale {n} was told. " for n in range(2000)))
+    (file := tmp_path / "run.toml").write_text(TEMPLATE.replace("data = []", 'data = ["story.txt"]'))
+    said = cli("init", file, "--dry-run")
+    assert "as the model will see it" in said and "was told" in said and "a step takes" in said
+    assert {path.name for path in tmp_path.iterdir()} == {"run.toml", "story.txt"}
+
+
+def test_the_forecast_comes_before_the_task_is_tested_with_the_given_threads(
+    cli, tmp_path, monkeypatch, capsys
+):
+    def load(spec, machine):
+        threads.append(machine.threads)
+        return load_task(spec, machine)
+
+    def stop(*_, **__):
+        raise UserError(f"foretold: {'a step takes' in capsys.readouterr().out}")
+
+    threads = []
+    monkeypatch.setattr("swarmgrad.node.setup.founding.load_task", load)
+    monkeypatch.setattr("swarmgrad.node.setup.founding.calibrate", stop)
+    (file := tmp_path / "run.toml").write_text(RUN)
+    said = cli(
+        "init", file, "--home", tmp_path / "home", "--address", "127.0.0.1:1", "--threads", 3, fails=True
+    )
+    assert "foretold: True" in said and set(threads) == {3}
+
+
+def test_calibration_says_how_much_time_is_left(monkeypatch):
+    now, told = [0], []
+    monkeypatch.setattr(founding, "time", SimpleNamespace(monotonic=lambda: now[0]))
+    estimate = founding._Estimate(told.append)
+    for now[0], share in (0, 0), (60, 0.25 / founding.CALIBRATION_SHARE):
+        estimate.tell("a gradient")
+        estimate.progress(share)
+    assert told == ["a gradient", "a gradient (about 0:03:00 left)"]

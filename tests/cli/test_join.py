@@ -95,7 +95,7 @@ def test_the_run_outlives_its_organizer(collective):
     renewed = collective.succeed("invite", "--home", b.home, "--renew", third)
     late = collective.join("late", renewed).takes_part()
     late.advances()
-    assert view_of(late).grid.voters == {1, 2, 3}
+    assert view_of(late).voters == {1, 2, 3}
     # It may have applied the first steps before it learnt how far behind it was.
     checkpoint = late.events("loaded")[-1]["step"]
     assert checkpoint > 8 and checkpoint not in {event["step"] for event in late.events("applied")}
@@ -110,25 +110,26 @@ def test_the_run_outlives_its_organizer(collective):
 
 def test_a_peer_leaves_and_returns_at_another_address(collective):
     collective.found()
-    (invite,) = collective.invite()
+    invite, other = collective.invite(2)
     organizer = collective.join("organizer")
     a = collective.join("a", invite, "--address", collective.address()).takes_part()
+    b = collective.join("b", other).takes_part()
     a.leave()
     organizer.advances()
 
     moved = collective.address()
     a = collective.join("a", invite, "--address", moved).takes_part()
     a.advances()
-    assert view_of(organizer).state.membership.members[1].address == moved
+    assert view_of(organizer).membership.members[1].address == moved
     assert "a peer is running" in refusal(collective.join("a", "--behind-nat"))
 
     # Killed, it keeps its seat, so the other must find it again before another step can be taken.
     a.process.kill()
-    organizer.until(lambda: "Paused: 1 of my 2 voters" in organizer.output)
+    organizer.until(lambda: "Paused: 2 of my 3 voters" in organizer.output)
     a = collective.join("a", "--behind-nat").takes_part()
-    organizer.until(lambda: view_of(organizer).state.membership.members[1].address == "")
+    organizer.until(lambda: view_of(organizer).membership.members[1].address == "")
     a.advances()
-    assert_agreed(organizer, a)
+    assert_agreed(organizer, a, b)
 
 
 def test_a_peer_with_only_its_key_left_comes_back_as_itself(collective):
@@ -147,7 +148,7 @@ def test_a_peer_with_only_its_key_left_comes_back_as_itself(collective):
     back = collective.join("p0", collective.renewed("p0", "p1", invites[0])).takes_part()
     back.advances()
     assert back.events("resumed")[0]["step"] >= lost.events("applied")[9]["step"]
-    assert len(view_of(back).state.membership.members) == 4
+    assert len(view_of(back).membership.members) == 4
     assert_agreed(organizer, back)
 
 
@@ -166,8 +167,9 @@ def test_a_peer_that_prunes_verifies_while_it_runs(collective):
 
 
 def test_a_peer_with_its_own_last_step_leaves_the_others_training(collective):
-    collective.found(min_peers=2)
+    collective.found(min_peers=3)
     organizer = collective.join("organizer")
+    collective.join("other", *collective.invite())
     brief = collective.join("brief", *collective.invite(), "--steps", 10)
     assert brief.wait() == 0 and brief.step >= 10
     organizer.advances(20)
@@ -216,7 +218,7 @@ def test_anyone_may_join_an_open_run_with_any_members_string(collective):
     collective.found(admission="open")
     organizer = collective.join("organizer")
     a = collective.join("a", *collective.invite(), "--address", collective.address())
-    a.until(lambda: "has passed probation" in a.output)
+    a.until(lambda: a.events("computed"))
     (text,) = collective.invite(name="a")
     assert read_invite(text).secret is None and len(read_invite(text).contacts) == 2
     b = collective.join("b", text).takes_part()
@@ -343,10 +345,10 @@ def test_only_the_organizer_can_drill_a_run_and_the_attacker_is_banned(collectiv
     assert "only a run's organizer" in drill("a").stderr
     assert drill("organizer").returncode == 0
     organizer.until(lambda: organizer.events("banned"))
-    assert [(ban["peer"], ban["reason"]) for ban in organizer.events("banned")] == [(4, "wrong gradient")]
+    assert [ban["peer"] for ban in organizer.events("banned")] == [4]
     organizer.advances()
     collective.join("d", *collective.invite()).takes_part()
-    assert stored_view(Home(collective.folder / "d")).state.membership.unused_invitations == 0
+    assert stored_view(Home(collective.folder / "d")).state.admission.unused == 0
 
 
 def test_a_peer_says_so_while_nobody_has_a_shard(collective):

@@ -17,7 +17,7 @@ def test_a_break_and_a_stop_mark_the_figures_as_old(collective, page):
     open_page(page, peer)
     expect(page.locator("#condition")).to_have_text("training")
     expect(page.locator("#own")).to_contain_text("of its work is used")
-    expect(page.locator("#own")).to_contain_text("% checking")
+    expect(page.locator("#own")).to_contain_text("% training")
     expect(page.locator("#teams")).to_contain_text("Team <Owls> of 1")
     collective.succeed("pause", "--home", peer.home)
     expect(page.locator("#notice code")).to_contain_text("swarmgrad resume")

@@ -32,6 +32,7 @@ def test_a_newcomer_joins_from_a_snapshot_returns_by_another_and_follows_a_succe
     (invitation,), invited_at = collective.invite(), held(organizer).stop
     organizer.until(lambda: held(organizer).start > invited_at + 8)
     late = collective.join("late", invitation).takes_part()
+    steady = collective.join("steady", *collective.invite()).takes_part()
     late.advances()
     assert "Going on from the signed state" in late.output and held(late).start > invited_at
     late.leave()
@@ -56,12 +57,13 @@ def test_a_newcomer_joins_from_a_snapshot_returns_by_another_and_follows_a_succe
     late = collective.join("late", collective.succeed("invite", "--home", organizer.home, "--renew").strip())
     late.takes_part().advances()
 
-    for peer in late, organizer:
+    for peer in late, steady, organizer:
         peer.leave()
     home = organizer.home
     founded = collective.succeed("init", collective.folder / "run.toml", "--home", home, "--from", home)
     collective.join("organizer")
     line = next(word for word in founded.split() if word.startswith("swarmgrad1-"))
+    collective.join("steady", line, "--trust-founder")
     collective.join("late", line, "--trust-founder").takes_part().advances()
 
 
@@ -69,6 +71,7 @@ def test_a_lost_ledger_comes_back_by_its_bookmark_when_the_invitation_is_too_old
     (collective.folder / "sitecustomize.py").write_text(SHORT_MEMORIES)
     collective.found(checkpoint_steps=8)
     organizer = collective.join("organizer")
+    collective.join("steady", *collective.invite()).takes_part()
     member = collective.join("member", *collective.invite()).takes_part()
     member.until((member.home / "bookmark").exists)
     member.leave()

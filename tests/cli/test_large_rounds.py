@@ -53,9 +53,9 @@ def test_rounds_of_ten_megabytes_are_fetched_repeated_and_verified(collective):
     ]
     for peer in organizer, *peers:
         peer.until(lambda peer=peer: peer.step == 8)
-    assert all(peer.events("computed") and peer.events("checked") for peer in peers)
-    assert not organizer.events("accused")
-    assert "checks their committees have certified" in collective.succeed("verify", organizer.home)
+    assert all(peer.events("computed") for peer in peers)
+    assert not organizer.events("convicted")
+    assert "No fault found" in collective.succeed("verify", organizer.home)
 
 
 def test_a_round_that_no_member_could_hold_is_refused(collective):

@@ -2,12 +2,10 @@
 
 import signal
 import sys
-import time
 from contextlib import closing
 
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.protocol.attendance.leaving import NOTICE_SECONDS, QUICK_SECONDS
+from swarmgrad.node.inspect.offline import Reader, stored_view
 
 TASK = """
 import os
@@ -61,14 +59,14 @@ def release(peer):
 
 
 def test_most_voters_leave_while_some_cannot_apply_the_last_step(collective):
-    found(collective, min_peers=4, checkpoint_steps=1)
+    found(collective, min_peers=5, checkpoint_steps=1)
     peers = [join(collective, "organizer")]
-    for name, invite in zip("abc", collective.invite(3), strict=True):
+    for name, invite in zip("abcd", collective.invite(4), strict=True):
         peers.append(join(collective, name, invite, "--address", collective.address()))
     for peer in peers:
         peer.takes_part().advances()
-    # This one will be the only voter, so the handover cannot end without it.
-    heir = peers.pop()
+    # These will be the only voters, so the handover cannot end without either.
+    heir, _ = peers.pop(), peers.pop()
     hold(heir)
     heir.until(lambda: heir.events("committed")[-1]["step"] > heir.step + 1)
     for peer in peers:
@@ -83,13 +81,15 @@ def test_most_voters_leave_while_some_cannot_apply_the_last_step(collective):
     collective.succeed("verify", heir.home)
 
 
-def test_a_founder_hands_over_to_a_friend_behind_nat_who_waits_for_the_next_block(collective):
+def test_a_founder_hands_over_to_two_friends_in_the_middle_of_a_gradient(collective):
     found(collective)
     organizer = join(collective, "organizer")
     organizer.takes_part().advances()
     hold(organizer)
     friend = join(collective, "friend", *collective.invite())
-    friend.until(lambda: friend.step >= organizer.step)
+    other = join(collective, "other", *collective.invite(), "--address", collective.address())
+    for peer in friend, other:
+        peer.takes_part()
     organizer.leave()
     assert organizer.events("stopped")[-1]["seat_released"]
     friend.takes_part().advances()
@@ -100,29 +100,27 @@ def test_a_founder_hands_over_to_a_friend_behind_nat_who_waits_for_the_next_bloc
 def stopped_member(collective):
     found(collective)
     organizer = join(collective, "organizer")
+    join(collective, "friend", *collective.invite()).takes_part()
     member = join(collective, "member", *collective.invite()).takes_part().keeps_a_bookmark()
     member.leave()
     return organizer, member
 
 
 def left_for_good(peer):
-    return [event for event in peer.events("left") if event["reason"] == "for good"]
+    return stored_view(Home(peer.home)).state.roll.former
 
 
 def test_a_leave_during_a_step_outlasts_a_restart_of_the_voters(collective):
     organizer, _ = stopped_member(collective)
     hold(organizer)
     leaver = collective.start("leave", "member")
-    leaver.until(lambda: leaver.events("leaving"))
-    # Longer than a leaver stays who means to come back.
-    time.sleep(NOTICE_SECONDS + QUICK_SECONDS + 2)
-    assert leaver.process.poll() is None, leaver.output
+    assert leaver.wait() == 0 and "has left the run" in leaver.output
     organizer.process.kill()
     organizer.wait()
     release(organizer)
     organizer = join(collective, "organizer")
-    assert leaver.wait() == 0 and "has left the run" in leaver.output
-    organizer.until(lambda: left_for_good(organizer))
+    organizer.takes_part().advances()
+    assert left_for_good(organizer)
 
 
 def test_a_leave_that_is_interrupted_fails(collective):
@@ -160,59 +158,16 @@ def test_a_leave_fails_while_the_run_is_paused_and_works_afterwards(collective):
     assert left_for_good(organizer)
 
 
-SLOW_HEIR = """
-import sys
-from pathlib import Path
-
-from swarmgrad.cli.main import main
-from swarmgrad.node.shell import Shell
-from swarmgrad.protocol.disputes.mempool import Mempool
-from swarmgrad.protocol.effects import Send
-from swarmgrad.protocol.types.messages import Want
-
-carry_out, knock, held, was_ready = Shell._carry_out, Mempool.knock, Path.home() / "held", []
-
-
-def slowly(shell, effect):
-    # While it is held, it asks for nothing until a second after it has its seat.
-    ctx = shell.peer.ctx
-    if not (isinstance(effect, Send) and isinstance(effect.message, Want) and held.exists()):
-        carry_out(shell, effect)
-    elif ctx.me in ctx.view.grid.voters:
-        shell._loop.call_later(1, held.unlink, True)
-        shell._loop.call_later(1, carry_out, shell, effect)
-    else:
-        shell._loop.call_later(0.1, slowly, shell, effect)
-
-
-def once_the_voter_leaves(mempool, *, ready):
-    # It is held from when it is ready for a seat, and its request is late.
-    if ready and not was_ready:
-        was_ready.append(True)
-        held.touch()
-    knock(mempool, ready=bool(was_ready) and held.with_name("leaving").exists())
-
-
-Shell._carry_out, Mempool.knock = slowly, once_the_voter_leaves
-main(sys.argv[4:])
-"""
-
-
-def test_the_last_voter_stays_until_its_heir_has_the_last_step(collective):
+def test_a_pair_pauses_while_one_is_stopped_and_the_other_goes_on_alone_once_it_has_left(collective):
     collective.found(min_peers=2, task={"name": "synthetic", "floats": 400_000})
-    voter = collective.join("organizer")
-    heir = collective.join("heir", *collective.invite())
+    organizer = collective.join("organizer")
+    heir = collective.join("heir", *collective.invite(), "--address", collective.address())
     heir.takes_part().advances()
-    heir.leave()
-    voter.advances()
-    heir = collective.join("heir", prefix=[sys.executable, "-c", SLOW_HEIR])
-    heir.until((collective.folder / "held").exists)
-    voter.advances(3)
-    voter.process.send_signal(signal.SIGINT)
-    voter.until(lambda: voter.events("leaving"))
-    (collective.folder / "leaving").touch()
-    assert voter.wait() == 0 and voter.events("stopped")[-1]["seat_released"]
-    heir.until(lambda: heir.step > voter.step + 1)
+    organizer.leave()
+    heir.until(lambda: heir.events("paused"))
+    assert "has left the run" in collective.succeed("leave", "--home", organizer.home)
+    heir.advances()
+    assert "No fault found" in collective.succeed("verify", heir.home)
 
 
 LAGGING = """
@@ -221,7 +176,7 @@ from pathlib import Path
 
 from swarmgrad.cli.main import main
 from swarmgrad.node.shell import Shell
-from swarmgrad.protocol.jobs import Apply, SaveBlobs
+from swarmgrad.protocol.core_jobs import Apply, SaveBlobs
 
 carry_out, lagging = Shell._carry_out, Path.home() / "lagging"
 

@@ -15,7 +15,7 @@ def test_a_long_log_sends_no_peer_on_a_break(collective, name):
     lines = (json.dumps({"event": "old", "number": number, "text": "x" * 999}) for number in range(30_000))
     (home / name).write_text("\n".join(lines) + "\n")
     peer = collective.join("organizer", "--disk-gb", 0.02)
-    peer.until(lambda: "Taking part" in peer.output or "Taking a break" in peer.output)
+    peer.until(lambda: (peer.events("resumed") and peer.step) or "Taking a break" in peer.output)
     peer.leave()
     assert "Taking a break" not in peer.output and file_bytes(home, "events.*") < 10_000_000
     log = b"".join(path.read_bytes() for path in sorted(home.glob("events.*"), reverse=True))

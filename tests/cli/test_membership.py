@@ -5,7 +5,7 @@ from contextlib import closing
 
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.protocol.rules.state import roll
+from swarmgrad.protocol.rules import roll
 
 
 def state_of(peer):
@@ -20,7 +20,7 @@ def test_the_cap_is_shown_and_kept_and_a_withdrawn_invitation_makes_room(collect
     assert "leaves 0 invitations" in collective.command("invite", *home).stderr
     organizer = collective.join("organizer").takes_part()
     collective.succeed("invite", *home, "--withdraw", second)
-    organizer.until(lambda: state_of(organizer).membership.withdrawn)
+    organizer.until(lambda: state_of(organizer).admission.withdrawn)
     refused = collective.join("b", second)
     assert refused.wait() == 2 and "has been withdrawn" in refused.output
     a = collective.join("a", first).takes_part()
@@ -37,10 +37,10 @@ def test_a_newcomer_waits_for_its_seat_until_the_other_invitations_are_withdrawn
     collective.found()
     home = "--home", collective.folder / "organizer"
     invited = collective.command("invite", *home, "--count", 39)
-    assert "With 40 members planned, newcomers get their votes once there are 22" in invited.stderr
+    assert "With 40 members planned, newcomers vote and train once there are 22" in invited.stderr
     organizer, a = collective.join("organizer"), collective.join("a", invited.stdout.split()[0])
     organizer.until(lambda: "2 peers have joined, and the run begins once no other" in organizer.output)
-    assert state_of(organizer).membership.layout.seats == (0,)
+    assert state_of(organizer).seats.voters == {0}
     assert "Withdrew 38" in collective.succeed("invite", *home, "--withdraw-unused")
     a.takes_part().advances()
 
@@ -101,11 +101,11 @@ def test_one_of_two_voters_gets_over_a_lost_folder_with_a_new_line_alone(collect
 def test_stopping_keeps_a_member_on_the_roll_and_leave_takes_it_off(collective):
     collective.found()
     organizer = collective.join("organizer")
-    a = collective.join("a", *collective.invite()).takes_part()
+    a, _ = (collective.join(name, *collective.invite()).takes_part() for name in "ab")
     assert "a peer is running" in collective.command("leave", "--home", a.home).stderr
     a.leave()
     organizer.advances()
-    assert roll.size(state_of(organizer)) == 2
+    assert len(roll.members(state_of(organizer))) == 3
     assert "has left the run" in collective.succeed("leave", "--home", a.home)
-    assert roll.size(state_of(organizer)) == 1
+    assert len(roll.members(state_of(organizer))) == 2
     organizer.advances()

@@ -65,7 +65,7 @@ def one_waits(collective, habit):
     folder = collective.folder
     (folder / "reading.py").write_text(TASK)
     (folder / "data").write_bytes(random.Random(0).randbytes(1000))
-    collective.found(task={"name": "reading:make", "data": "data"}, min_peers=4, absence_blocks=10_000)
+    collective.found(task={"name": "reading:make", "data": "data"}, min_peers=4)
     (shard,) = Home(folder / "organizer").shards.iterdir()
     hidden = shard.rename(folder / "hidden")
     organizer = collective.join("organizer")
@@ -91,7 +91,9 @@ def test_a_task_notices_nothing_of_a_late_file(collective, habit):
     bring_back()
     target = organizer.step + 5
     waiting.until(lambda: any(event["step"] > target for event in waiting.events("computed")))
-    assert not any(peer.events(name) for peer in peers for name in ("skipped", "unfit", "accused"))
+    assert not any(
+        peer.events(name) for peer in peers for name in ("skipped", "batch_failed", "unfit", "convicted")
+    )
 
 
 class Stalled(Exception):
@@ -111,16 +113,13 @@ def test_a_peer_whose_task_waits_for_a_file_goes_on_voting(collective, habit):
     assert not waiting.events("computed")
     bring_back()
     waiting.until(lambda: waiting.events("computed"))
-    assert not waiting.events("skipped") and not organizer.events("accused")
+    assert not waiting.events("batch_failed") and not organizer.events("convicted")
 
 
-def test_a_peer_whose_task_refuses_a_batch_votes_on_and_ends_with_the_cause(collective):
+def test_a_peer_whose_task_refuses_a_batch_votes_on_and_names_the_cause(collective):
     (organizer, refusing, _, third), _ = one_waits(collective, "refuses")
     third.process.kill()
     third.wait()
     refusing.advances(5)
-    assert "a rare operator" in refusing.events("unfit")[0]["reason"] and not organizer.events("suspended")
-    refusing.process.terminate()
-    refusing.until(lambda: refusing.events("signalled"))
-    refusing.process.terminate()
-    assert refusing.process.wait(90) == 2
+    assert "a rare operator" in refusing.events("batch_failed")[0]["reason"]
+    assert not organizer.events("convicted") and not organizer.events("left_out")

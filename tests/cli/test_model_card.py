@@ -33,7 +33,7 @@ def test_the_card_tells_of_the_run_and_its_command_repeats_the_export(collective
     assert card.data.library_name == "transformers" and "| Step | 6 |" in card.text
     assert f"| State hash | `{said.split('state hash ')[1][:64]}` |" in card.text
     assert f"| Held-out loss | {peer.events('loss')[-1]['loss']:.3g}, from " in card.text
-    assert "| 0 | `Ada` | 6 |" in card.text
+    assert "| 0 | `Ada` | 12 |" in card.text  # A step is planned for two peers.
     places = {"PEER_FOLDER": home, "again": folder / "again"}
     for line in card.text.split("```sh\n")[1].split("```")[0].splitlines():
         collective.succeed(*(places.get(word, word) for word in shlex.split(line)[1:]))

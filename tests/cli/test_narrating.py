@@ -2,8 +2,6 @@
 
 import io
 
-from msgspec.structs import replace
-
 from swarmgrad.cli.narrator import Narrator
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.settings import Settings
@@ -19,7 +17,7 @@ def test_a_pause_that_a_snapshot_brings_is_told_with_its_own_step():
     narrator = Narrator(output := io.StringIO(), Settings())
     narrator.ctx = swarm.hosts[0].peer.ctx
     state = narrator.ctx.view.state
-    state.amendments = replace(state.amendments, paused_at=state.height)
+    state.amendments.paused_at = state.height
     for number, step in (1, 1), (2, None):
         narrator({"event": "amended", "number": number, "step": step, "time": 0})
     narrator.flush()

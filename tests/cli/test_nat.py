@@ -13,6 +13,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.verification import verify
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.entries import Tally
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 
@@ -82,10 +83,9 @@ def internet():
 def takes_full_part(witness, count, since):
     """Whether `count` peers have each both contributed and voted after step `since`."""
     with closing(Reader(Home(witness.home))) as reader:
-        blocks = [block for block in reader.history.blocks(reader.history.height_of(since + 1)) if block.work]
-    contributors = {
-        peer for b in blocks for part in b.work.slices for peer in bitmap.unpack(part.contributors)
-    }
+        blocks = list(reader.history.blocks(reader.history.height_of(since + 1)))
+    tallies = (entry for block in blocks for entry in block.entries if isinstance(entry, Tally))
+    contributors = {peer for tally in tallies for peer in tally.signed.signers}
     voters = {
         peer for b in blocks if b.parent_certificate for peer in bitmap.unpack(b.parent_certificate.signers)
     }

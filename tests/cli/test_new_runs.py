@@ -112,26 +112,28 @@ def test_a_backup_that_is_restored_at_a_reboot_founds_a_run_that_replaces_no_ste
 
 
 def test_an_archive_that_is_behind_follows_only_when_told_to_and_can_still_complete_its_run(collective):
-    collective.found(min_peers=2, checkpoint_steps=4)
+    collective.found(min_peers=3, checkpoint_steps=4)
     organizer = collective.join("organizer", "--archive")
+    friend = collective.join("b", *collective.invite())  # A run of two would pause without the archive.
     archive = collective.join("a", *collective.invite(), "--archive", "--steps", 2)
     assert archive.wait() == 0
     organizer.advances(8)
-    organizer.leave()
+    friend.leave(), organizer.leave()
     hashes = {event["step"]: event["state_hash"] for event in organizer.events("applied")}
     own, last, old, line = archive.step, organizer.step, run_id(archive.home), successor(collective)
+    friend = collective.join("b", line, "--trust-founder")
     (founder := collective.join("organizer")).advances(2)
     told = refusal(collective.join("a", line))
     assert f"step {last}, which this peer cannot check, as its own last step is {own}" in told
     (follower := collective.join("a", line, "--trust-founder")).advances(1)
-    follower.leave(), founder.leave()
+    follower.leave(), friend.leave(), founder.leave()
 
     new = run_id(archive.home)
-    for folder in organizer.home, archive.home:
+    for folder in organizer.home, friend.home, archive.home:
         collective.succeed("switch", old, "--home", folder)
-    server, again = collective.join("organizer"), collective.join("a")
+    server, friend, again = (collective.join(name) for name in ("organizer", "b", "a"))
     again.until(lambda: again.step > last)
-    again.leave(), server.leave()
+    again.leave(), friend.leave(), server.leave()
     collective.succeed("switch", new, "--home", archive.home)
     for step in own + 1, last - 1:
         assert hashes[step] in exported(collective, archive.home, "--step", step)
@@ -173,7 +175,7 @@ def test_invitations_lapse_and_one_who_came_too_late_joins_with_a_new_one(collec
     assert collective.join("late", line).wait() == 0
     organizer.leave()
     members_line = successor(collective)
-    assert Home(home).run().passes == () and len(Home(home).run().founders) == 2
+    assert len(Home(home).run().founders) == 2
     with pytest.raises(UserError, match="make a new key"):
         invitation(key, home)
     organizer = started(collective.join("organizer"))
@@ -187,8 +189,8 @@ def test_switch_lists_the_runs_and_refuses_an_unknown_one_or_a_running_peer(coll
     first = run_id(home := collective.folder / "organizer")
     successor(collective)
     assert cli("switch", "--home", home).splitlines() == [
-        f"{run_id(home)[:12]}  format 6, from step 0 of {first[:12]}, the present run",
-        f"{first[:12]}  format 6, from the start",
+        f"{run_id(home)[:12]}  format 7, from step 0 of {first[:12]}, the present run",
+        f"{first[:12]}  format 7, from the start",
     ]
     assert f"choose from {run_id(home)[:12]}, {first[:12]}" in cli("switch", "x", "--home", home, fails=True)
     started(collective.join("organizer"))

@@ -7,15 +7,15 @@ import random
 import re
 import shutil
 import time
-from contextlib import suppress
 from itertools import count
 
 import pytest
 
 from swarmgrad.node.events import recent_events
 from swarmgrad.node.home import Home
+from swarmgrad.node.marks import Marks
 
-NAMES = "organizer", "a", "b"
+NAMES = "organizer", "a", "b", "c"
 TEMPTATION_SECONDS = 2
 
 
@@ -24,7 +24,7 @@ class History:
         self.collective, self.draws, self.numbers = collective, random.Random(seed), count()
         self.running, self.backups, self.hashes = {}, {name: [] for name in NAMES}, {}
         collective.found(min_peers=1)
-        self.invitations = collective.invite(2)
+        self.invitations = collective.invite(len(NAMES) - 1)
         self.back_up("organizer")
         self.start("organizer")
         for name, invitation in zip(NAMES[1:], self.invitations, strict=True):
@@ -64,10 +64,10 @@ class History:
     def back_up(self, name):
         self.backups[name].append(shutil.copytree(self.home(name), self.home(f"backup{next(self.numbers)}")))
 
-    def night(self, owl):
-        """The others stop, and `owl` trains alone. It is backed up before or after that."""
+    def night(self, owl, partner):
+        """The others stop, and the fewest that can train go on. `owl` is backed up before or after that."""
         early = self.draws.random() < 0.5
-        for sleepers in [], [name for name in NAMES if name != owl]:
+        for sleepers in [], [name for name in NAMES if name not in (owl, partner)]:
             for name in sleepers:
                 self.stop(name, cleanly=True)
             self.all_train()
@@ -109,21 +109,19 @@ class History:
             log.write(bytes([byte[0] ^ 1]))
 
     def reboot(self, name):
-        with suppress(ImportError):  # So that the test can be run on a release without marks.
-            from swarmgrad.node.marks import Marks
+        for path in Marks(Home(self.home(name)), Home(self.home(name)).run_blob().digest).outers:
+            path.unlink(missing_ok=True)
 
-            for path in Marks(Home(self.home(name)), Home(self.home(name)).run_blob().digest).outers:
-                path.unlink(missing_ok=True)
-
-    def mishap(self, victim, fault):
-        """After its night one sleeper trains on without it. It then comes back beside the other sleeper."""
-        heir, sleeper = self.draws.sample([name for name in NAMES if name != victim], 2)
+    def mishap(self, victim, partner, fault):
+        """After its night a sleeper takes its place. It then comes back beside the other sleeper."""
+        heir, sleeper = self.draws.sample([name for name in NAMES if name not in (victim, partner)], 2)
         self.start(heir)
         self.all_train()
         self.running[victim].keeps_a_bookmark()
         self.stop(victim, cleanly=True)
         self.all_train()
         self.stop(heir)
+        self.stop(partner)
         saved = self.step(heir)
         fault(victim)
         if self.draws.random() < 0.5:
@@ -138,6 +136,7 @@ class History:
         assert not tempted.events("resumed"), f"{victim} went on without {heir}, who holds step {saved}"
         self.stop_all()
         self.start(heir)
+        self.start(partner)
         for name in victim, sleeper:
             self.start(name, self.link(heir))
         self.all_train()
@@ -176,8 +175,8 @@ def test_no_mix_of_mishaps_gives_a_step_two_hashes_or_loses_a_saved_one(collecti
     events = history.draws.sample([*faults, None], 6)
     for fault in events:
         if fault:
-            history.night(victim := history.draws.choice(NAMES))
-            history.mishap(victim, fault)
+            history.night(*(pair := history.draws.sample(NAMES, 2)))
+            history.mishap(*pair, fault)
         else:
             history.successor()
     history.stop_all()

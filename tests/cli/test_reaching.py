@@ -17,7 +17,7 @@ def test_a_volunteer_with_a_closed_port_is_told_and_takes_part(collective):
         volunteer.advances()
     seen = json.loads(collective.succeed("status", organizer.home, "--json"))
     assert seen["dialable"] == 1 and [row["address"] for row in seen["peers"]][1:] == [""]
-    assert "Dialable  1 of the voters" in collective.succeed("status", organizer.home)
+    assert "1 of the voters can be reached" in collective.succeed("status", organizer.home)
 
 
 def test_a_spent_invitation_gets_no_block_no_model_and_no_address(collective):

@@ -58,6 +58,32 @@ def test_an_organizer_restored_in_place_waits_for_a_member_and_catches_up(collec
     organizer.advances()
 
 
+def test_a_folder_whose_copy_has_gone_on_elsewhere_begins_no_second_ledger(collective):
+    """The original's marks are sound, and its friend had gone to sleep before it stopped."""
+    collective.found()
+    organizer = collective.join("organizer")
+    friend = collective.join("friend", *collective.invite()).takes_part()
+    friend.advances()
+    friend.leave()
+    organizer.leave()
+    home = Home(organizer.home)
+    marks = {path: path.read_bytes() for path in Marks(home, home.run_blob().digest).outers}
+    shutil.copytree(home.path, collective.folder / "copy")
+    copy, friend = collective.join("copy", "--moved"), collective.join("friend")
+    copy.takes_part().advances()
+    kill(copy, friend)
+    for path, mark in marks.items():
+        path.write_bytes(mark)  # As if the copy had run on another machine.
+    original = collective.join("organizer")
+    original.until(lambda: original.events("paused") or original.events("committed"))
+    assert not original.events("committed")
+    friend = collective.join("friend")
+    original.until(lambda: original.step >= copy.step or original.process.poll() is not None)
+    hashes = {event["step"]: event["state_hash"] for event in copy.events("applied")}
+    assert all(hashes.get(e["step"], e["state_hash"]) == e["state_hash"] for e in original.events("applied"))
+    assert not original.events("rival") and not friend.events("rival")
+
+
 def reboot_the_only_voter(collective):
     collective.found(min_peers=1)
     (organizer := collective.join("organizer")).advances()

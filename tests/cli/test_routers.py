@@ -12,7 +12,6 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.verification import verify
 from swarmgrad.node.net.forwarding import USUAL_PORT, Forwarding
-from swarmgrad.protocol.types import bitmap
 
 from .upnp_router import upnp_router
 
@@ -34,31 +33,26 @@ def are_linked(one, other):
 
 
 def latest(peer):
-    """The ledger's view, and the work of its last few steps."""
     with closing(Reader(Home(peer.home))) as reader:
-        blocks = reader.history.blocks(reader.history.height_of(max(1, peer.step - 5)))
-        return reader.view(), [block.work for block in blocks if block.work]
+        return reader.view()
 
 
-def test_peers_behind_nat_link_to_each_other_and_own_tiles_and_one_that_cannot_still_counts(collective):
+def test_peers_behind_nat_link_to_each_other_and_one_that_cannot_still_counts(collective):
     routers = ["open", "drop", "drop", "renumber", "reset", "random"]
     with internet([Line(router, delay_ms=10) for router in routers]) as houses:
         witness, *_ = peers = start(collective, houses)
         witness.until(lambda: all(are_linked(*pair) for pair in combinations(houses[1:-1], 2)))
-        keys = [member.key for member in latest(witness)[0].state.membership.members]
+        keys = [member.key for member in latest(witness).membership.members]
         *able, strict = (keys.index(Home(peer.home).identity().key) for peer in peers[1:])
 
         def settled():
-            view, works = latest(witness)
-            owners = {owner for column in range(view.grid.columns) for owner in view.grid.owners(column)}
-            columns = range(view.grid.columns)
-            counted = all(
-                any(bitmap.contains(w.slices[c].contributors, strict) for w in works[-3:]) for c in columns
-            )
-            return view.state.membership.offering == set(able) and len(owners & set(able)) >= 3 and counted
+            view = latest(witness)
+            return view.membership.offering == set(able) and view.state.workers.credit.get(strict, 0) > earned
 
+        earned = 0
         witness.until(settled)
         witness.advances(6)
+        earned = latest(witness).state.workers.credit[strict]
         witness.until(settled)
         assert not any(are_linked(houses[-1], house) for house in houses[1:-1])
         collective.close()
@@ -75,7 +69,7 @@ def test_a_volunteer_that_asks_has_its_port_opened_confirmed_and_closed_again(co
             volunteer = collective.join(houses[1].address, "--temporary", *options, prefix=houses[1].prefix)
             address = f"{houses[1].address}:{USUAL_PORT}"
             volunteer.takes_part().until(
-                lambda address=address: latest(organizer)[0].state.membership.members[1].address == address
+                lambda address=address: latest(organizer).membership.members[1].address == address
             )
             assert list(router.mappings) == [USUAL_PORT]
             volunteer.leave()
@@ -104,7 +98,7 @@ def test_a_port_comes_back_after_its_router_has_restarted(collective, taken):
             volunteer = collective.join(house.address, "--temporary", "--open-port", prefix=prefix)
 
             def is_listed_at(port):
-                return latest(organizer)[0].state.membership.members[1].address == f"{house.address}:{port}"
+                return latest(organizer).membership.members[1].address == f"{house.address}:{port}"
 
             volunteer.takes_part().until(lambda: is_listed_at(USUAL_PORT))
         with upnp_router(house, taken=taken) as router:
@@ -124,7 +118,7 @@ def test_a_port_is_opened_by_a_router_that_comes_up_after_the_peer(collective):
         volunteer = collective.join(house.address, "--temporary", "--open-port", prefix=prefix).takes_part()
         with upnp_router(house) as router:
             address = f"{house.address}:{USUAL_PORT}"
-            volunteer.until(lambda: latest(organizer)[0].state.membership.members[1].address == address)
+            volunteer.until(lambda: latest(organizer).membership.members[1].address == address)
             volunteer.leave()
             assert not router.mappings
         collective.close()
@@ -135,7 +129,7 @@ def test_a_port_that_the_router_only_claims_to_forward_is_never_announced(collec
         organizer, volunteer = start(collective, houses, "--open-port")
         volunteer.until(lambda: volunteer.events("closed"))
         volunteer.advances()
-        assert latest(organizer)[0].state.membership.members[1].address == ""
+        assert latest(organizer).membership.members[1].address == ""
         collective.close()
 
 

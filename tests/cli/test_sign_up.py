@@ -38,7 +38,7 @@ def test_people_sign_up_on_the_example_page_until_its_key_is_revoked(collective)
                     sign_up(wrong)
             assert sign_up("red") == sign_up("red")
             for peer in [collective.join(code, sign_up(code)) for code in ("red", "green")]:
-                peer.until(lambda peer=peer: any(event.get("share") for event in peer.events("applied")))
+                peer.until(lambda peer=peer: peer.events("computed"))
             third = collective.join("blue", sign_up("blue"))
             third.until(lambda: "today's sign-ups are used up" in third.output)
             collective.succeed("invite", "--home", home, "--revoke", made.stderr.split()[-1])
@@ -60,11 +60,11 @@ def test_status_shows_a_teams_credit_and_where_the_time_went(collective):
     seen = json.loads(collective.succeed("status", peers[0].home, "--json"))
     (team,), mine = seen["teams"], seen["peers"][seen["me"]]
     assert (team["name"], team["members"]) == ("Night Owls", 2)
-    assert team["checked"] == sum(row["checked"] for row in seen["peers"][1:])
-    assert 0 < mine["checked"] <= len(peers[0].events("checked"))
+    assert team["batches"] == sum(row["batches"] for row in seen["peers"][1:])
+    assert 0 < mine["batches"] <= sum(event["batches"] for event in peers[0].events("computed"))
     assert min(seen["time_shares"].values()) > 0 and sum(seen["time_shares"].values()) == pytest.approx(1)
     told = collective.succeed("status", peers[0].home)
-    assert "% checking" in told and "a (Night Owls)" in told
+    assert "% training" in told and "a (Night Owls)" in told
 
 
 def test_outsiders_watch_verify_and_export(collective):

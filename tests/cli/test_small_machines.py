@@ -35,7 +35,6 @@ def test_files_are_mapped_up_to_their_limit_and_go_with_their_arrays(tmp_path):
     mapper = Mapper(tmp_path, 1000)
     first, second = mapper.zeros(200, np.float32), mapper.zeros(200, np.uint16)
     assert is_mapped(first) and not is_mapped(second) and not first.any() and not list(tmp_path.iterdir())
-    assert bytes(mapper.joined([b"ab", b"c"])) == b"abc" and bytes(mapper.joined([bytes(300)])) == bytes(300)
     gc.disable()
     try:
         cycle = [first]
@@ -58,11 +57,10 @@ def test_a_small_machine_gets_the_same_model_within_its_disk_and_restarts(collec
     words = collective.invite()[0], "--disk-gb", (limit + capacity.LEAST_LEDGER_ROOM) / 1e9
     small = collective.join("small", *words, PYTHONPATH=str(short))
     small.until(lambda: small.step >= 24)
-    assert "only the latest steps' work" in small.output
     assert f"{small.home}/#" in Path(f"/proc/{small.process.pid}/maps").read_text()
     small.process.kill()
     small.wait()
-    mapped = sum(capacity.mapped_bytes(Home(small.home).run(), Home(small.home).settings()))
+    mapped = capacity.mapped_bytes(Home(small.home).run(), Home(small.home).settings())
     assert mapped and mapped + file_bytes(small.home, "packs/*.pack") <= limit
     assert "No fault found" in collective.succeed("verify", small.home)
     small = collective.join("small", PYTHONPATH=str(short)).takes_part()
@@ -79,7 +77,7 @@ def test_the_pretraining_example_fits_a_gaming_pc(collective, monkeypatch):
     collective.found(task=task, checkpoint_steps=example["rules"]["checkpoint_steps"])
     run, floats = Home(collective.folder / "organizer").run(), 1_317_277_696
     calibration = replace(run.calibration, floats=floats, trainable=floats)
-    run = replace(run, calibration=calibration, precision=Precision(2, 2, 2))
+    run = replace(run, calibration=calibration, precision=Precision(2, 2))
     libraries, first_weights = 1_500_000_000, 2 * floats
     monkeypatch.setattr(capacity, "free_memory", lambda: 16 * 10**9 - libraries)
     settings = capacity.fit_memory(run, Settings(device="cuda"))
@@ -114,7 +112,10 @@ def test_a_successor_stays_within_the_disk_of_the_run_before(collective):
     organizer.until(lambda: organizer.events("started"))
     assert [peer.wait() for peer in (collective.join("small", link), organizer)] == [0, 0]
     # One of the first two may have stayed for its low loss.
-    assert history() <= limit and not all(file_bytes(home.packs, f"checkpoint.{n}.*") for n in (14, 18))
+    # The earlier run's last checkpoint stays too, and nothing else may exceed the limit.
+    assert len(list(home.path.glob("earlier/*/packs/checkpoint.*.pack"))) == 1
+    assert history() - file_bytes(home.path, "earlier/*/packs/checkpoint.*.pack") <= limit
+    assert not all(file_bytes(home.packs, f"checkpoint.{n}.*") for n in (14, 18))
     assert "No fault found" in collective.succeed("verify", home.path)
     again = collective.join("small", "--stay")
     again.until(lambda: again.events("loaded"))

@@ -11,9 +11,6 @@ import pytest
 
 from swarmgrad.node.home import Home
 
-NO_CHECKPOINT = "[rules]\ncheckpoint_steps = 4096\n"
-"""Or a founder who trains on alone could get so far ahead that a later model is worth a download."""
-
 
 @contextmanager
 def setting_up():
@@ -29,6 +26,13 @@ def within(seconds, condition):
     while not condition() and time.monotonic() < end:
         time.sleep(0.05)
     return condition()
+
+
+def invite_an_owl(collective, organizer):
+    """It cannot be dialled and trains to the end, since a run of several members needs two to go on."""
+    organizer.until(lambda: organizer.events("started"))
+    owl = collective.join("owl", *collective.invite())
+    owl.until(lambda: owl.events("joined"))
 
 
 def skip_unless_behind(member, last):
@@ -56,10 +60,10 @@ def test_the_only_dialable_member_recovers_from_its_key_and_an_invitation(collec
 
 def test_a_peer_on_a_break_at_the_end_gets_the_last_step(collective):
     with setting_up():
-        collective.found(steps=100, min_peers=2)
+        collective.found(steps=100, min_peers=3)
         (invitation,) = collective.invite()
         organizer = collective.join("organizer")
-        organizer.until(lambda: organizer.events("started"))
+        invite_an_owl(collective, organizer)
         member = collective.join("a", invitation, "--steps", 2)
         assert member.wait() == 0
         skip_unless_behind(member, 100)
@@ -71,14 +75,15 @@ def test_a_peer_on_a_break_at_the_end_gets_the_last_step(collective):
 
 
 def test_both_owners_learn_what_to_do_if_a_member_comes_back_too_late(collective):
-    collective.found(steps=100, min_peers=2)
+    collective.found(steps=100, min_peers=3)
     organizer = collective.join("organizer")
+    invite_an_owl(collective, organizer)
     member = collective.join("a", *collective.invite(), "--steps", 2)
     assert member.wait() == 0
     skip_unless_behind(member, 100)
-    organizer.until(lambda: "for peer 1 to come back" in organizer.output)
+    organizer.until(lambda: "for peer 2 to come back" in organizer.output)
     organizer.leave()
-    assert "Peer 1 may lack the final model. To serve it, run `swarmgrad join --stay`" in organizer.output
+    assert "Peer 2 may lack the final model. To serve it, run `swarmgrad join --stay`" in organizer.output
     member = collective.join("a")
     member.until(lambda: "ask a member to serve its model with `swarmgrad join --stay`" in member.output)
     assert "ask a member to serve its model" in collective.succeed("status", member.home)
@@ -91,8 +96,9 @@ AS_A_SERVICE = "sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "sh"
 
 
 def test_the_organizers_service_stays_for_a_member_that_comes_back_at_any_time(collective):
-    collective.found(steps=100, min_peers=2)
+    collective.found(steps=100, min_peers=3)
     organizer = collective.join("organizer", prefix=AS_A_SERVICE)
+    invite_an_owl(collective, organizer)
     assert collective.join("a", *collective.invite(), "--steps", 2).wait() == 0
     organizer.until(lambda: organizer.events("lingering"))
     assert organizer.events("lingering")[0]["stay"]
@@ -140,7 +146,7 @@ IMPATIENT = """
 import sys
 
 from swarmgrad.cli.main import main
-from swarmgrad.protocol.attendance import lingering
+from swarmgrad.protocol import lingering
 
 assert lingering.ABSENT_SECONDS
 lingering.ABSENT_SECONDS = 0
@@ -151,10 +157,10 @@ sys.exit(main(sys.argv[4:]))
 
 def test_finished_peers_stay_until_a_slow_download_ends(collective):
     with setting_up():
-        collective.found(steps=40, min_peers=2, task={"name": "synthetic", "floats": 500_000})
+        collective.found(steps=40, min_peers=3, task={"name": "synthetic", "floats": 500_000})
         (invitation,) = collective.invite()
         organizer = collective.join("organizer")
-        organizer.until(lambda: organizer.events("started"))
+        invite_an_owl(collective, organizer)
         member = collective.join("a", invitation, "--steps", 2, "--address", collective.address())
         assert member.wait() == 0
         organizer.until(lambda: organizer.events("expecting") or member.step == 40)

@@ -4,6 +4,7 @@ import re
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.node.home import Home
 from swarmgrad.node.succession.following import follow
@@ -40,6 +41,20 @@ def test_it_does_not_wait_for_those_who_are_left_out(collective, count, planned)
     assert [peer.wait() for peer in peers] == [0] * count
     continued(collective, "--without", *range(1, count))
     collective.join("organizer").advances()
+
+
+def test_one_with_too_few_members_says_why_it_waits_and_begins_once_the_invited_are_given_up(collective, cli):
+    collective.found()
+    organizer = collective.join("organizer", "--steps", 3)
+    assert organizer.wait() == 0
+    continued(collective, "--home", elsewhere := collective.folder / "elsewhere")
+    run, home = Home(elsewhere).run(), Home(organizer.home)
+    follow(home, replace(run, origin=replace(run.origin, counted=7, invited=6)).encode(), print)
+    organizer = collective.join("organizer", "--moved")
+    organizer.until(lambda: "1 of the 7 peers" in organizer.output)
+    assert "--withdraw-unused" in cli("status", home.path) and not organizer.step
+    cli("invite", "--withdraw-unused", "--home", home.path)
+    organizer.advances()
 
 
 @pytest.mark.parametrize("amended", [True, False])

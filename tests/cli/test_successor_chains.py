@@ -9,7 +9,6 @@ import sqlite3
 import sys
 from contextlib import closing, suppress
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -24,10 +23,8 @@ from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession import founding, swap
 from swarmgrad.node.succession.following import follow
 from swarmgrad.node.succession.lineage import earlier
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.types.run import decode_run
-from swarmgrad.protocol.types.signing import Domain
+from swarmgrad.protocol.types.signing import member_of
 
 COUNTING = """
 import numpy as np
@@ -157,7 +154,9 @@ def test_damage_before_the_snapshot_hides_no_step_from_a_follower(collective, cl
     assert [peer.wait() for peer in peers] == [0, 0]
     folders = Folders(collective, cli)
     run = decode_run(folders.successor(folders.organizer, text="steps = 200"))
-    spoil_ledger(folders.member, "UPDATE ledger SET value = x'00' WHERE height = 3")
+    with closing(Reader(folders.member)) as reader:
+        height = reader.history.height_of(2)
+    spoil_ledger(folders.member, f"UPDATE ledger SET value = x'00' WHERE height = {height}")
     with pytest.raises(UserError, match="lacks 141 of this peer"):
         follow(folders.member, replace(run, origin=replace(run.origin, step=9)).encode(), print)
     follow(folders.member, run.encode(), (told := []).extend)
@@ -186,18 +185,18 @@ def test_a_follower_is_told_if_few_members_will_decide(pair):
     run = decode_run(pair.successor(pair.organizer))
     follow(
         pair.member,
-        replace(run, origin=replace(run.origin, state={"probation": {1: 3}})).encode(),
+        replace(run, origin=replace(run.origin, newcomers=(1,))).encode(),
         (told := []).extend,
     )
-    assert "only 1 of its 2 members decide until then: you must trust them" in told
+    assert "only 1 of its members decide at first: you must trust them" in told
 
 
 def test_a_follower_is_told_of_looser_clipping(pair):
     run = decode_run(pair.successor(pair.organizer))
-    loose = replace(run, calibration=replace(run.calibration, radius_cap=1e9))
+    loose = replace(run, calibration=replace(run.calibration, radius=1e9))
     follow(pair.member, loose.encode(), (told := []).extend)
-    (line,) = [line for line in told if "grows" in line]
-    assert line.startswith("the largest clipping radius") and line.endswith("to 1e+09")
+    (line,) = [line for line in told if "radius" in line]
+    assert line.startswith("the first clipping radius") and line.endswith("to 1e+09")
 
 
 def test_a_member_that_has_lost_its_disk_comes_back_with_an_invitation_to_an_earlier_run(pair):
@@ -214,24 +213,6 @@ def test_a_member_that_has_lost_its_disk_comes_back_with_an_invitation_to_an_ear
     peers[1].until(lambda: peers[1].events("started"))
     peers[1] = pair.collective.vouch_for(peers[1], peers[0])
     assert [peer.wait() for peer in peers] == [0, 0] and peers[1].events("finished")
-
-
-def test_a_newcomer_that_never_had_a_seat_gets_none_from_a_successor(collective, cli):
-    collective.found()
-    organizer = collective.join("organizer", "--steps", 2)
-    assert organizer.wait() == 0
-    latest = Reader.latest
-
-    def with_a_newcomer(reader):
-        found, ghost = latest(reader), Identity(bytes(32))
-        found.view.state.membership.members.append(Domain(reader.run_id).apply(ghost, "", None).member)
-        return found
-
-    (file := collective.folder / "more.toml").write_text('name = "test"\nsteps = 1_000_000\n')
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Reader, "latest", with_a_newcomer)
-        cli("init", file, "--from", organizer.home)
-    assert ledger.genesis(Home(organizer.home).run(), bytes(32), None).grid.voters == {0}
 
 
 def test_a_member_two_successors_on_follows_no_sibling_that_loses_its_steps(pair):
@@ -372,19 +353,20 @@ def test_no_shard_is_half_copied_and_no_successor_rests_on_a_damaged_one(reading
     assert "is damaged: replace it" in reading.successor(reading.organizer, fails=True)
 
 
-def in_hand(state):
-    kept = [batch.draw[-4:] for lane in state.training.lanes for batch in lane.kept.values()]
-    return set(
-        np.frombuffer(
-            b"".join([state.training.returned, *state.training.hands.values(), *kept]), ">u4"
-        ).tolist()
-    )
+def test_a_successor_goes_on_from_the_place_in_the_data_and_the_radii_unless_the_data_is_new(reading):
+    def kept(home):
+        with closing(Reader(home)) as reader:
+            view, model, _ = reader.latest()
+        return view.state.training.queue.counted, model.radii.to_bytes()
 
-
-def test_a_successor_deals_the_batches_that_were_dealt_and_not_used(reading):
-    before = state_of(reading.organizer)
-    reading.successor(reading.organizer)
-    assert in_hand(state_of(reading.organizer)) >= in_hand(before) != set()
+    counted, radii = kept(reading.organizer)
+    run = decode_run(reading.successor(reading.organizer))
+    assert kept(reading.organizer) == (counted, radii) and counted >= 12
+    other = replace(run, origin=replace(run.origin, radii=radii[:8] * (len(radii) // 8)))
+    with pytest.raises(UserError, match="another model at step 12"):
+        follow(reading.member, other.encode(), print)
+    reading.successor(reading.organizer, text=f"steps = 30\n{with_data(reading.folder, 'new', 50)}")
+    assert kept(reading.organizer)[0] == 0 and kept(reading.organizer)[1] != radii
 
 
 def test_epochs_count_from_where_their_data_began_and_the_seed_stays(reading):
@@ -400,22 +382,6 @@ def test_a_successor_of_an_untrained_run_cannot_start_from_other_weights(collect
     folders = Folders(collective, cli)
     text = f"steps = 30\n{task}\nstart = 2"
     assert "other weights" in folders.successor(folders.organizer, text=text, fails=True)
-
-
-def test_a_member_on_probation_is_on_probation_in_the_successor(pair, monkeypatch):
-    latest = Reader.latest
-
-    def with_a_probationer(reader):
-        found = latest(reader)
-        found.view.state.membership.probation[1] = 3
-        return found
-
-    monkeypatch.setattr(Reader, "latest", with_a_probationer)
-    (file := pair.folder / "more.toml").write_text('name = "test"\nsteps = 30\n')
-    pair.cli("init", file, "--from", pair.organizer.path)
-    state = ledger.genesis(pair.organizer.run(), bytes(32), None).state
-    roll.mark_back(state, 1)
-    assert state.membership.probation == {1: 3} and roll.planned_size(state) == 1
 
 
 def test_a_successor_from_the_same_file_joins_its_batches_as_before(collective):
@@ -524,7 +490,7 @@ def test_a_sibling_is_compared_with_the_present_run_too(pair):
     pair.successor(pair.organizer, "--home", other := pair.folder / "other")
     sibling, slower = Home(other).run_file.read_bytes(), "steps = 30\n[optimizer]\nlearning_rate = 0.0007"
     present = decode_run(pair.successor(pair.organizer, text=slower))
-    newcomer = Domain(bytes(32)).apply(Identity(bytes(32)), "", None).member
+    newcomer = member_of(Identity(bytes(32)), "")
     present = replace(present, founders=(*present.founders, newcomer))
     follow(pair.member, replace(present, origin=replace(present.origin, banned=(0,))).encode(), print)
     with pytest.raises(UserError, match="lacks members or bans"):

@@ -3,7 +3,6 @@
 import errno
 import json
 import shutil
-import sys
 from pathlib import Path
 
 import pytest
@@ -37,17 +36,6 @@ def make(setup):
 def cut(files):
     yield from (BatchData(word * 1000) for path in files for word in path.read_bytes().split())
 """
-
-DROWSY = """
-import sys
-
-from swarmgrad.cli.main import main
-from swarmgrad.protocol.attendance import course
-
-course.REVIEW_SECONDS *= 20
-sys.exit(main(sys.argv[4:]))
-"""
-"""Many steps fit between two of this peer's looks at whether it should leave."""
 
 
 class Lone:
@@ -94,7 +82,7 @@ def lone(collective, monkeypatch):
 
 def test_a_lone_peer_commits_no_step_beyond_the_one_that_its_owner_names(lone):
     for last in 3, 3, 6:
-        peer = lone.collective.join("organizer", "--steps", last, prefix=[sys.executable, "-c", DROWSY])
+        peer = lone.collective.join("organizer", "--steps", last)
         assert peer.wait() == 0
         assert lone.status()["step"] == last_logged_step(lone.home) == last
 
@@ -130,19 +118,20 @@ def test_a_member_that_stopped_as_the_loss_rose_follows_a_diverged_run_on_its_ow
 
 def test_the_batches_of_steps_that_are_given_up_are_dealt_again(lone):
     def place(home):
-        return [home.run().origin.state.get(name) for name in ("dealt", "returned")]
+        return (place := home.run().origin.place).next - len(place.returned)
 
     lone.train("--steps", 10)
     lone.init("--from", (sound := lone.copy()).path)
     assert lone.train("--moved") == 2  # Its copy has gone on to a successor.
     lone.successor()
-    assert lone.home.run().start == 10 and place(lone.home) == place(sound) and all(place(sound))
+    assert lone.home.run().start == 10 and place(lone.home) == place(sound) > 0
 
 
 def test_epochs_of_new_data_count_from_the_best_step_of_a_diverged_run(lone):
     assert lone.train() == 2
     lone.successor(batches=70, epochs=1)
-    assert (lone.home.run().start, lone.home.run().steps) == (10, 80)
+    run = lone.home.run()
+    assert (run.start, (run.steps - 10) * run.rules.workload.step_batches) == (10, 70)
 
 
 def test_a_successor_shows_its_own_loss_and_a_switch_the_earlier_one(lone):

@@ -46,12 +46,12 @@ def continue_run(collective, *words):
 def test_members_follow_without_the_lost_and_without_a_download(finished):
     folder = finished.folder
     before, arrays = state_of(folder / "organizer")
-    keys = [member.key for member in before.membership.members]
+    keys = [member.key for member in before.roll.members]
     lost = [keys.index(Home(folder / name).identity().key) for name in "bc"]
     link = continue_run(finished, "--without", *lost)
     after, kept = state_of(folder / "organizer")
-    assert (after.training.step, after.membership.members, kept) == (12, before.membership.members, arrays)
-    assert after.training.credit == before.training.credit != b""
+    assert (after.training.step, after.roll.members, kept) == (12, before.roll.members, arrays)
+    assert after.workers.credit == before.workers.credit != {}
 
     organizer = finished.join("organizer")
     organizer.until(lambda: organizer.events("started"))

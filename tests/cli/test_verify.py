@@ -1,3 +1,4 @@
+import dataclasses
 import json
 import os
 import random
@@ -14,24 +15,30 @@ from safetensors.numpy import save_file
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
-from swarmgrad.node.compute.history import SNAPSHOT
+from swarmgrad.node.compute import bases
+from swarmgrad.node.compute.history import SNAPSHOT, commits
 from swarmgrad.node.events import EventLog, recent_events
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.bans import Ban, Dispute, recompute
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.inspect.retrial import Ban, retry
 from swarmgrad.node.inspect.verification import verify
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.types.blocks import Finding, decode_block, decode_commit, encode
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.events import Conviction
+from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import decode_commit
+from swarmgrad.protocol.types.jobs import Plan
+from swarmgrad.protocol.types.records import encode
 
 STEPS = 70
 
 
 @pytest.fixture(scope="module")
 def original(shared_collective):
-    """An honest peer's folder, from a run with a ban for each kind of trial."""
+    """An honest peer's folder, from a run with two bans. One liar began with a wrong sum."""
     folder = shared_collective.folder / "swarm"
-    attacks = [word for name in ("sign-flip", "cry-wolf") for word in ("--attack", f"{name}:1")]
+    attacks = [word for name in ("sign-flip", "bad-slice") for word in ("--attack", f"{name}:1")]
     options = ["--task", "synthetic", "--floats", 600, "--peers", 14, "--steps", STEPS, "--dir", folder]
     shared_collective.succeed("local", *options, *attacks)
     report = msgspec.json.decode((folder / "report.json").read_bytes())
@@ -74,8 +81,7 @@ def test_a_sound_home_is_recomputed_in_full_and_left_untouched(original, cli):
     before = {path: path.read_bytes() for path in original.rglob("*") if path.is_file()}
     report = verify(Home(original))
     assert report.replayed == list(range(1, STEPS + 1)) and report.checkpoints == [32, 64]
-    findings = {ban.news.reason: ban.finding for ban in report.bans}
-    assert findings == {"wrong gradient": Finding.GUILTY, "false accusation": Finding.INNOCENT}
+    assert [ban.obstacle for ban in report.bans] == ["", ""]
     assert "Not recomputed" not in cli("verify", original)
     assert before == {path: path.read_bytes() for path in original.rglob("*") if path.is_file()}
 
@@ -118,14 +124,14 @@ def test_a_changed_record_is_a_fault(home, cli, table):
     assert "damaged" in cli("verify", home, fails=True)
 
 
-@pytest.mark.parametrize("forgery", ["state hash", "audit", "certificate"])
+@pytest.mark.parametrize("forgery", ["seal", "tick", "certificate"])
 def test_a_forged_record_with_a_right_checksum_is_a_fault(home, cli, forgery):
     with closing(Store(home)) as store:
         commit, other = map(decode_commit, store.records(store.height() - 5, 2))
         block = decode_block(commit.block)
         forged = {
-            "state hash": replace(commit, block=encode(replace(block, state_hash=bytes(32)))),
-            "audit": replace(commit, audit=None if commit.audit else other.certificate),
+            "seal": replace(commit, block=encode(replace(block, seal=replace(block.seal, state=bytes(32))))),
+            "tick": replace(commit, block=encode(replace(block, seconds=block.seconds + 10))),
             "certificate": replace(commit, certificate=other.certificate),
         }
         store.append(block.height, encode(forged[forgery]))
@@ -135,7 +141,7 @@ def test_a_forged_record_with_a_right_checksum_is_a_fault(home, cli, forgery):
 def test_a_forged_snapshot_is_a_fault(home, cli):
     with closing(Store(home)) as store:
         state = msgspec.msgpack.decode(store.get(SNAPSHOT), type=State)
-        state.membership.banned.clear()
+        state.roll.banned.clear()
         store.put(SNAPSHOT, encode(state))
     assert "snapshot" in cli("verify", home, fails=True)
 
@@ -242,42 +248,57 @@ def test_a_checkpoint_taken_over_two_steps_needs_the_second_ones_aggregate(colle
     assert "step 8 is missing" in cli("verify", home, fails=True)
 
 
-def test_a_ban_for_an_exact_gradient_is_proved_from_the_ledger_and_the_parameters(home, cli):
-    assert not list(home.glob("packs/evidence.*"))
-    assert cli("verify", home).count("recomputed the disputed gradient") == 2
+def test_each_ban_is_proved_by_computing_its_job_again(home, cli):
+    assert cli("verify", home).count("recomputed the gradient, and the one that it signed is wrong") == 2
 
 
-def test_a_verdict_that_the_evidence_contradicts_is_a_fault(original):
-    opposite = {"wrong gradient": "false accusation", "false accusation": "wrong gradient"}
+def test_a_wrong_sum_can_be_computed_again_too(original):
     with closing(Reader(Home(original))) as reader:
-        for ban in verify(Home(original)).bans:
-            unjust = Ban(replace(ban.news, reason=opposite[ban.news.reason]), ban.height, ban.state)
-            with pytest.raises(Invalid, match="does not support the ban"):
-                retry(unjust, reader, reader.view(), reader.history.model_at(ban.needs_step or 0))
+        view, disputes = reader.genesis(), []
+        for commit in commits(reader.store):
+            before, view = view, ledger.apply(view, commit.block, is_committed=True)
+            disputes += [
+                Dispute.of(each, before, view) for each in view.events if isinstance(each, Conviction)
+            ]
+        dispute = next(each for each in disputes if isinstance(each.work, Plan))
+        recompute(ban := Ban(13, 0, dispute), reader, reader.history.model_at(dispute.step))
+    assert not ban.obstacle
 
 
 @pytest.mark.parametrize(
-    ("attack", "reason", "grounds"),
-    [
-        ("bad-tile", "wrong tile", "recomputed the disputed work, which is wrong"),
-        ("bad-slice", "wrong slice", "recomputed the disputed work, which is wrong"),
-        ("two-versions", "two versions of one message", "checked both signatures"),
-    ],
+    ("kept", "verdict"),
+    [(True, "checked its signature, but did not recompute"), (False, "this peer never held that block")],
 )
-def test_each_other_kind_of_ban_is_proved_again(collective, cli, attack, reason, grounds):
-    folder = collective.folder / "swarm"
-    options = ["--task", "synthetic", "--floats", 600, "--peers", 8, "--steps", 30, "--dir", folder]
-    collective.succeed("local", *options, "--archive", "--attack", f"{attack}:1")
-    home = Home(folder / "peers" / "0")
-    (ban,) = verify(home).bans
-    assert f"Peer 7 was banned in block {ban.height} ({reason}): {grounds}." in cli("verify", home.path)
-    if ban.news.case:
-        unjust = Ban(replace(ban.news, reason="false accusation"), ban.height, ban.state)
-        with closing(Reader(home)) as reader, pytest.raises(Invalid, match="does not support the ban"):
-            retry(unjust, reader, reader.view(), None)
-        assert_any_change_is_a_fault(home.path, cli, "evidence.*")
-        remove(home.path, "evidence")
-        assert "resting on the jury's certificate alone" in cli("verify", home.path)
+def test_a_ban_in_a_pruned_ledger_is_checked_by_its_signature(home, cli, kept, verdict):
+    heights = [ban.height for ban in verify(Home(home)).bans]
+    with closing(Store(home)) as store:
+        store.prune(bases.heights(store)[-1] - 4, set(heights) if kept else set())
+        store.delete_packs("aggregate", 65)
+        store.delete_packs("checkpoint", 64)
+    said = cli("verify", home)
+    assert said.count(verdict) == 2 and all(f"block {height}: {verdict}" in said for height in heights)
+
+
+def test_a_ban_for_the_result_that_this_machine_gets_is_a_fault(original):
+    with closing(Reader(Home(original))) as reader:
+        for ban in verify(Home(original)).bans:
+            found, model = ban.dispute.conviction, reader.history.model_at(ban.dispute.step)
+            swapped = found._replace(signed_root=found.certified_root, certified_root=found.signed_root)
+            ban.dispute = dataclasses.replace(ban.dispute, conviction=swapped)
+            with pytest.raises(Invalid, match="for a result that this machine gets too"):
+                recompute(ban, reader, model)
+            ban.dispute = dataclasses.replace(
+                ban.dispute, conviction=found._replace(certified_root=bytes(32))
+            )
+            recompute(ban, reader, model)
+            assert "a third result" in ban.obstacle
+
+
+def test_a_ban_whose_model_is_pruned_rests_on_its_signature(home, cli):
+    with closing(Store(home)) as store:
+        store.delete_packs("aggregate", 65)
+        store.delete_packs("checkpoint", 64)
+    assert cli("verify", home).count("checked its signature, but did not recompute the result") == 2
 
 
 def exported(path):
@@ -295,14 +316,13 @@ def test_the_export_is_the_last_step(home, cli, tmp_path, name):
     assert {path.name for path in tmp_path.iterdir()} == {"home", name}
 
 
-def test_a_run_of_rounds_verifies_with_its_confirmations_and_a_liars_ban(collective):
-    """Three of seven train in a step, and the liar must be drawn twice."""
+def test_a_run_of_rounds_verifies_with_a_liars_ban(collective):
     scenario, home = collective.folder / "rounds.toml", collective.folder / "run" / "peers" / "0"
     scenario.write_text("[task]\nlocal_steps = 3\n")
     options = ("--dir", home.parents[1], "--peers", 7, "--task", "synthetic", "--floats", 2000, "--steps", 40)
     collective.succeed("local", *options, "--scenario", scenario, "--attack", "sign-flip:1")
     said = collective.succeed("verify", home)
-    assert "checks their committees have certified" in said and "Peer 6 was banned" in said
+    assert "Peer 6 was banned" in said and "recomputed the gradient" in said
 
 
 def test_local_steps_do_not_turn_an_export_into_a_folder(collective, cli, tmp_path):

@@ -18,19 +18,19 @@ def test_unused_invitations_are_withdrawn_although_their_record_is_lost(collecti
 
     spares = collective.invite()
     organizer = collective.join("organizer").takes_part()
-    organizer.until(lambda: state().membership.issued_invitations)
+    organizer.until(lambda: state().admission.issued)
     organizer.leave()
     spares += collective.invite()  # The ledger never hears of this one.
     (home / "invitations.json").unlink()
     collective.succeed("invite", "--home", home, "--withdraw-unused")
     organizer = collective.join("organizer").takes_part()
-    organizer.until(lambda: state().membership.unused_invitations == 0 or organizer.step > 2000)
+    organizer.until(lambda: state().admission.unused == 0 or organizer.step > 2000)
     for name, spare in zip("ab", spares, strict=True):
         refused = collective.join(name, spare)
         refused.until(lambda refused=refused: "has been withdrawn" in refused.output or refused.step)
         assert not refused.step and refused.wait() == 2
     collective.join("c", *collective.invite()).takes_part()
-    assert state().membership.unused_invitations == 0
+    assert state().admission.unused == 0
 
 
 def test_an_invitation_that_a_restore_has_erased_is_withdrawn_too(collective, cli):
@@ -51,7 +51,7 @@ def enter_the_withdrawal(collective):
 
     def voided():
         with closing(Reader(Home(organizer.home))) as reader:
-            return reader.view().state.membership.void_below
+            return reader.view().state.admission.void_below
 
     organizer.until(lambda: organizer.events("started") and voided())
     return organizer

@@ -1,7 +1,7 @@
 """Counts from a model of the `tally` task what became of each batch, and compares that with the run's word.
 
 It reads only exported weights and the `usage` of `status --json` or `report.json`. It knows no rule of the
-ledger, so it serves every run format.
+ledger.
 """
 
 from dataclasses import dataclass
@@ -20,8 +20,6 @@ FAINT = 0.1
 """Less than this share of the usual mark is a rounding error."""
 NOISE = 0.05
 """Rounding moves the mean of a batch's copies by less than this share."""
-SLICE_ERROR = 4 / COPIES
-"""A slice holds a whole number of copies, so the count of a batch that lacks slices is only this exact."""
 
 
 @dataclass(frozen=True)
@@ -66,23 +64,18 @@ class Count:
         return _numbers((self.times > 0) & (abs(self.weights - 1) > NOISE))
 
     def false_figures(self, usage):
-        """Where the run's account of its batches disagrees with the weights."""
-        slack, parts = 0.01 + SLICE_ERROR * len(self.in_part), (self.times - self.amounts).sum()
+        """Where the weights disagree with the run's account of its batches, after an epoch at most."""
+        left_out = set(usage["left_out_numbers"])
         checks = {
-            f"{self.amounts.sum():.2f} batches counted": abs(self.amounts.sum() - usage["used"]) <= slack,
-            f"parts that add up to {parts:.2f} were dropped": parts <= usage["dropped"] + slack,
-            "some batches counted only in part": usage["dropped"] > 0 or not self.in_part,
-            "a failed batch counted": self.never >= set(usage["failed_numbers"]),
+            f"{self.times.sum()} batches counted": self.times.sum() == usage["used"],
+            f"{self.repeated} counted more than once": not self.repeated,
+            f"{self.in_part} counted in part": not self.in_part,
+            f"{self.at_another_weight} counted at another weight": not self.at_another_weight,
+            f"{left_out - self.never} counted, and were not left out": left_out <= self.never,
         }
-        if usage["wanted"] == len(self.times):
-            missing, named = np.maximum(1 - self.amounts, 0).sum(), usage["unreached"] + usage["dropped"]
-            checks[f"{missing:.2f} batches are missing"] = abs(missing - named) <= slack
+        if usage["ended"] and not usage["gave_up"] and usage["wanted"] == len(self.times):
+            checks[f"{self.never - left_out} are missing"] = self.never <= left_out
         return [truth for truth, agrees in checks.items() if not agrees]
-
-    def unnamed(self, usage):
-        """After one epoch, the batches that neither counted once, whole and at one weight, nor were named."""
-        flawed = self.never | self.repeated | self.in_part | self.at_another_weight
-        return flawed - set(usage["failed_numbers"])
 
 
 def _numbers(chosen):

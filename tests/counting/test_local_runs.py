@@ -22,10 +22,11 @@ def swarmgrad(*words):
 def one_epoch(tmp_path):
     """Trains for as many steps as calm peers need. Returns the command's result, its usage and the count."""
 
-    def train(peers, steps, scenario="", attacks=(), spare_steps=0):
-        (tmp_path / "data").write_text(str(peers * (steps - spare_steps)))
+    def train(peers, steps, scenario="", attacks=(), rules="", spare_batches=0):
+        (tmp_path / "data").write_text(str(peers * steps + spare_batches))
         optimizer = "".join(f"{key} = {json.dumps(value)}\n" for key, value in OPTIMIZER.items())
-        (tmp_path / "scenario.toml").write_text(f"[optimizer]\n{optimizer}{scenario}")
+        workload = f"[rules]\nstep_batches = {peers}\njob_batches = 8\n{rules}"
+        (tmp_path / "scenario.toml").write_text(f"[optimizer]\n{optimizer}{workload}{scenario}")
         result = swarmgrad(
             "local", "--task", "tally:make", "--data", tmp_path / "data", "--peers", peers, "--steps", steps,
             "--scenario", tmp_path / "scenario.toml", "--dir", tmp_path / "run",
@@ -45,27 +46,25 @@ def test_a_calm_run_counts_each_batch_once_whole_and_at_one_weight(one_epoch):
     assert (
         result.returncode == 0 and "has used 40 batches, and one pass over its data has 40" in result.stdout
     )
-    assert (count.unnamed(usage), count.false_figures(usage)) == (set(), [])
+    assert (count.never, count.false_figures(usage)) == (set(), [])
 
 
-@pytest.mark.parametrize("few_train", ["false", "true"])
-def test_the_figures_are_true_under_kills_pauses_and_attackers(one_epoch, few_train):
-    scenario = f"[rules]\nfew_train = {few_train}\n[[peer]]\ngradient_seconds = 0.05\n"
+def test_each_batch_counts_once_whole_and_at_one_weight_under_kills_pauses_and_attackers(one_epoch):
+    scenario = "[[peer]]\ngradient_seconds = 0.05\n"
     scenario += "[[peer]]\nnumber = 6\nslowdown = 20\n"
     for action, number, step in FAULTS:
         scenario += f'[[event]]\naction = "{action}"\nnumber = {number}\nstep = {step}\n'
     result, usage, count = one_epoch(20, 24, scenario, ["sign-flip", "selective", "unpunishable"])
-    assert count.never and count.false_figures(usage) == [], usage
+    assert usage["used"] > 240 and count.false_figures(usage) == [], usage
     # A run by steps promises no batch, and nothing that an attacker does counts as the task's failure.
     assert (result.returncode, usage["failed"]) == (0, 0), result.stderr
 
 
 @pytest.mark.parametrize(("allowed", "code"), [(0, 2), (1, 2), (2, 0)])
 def test_batches_that_raise_are_named_and_fail_the_run_unless_it_allows_so_many(one_epoch, allowed, code):
-    rules = f"[rules]\nmax_left_out = {allowed}\n" if allowed else ""
-    # Each attempt at a failing batch costs its peer a step. Only with spare steps is every batch drawn.
-    result, usage, count = one_epoch(2, 30, f"[task]\nfailing = [5, 30]\n{rules}", spare_steps=10)
+    rules = f"max_left_out = {allowed}\n" if allowed else ""
+    result, usage, count = one_epoch(2, 29, "[task]\nfailing = [5, 30]\n", rules=rules, spare_batches=2)
     assert result.returncode == code
-    assert (usage["failed_numbers"], count.false_figures(usage)) == ([5, 30], [])
+    assert (usage["left_out_numbers"], count.false_figures(usage)) == ([5, 30], [])
     said = result.stderr if code else result.stdout
-    assert "failed on 2 batches, including number 5, 30" in said and "KeyError: 'a rare class'" in said
+    assert all(words in said for words in ("failed on 2 batches", "are 5, 30.", "KeyError: 'a rare class'"))

@@ -118,3 +118,12 @@ def test_signing_gives_the_secret_to_no_arithmetic_that_varies_in_time(monkeypat
     monkeypatch.setattr(keys, "BlstP1Element", SimpleNamespace(hash_to_group=hash_to_group))
     ALICE.bls_sign(b"a vote")
     assert ALICE.bls_secret not in scalars
+
+
+def test_a_signature_is_paired_once_and_then_still_holds_only_for_its_signers_and_message(monkeypatch):
+    verifier, signature, pairs, calls = Verifier(), ALICE.bls_sign(b"twice"), keys._pairs, []
+    monkeypatch.setattr(keys, "_pairs", lambda *given: calls.append(given) or pairs(*given))
+    assert all(verifier.bls_verify([ALICE.bls_key], b"twice", signature) for _ in range(3))
+    assert len(calls) == 1
+    assert not verifier.bls_verify([ALICE.bls_key, BOB.bls_key], b"twice", signature)
+    assert not verifier.bls_verify([ALICE.bls_key], b"thrice", signature)

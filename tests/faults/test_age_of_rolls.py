@@ -4,9 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.compute.history import remember
 
 from .test_snapshots import RULES, _short_memories, left_behind, outrun, takes_part  # noqa: F401
 
@@ -15,7 +13,7 @@ DAY = 86_400
 
 def start(swarm, host, days):
     """Returns a list of days, by whose sum its wall clock has moved."""
-    leaps, memory = [], remember(host.store, swarm.run, swarm.run_id, FakeVerifier())
+    leaps, memory = [], swarm.recall(host)
     swarm.start(host, replace(memory, age=days * DAY, elapsed=lambda: sum(leaps) * DAY))
     return leaps
 

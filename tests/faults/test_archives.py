@@ -13,8 +13,8 @@ from swarmgrad.node.compute.history import commits
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.sync import backfill
 from swarmgrad.protocol.types.amendments import Change, Data, Motion
-from swarmgrad.protocol.types.blocks import encode
-from swarmgrad.protocol.types.messages import Want
+from swarmgrad.protocol.types.net_messages import Want
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.tasks.registry import prepare_task
 
 
@@ -50,34 +50,43 @@ def test_an_archive_takes_part_although_the_others_have_pruned_what_it_lacks():
     swarm.advance(100, [newcomer])
     assert swarm.contributed(newcomer)
     gap = lacking(swarm, newcomer)
-    assert gap == list(range(1, len(gap) + 1)) and 0 < len(gap) < 64
+    assert gap == list(range(1, len(gap) + 1)) and 0 < len(gap) <= 80
 
     wants = swarm.sent(Want)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 1
     swarm.wait(20)
-    old = {digest for block in swarm.checker.blocks if block.step in gap for digest in block.work.digests}
+    old = {
+        digest
+        for block in swarm.checker.blocks
+        if block.work and block.step in gap
+        for digest in block.work.digests
+    }
     asked = [want.digest for _, _, want in wants if want.digest in old]
-    assert 0 < len(set(asked)) <= swarm.checker.view.grid.columns
+    assert 0 < len(set(asked)) <= swarm.view.state.training.previous.columns
     assert len(asked) <= 50 * len(set(asked))
 
 
 @pytest.mark.parametrize("twist", ["none", "restart", "newcomer", "false certificate", "false block"])
 def test_an_archive_fetches_what_a_snapshot_has_passed_once_another_returns(monkeypatch, twist):
     monkeypatch.setattr(upkeep, "HISTORY_STEPS", 8)
-    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 8)
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 32)
     swarm = WatchedSwarm(2, rules={"checkpoint_steps": 4})
     swarm.archive = True
     sleeper, whole = swarm.join(Profile()), swarm.join(Profile())
     assert swarm.run_until(lambda: swarm.contributed(sleeper) and swarm.contributed(whole), 60)
     swarm.leave([sleeper], 30)
-    swarm.advance(200, [whole])
-    swarm.leave([whole], 30)
+    swarm.advance(180, [whole])
     for host in swarm.hosts:
-        host.profile.gradient_seconds = 1
+        host.profile.gradient_seconds = 10
+    swarm.advance(3, [whole])
+    swarm.expect(lambda: swarm.step % 4 == 0)  # The others keep the steps since their last checkpoint.
+    swarm.leave([whole], 30)
     if twist == "newcomer":
-        sleeper = swarm.join(Profile(gradient_seconds=1))
+        sleeper = swarm.join(Profile(gradient_seconds=10))
     else:
         swarm.start(sleeper)
-    assert swarm.run_until(lambda: swarm.noted("snapshot", sleeper) and swarm.contributed(sleeper), 120)
+    assert swarm.run_until(lambda: swarm.noted("snapshot", sleeper) and sleeper.peer.ctx.seated, 120)
     assert whole.store.first() == 1 and len(lacking(swarm, sleeper)) > 150
     if twist == "restart":
         swarm.restart([sleeper])
@@ -92,9 +101,9 @@ def test_an_archive_fetches_what_a_snapshot_has_passed_once_another_returns(monk
     assert swarm.run_until(lambda: sleeper.store.first() == 1, 150)
     swarm.wait(60)
     assert lacking(swarm, sleeper) == lacking(swarm, whole) and len(lacking(swarm, whole)) < 20
-    view = ledger.genesis(swarm.run, swarm.run_id, swarm.checker.view.verifier)
+    view = ledger.genesis(swarm.run, swarm.run_id, swarm.view.verifier)
     for commit in commits(sleeper.store):
-        view = ledger.accept(view, commit)[1]
+        view = ledger.accept(view, commit)
     assert view.state.height == sleeper.store.height()
 
 

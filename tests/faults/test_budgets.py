@@ -7,11 +7,12 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.simulator.fakes import FakeIdentity
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import bases, horizon
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES
 from swarmgrad.protocol.effects import Disconnect, LinkUp, Received
-from swarmgrad.protocol.jobs import CHUNK_BYTES
 from swarmgrad.protocol.net.routing import RELAY_QUOTA
 from swarmgrad.protocol.peer import HEARTBEAT_SECONDS
-from swarmgrad.protocol.types.messages import Apply, Give, Poll, Routed, StatusReply, Want
+from swarmgrad.protocol.types.net_messages import Apply, Give, Routed, Want
+from swarmgrad.protocol.types.sync_messages import Poll, StatusReply
 
 
 def at_most(limit, found):
@@ -52,7 +53,7 @@ def test_nobody_downloads_without_end_by_seeming_to_catch_up(role):
     server = swarm.hosts[0]
     greedy = swarm.hosts[1] if (voter := role == "silent voter") else swarm.join(Profile())
     swarm.advance(2 if voter else 0)
-    greedy.peer._begun, greedy.peer._knock = 1 << 40, lambda: None
+    greedy.peer._begin = greedy.peer._attendance.knock = lambda: None
     swarm.advance(2)
     assert swarm.run_until(lambda: not voter or 1 in swarm.checker.view.quiet, 120)
     blobs = [Blob.of(bytes([number]) * CHUNK_BYTES) for number in range(64)]
@@ -64,7 +65,7 @@ def test_nobody_downloads_without_end_by_seeming_to_catch_up(role):
         # Unlike the simulator, a real peer gives a guest a new name with each link.
         name = 1 if voter else -100 - step
         if not voter:
-            shown = greedy.peer._guest_admission._application
+            shown = greedy.peer.network.guests._application
             if role == "stranger":
                 shown = swarm.checker.view.domain.apply(FakeIdentity(bytes([step]) * 32), "", None)
             swarm.feed(server, LinkUp(name, shown.member.key, True))
@@ -107,14 +108,14 @@ def test_only_blobs_that_were_asked_for_and_a_few_gradients_are_due():
     swarm = WatchedSwarm(4)
     swarm.advance(2, swarm.hosts)
     peer, blob = swarm.hosts[0].peer, Blob.of(bytes(CHUNK_BYTES))
-    gradient = peer.ctx.view.grid.columns * peer.ctx.view.codec().size("input")
-    peer.fetcher.get(blob.digest, blob.size, peer.ctx.forever, lambda _: None, [1])
-    peer.fetcher.arrived(1, blob)
-    assert peer.fetcher.was_due(1, blob.size)
-    assert [peer.fetcher.was_due(1, gradient) for _ in range(6)] == [True] * 4 + [False] * 2
-    assert peer.fetcher.was_due(2, gradient)
+    gradient = peer.ctx.view.codec().columns * peer.ctx.view.codec().size("input")
+    peer.network.fetcher.get(blob.digest, blob.size, peer.ctx.forever, lambda _: None, [1])
+    peer.network.fetcher.arrived(1, blob)
+    assert peer.network.fetcher.was_due(1, blob.size)
+    assert [peer.network.fetcher.was_due(1, gradient) for _ in range(6)] == [True] * 4 + [False] * 2
+    assert peer.network.fetcher.was_due(2, gradient)
     swarm.advance(1, swarm.hosts)
-    assert peer.fetcher.was_due(1, gradient)
+    assert peer.network.fetcher.was_due(1, gradient)
 
 
 @pytest.mark.parametrize("lead", [0.1, 0.002])
@@ -152,7 +153,7 @@ def test_polls_that_lead_a_relays_heartbeat_cost_no_other_poller_its_answers(lea
 
 def test_the_ledger_levels_off_while_the_voters_stay_the_same(monkeypatch):
     monkeypatch.setattr(horizon, "RECENT_BLOCKS", 50)
-    swarm, sizes = WatchedSwarm(1, rules={"checkpoint_steps": 8}), []
+    swarm, sizes = WatchedSwarm(1, task="synthetic", rules={"checkpoint_steps": 8}), []
     (host,) = swarm.hosts
     for steps in 50, 350:
         swarm.advance(steps, [host], seconds=1000)
@@ -163,7 +164,7 @@ def test_the_ledger_levels_off_while_the_voters_stay_the_same(monkeypatch):
 
 
 def test_an_archive_asks_ever_less_for_a_step_that_nobody_has():
-    swarm = WatchedSwarm(4, rules={"checkpoint_steps": 8})
+    swarm = WatchedSwarm(4, task="synthetic", rules={"checkpoint_steps": 8})
     swarm.advance(80)
     swarm.archive = True
     archive = swarm.join(Profile())
@@ -188,7 +189,7 @@ def test_an_archive_asks_ever_less_for_a_step_that_nobody_has():
 def test_a_voters_word_that_it_has_restarted_counts_only_now_and_then():
     swarm, believed = WatchedSwarm(7), []
     swarm.advance(4, swarm.hosts)
-    server = swarm.hosts[0].peer._server
+    server = swarm.hosts[0].peer.network.server
     for _ in range(3):
         swarm.hosts[0].peer.ctx.linked[1] = swarm.hosts[0].peer.ctx.view.height
         server.lacks_model(1)

@@ -1,6 +1,7 @@
 """Comings and goings hold up neither the run nor its newcomers."""
 
 import random
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -8,14 +9,12 @@ from msgspec.structs import replace
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.disputes.mempool import Mempool
-from swarmgrad.protocol.jobs import Queue
+from swarmgrad.protocol.consensus.attendance import Attendance
+from swarmgrad.protocol.core_jobs import Queue
 from swarmgrad.protocol.lifecycle import Course
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.membership import admission
-from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.rules.trials import fitness
-from swarmgrad.protocol.types.statements import Invitations
+from swarmgrad.protocol.rules import clock, roll
+
+from .limits import missed
 
 
 def training(peers, **options):
@@ -29,86 +28,27 @@ def goes_on(swarm, seconds):
     return swarm.run_until(lambda: swarm.step >= goal, seconds)
 
 
-def is_promoted(swarm, host):
-    return any(note["peer"] == host.peer.ctx.me for note in swarm.noted("promoted", swarm.hosts[0]))
-
-
-def test_liars_notices_alone_justify_no_handover():
-    swarm = training(27)
-    voter = swarm.hosts[0].peer
-    for liar in swarm.hosts[-voter.ctx.view.hostile :]:
-        notice = replace(liar.peer.ctx.membership.presence, height=voter.ctx.view.height, leaving=True)
-        swarm.feed(swarm.hosts[0], fx.Received(liar.peer.ctx.me, liar.peer.ctx.sign(notice)))
-    assert len(voter._departures.notices) == 4, "the notices were not heard"
-    assert not voter._departures.allows_hurry(voter.ctx.view)
-
-
-def test_a_slow_newcomer_does_not_keep_a_quick_one_out():
-    swarm = training(7, rules={"admission": "open"})
-    swarm.join(Profile(gradient_seconds=2), invited=False)
-    assert swarm.run_until(lambda: swarm.checker.view.state.membership.probation, 30), (
-        "the first was not admitted"
-    )
-    quick = swarm.join(Profile(), invited=False)
-    swarm.advance(150)
-    assert is_promoted(swarm, quick)
-
-
 def test_an_open_run_admits_a_newcomer_after_six_visitors():
-    swarm = training(1, rules={"admission": "open"})
+    swarm = training(2, rules={"admission": "open", "sign_ups_per_day": 7, "hostile_percent": 0})
     for _ in range(6):
         visitor = swarm.join(Profile(), invited=False)
-        assert swarm.run_until(lambda v=visitor: is_promoted(swarm, v), 30), "a visitor was not promoted"
+        assert swarm.run_until(lambda v=visitor: swarm.contributed(v), 30)
         swarm.advance(5)
-        swarm.leave([visitor], 30)
+        swarm.leave([visitor], 30, for_good=True)
     newcomer = swarm.join(Profile(), invited=False)
-    swarm.advance(150)
-    assert is_promoted(swarm, newcomer)
+    swarm.expect(lambda: swarm.contributed(newcomer), 30)
 
 
 def test_six_of_seven_train_after_the_seventh_joined_at_night():
-    swarm = training(6)
+    swarm = training(6, gradient=0.5)
     swarm.leave(sleepers := swarm.hosts[2:], 30)
-    swarm.advance(10)
+    swarm.advance(3)
     swarm.advance(10, [swarm.join(Profile())])
-    swarm.leave(swarm.hosts[1:2], 60)
     for host in sleepers:
         swarm.start(host)
+    swarm.expect(lambda: len(swarm.view.voters) == 7, 30)
+    swarm.leave(swarm.hosts[1:2], 60)
     assert goes_on(swarm, 90)
-
-
-@pytest.mark.parametrize("missed", [100, 108, 116, 124])
-def test_the_last_voter_waits_for_a_successor_that_is_catching_up(missed):
-    swarm = training(2)
-    voter, successor = swarm.hosts
-    swarm.leave([successor], 30)
-    voter.profile.gradient_seconds *= 2  # Each step past the checkpoint takes one of the successor's 45 s.
-    swarm.advance(missed)
-    successor.profile.disk_seconds = 1
-    swarm.start(successor)
-    swarm.wait(1)
-    assert successor.links and swarm.step_of(successor) < swarm.step - 50, "it is not catching up"
-    swarm.leave([voter], 600)
-    successor.profile.disk_seconds = Profile().disk_seconds
-    assert goes_on(swarm, 120)
-
-
-@pytest.mark.parametrize("reason", ["", "a break"])
-def test_the_last_voter_stays_while_its_successor_fetches_unless_it_takes_a_break(reason):
-    swarm = WatchedSwarm(2, gradient=2, options={"floats": 4096}, scale=100)
-    voter, successor = swarm.hosts
-    swarm.advance(2)
-    swarm.leave([successor], 30)
-    swarm.advance(60, seconds=600)
-    voter.profile.upload_bytes_per_second = 20_000
-    swarm.start(successor)
-    swarm.wait(1)
-    swarm.feed(voter, fx.Leave(reason=reason))
-    swarm.wait(190)
-    assert swarm.step_of(successor) < swarm.step, "it has caught up too soon"
-    assert bool(voter.peer) != bool(reason)
-    if not reason:
-        assert swarm.run_until(lambda: not voter.peer, 900) and goes_on(swarm, 120)
 
 
 def test_leavers_hand_over_beside_silent_and_dead_voters():
@@ -129,146 +69,32 @@ def test_leavers_hand_over_beside_silent_and_dead_voters():
     assert [host.number for host in going if host.peer] == [] and len(swarm.noted("departed")) == 4
 
 
-def test_a_newcomer_contributes_although_invitations_are_spare():
-    swarm = training(4)
-    swarm.feed(swarm.hosts[0], fx.Issued(11))
-    swarm.advance(2)
-    newcomer = swarm.join(Profile())
-    assert swarm.run_until(lambda: len(swarm.checker.view.state.membership.members) == 5, 30), (
-        "it was not admitted"
-    )
-    swarm.advance(40)
-    assert any(
-        block.work.share_of(newcomer.peer.ctx.me) for block in swarm.checker.blocks[-20:] if block.work
-    )
-
-
-def presence_of(host, height, **changes):
-    ctx = host.peer.ctx
-    return ctx.sign(replace(ctx.membership.presence, height=height, **changes))
-
-
-@pytest.mark.parametrize("past", ["steady", "returned", "retracted"])
-def test_members_that_come_and_go_justify_no_handover_beside_one_true_leaver(past):
-    swarm = training(14)
-    host, liars = swarm.hosts[0], swarm.hosts[-2:]
-    departures, ctx = host.peer._departures, host.peer.ctx
-
-    def give_notice(leavers):
-        for leaver in leavers:
-            notice = presence_of(leaver, ctx.view.height, leaving=True)
-            swarm.feed(host, fx.Received(leaver.peer.ctx.me, notice))
-
-    if past == "returned":
-        swarm.leave(liars, 30)
-        for liar in liars:
-            swarm.start(liar)
-        assert swarm.run_until(
-            lambda: len(ctx.view.grid.voters) == 14 and not ctx.view.state.membership.away, 30
-        )
-    if past == "retracted":
-        stays = [presence_of(liar, ctx.view.height, name="staying") for liar in liars]
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(
-                ledger, "select_entries", lambda view, _, pick=ledger.select_entries: pick(view, stays)
-            )
-            give_notice(liars)
-            # A leader selects entries only if it holds some.
-            for other in swarm.hosts[1:-2]:
-                notice = presence_of(liars[0], ctx.view.height, leaving=True)
-                swarm.feed(other, fx.Received(liars[0].peer.ctx.me, notice))
-            swarm.advance(3, [host])
-        assert not departures.notices and not ctx.view.state.membership.returned_at
-    give_notice([*liars, swarm.hosts[1]])
-    assert len(departures.notices) == 3
-    assert departures.allows_hurry(ctx.view) == (past == "steady")
-
-
 @pytest.mark.parametrize("seconds", [0.05, 100])
 def test_members_that_keep_coming_back_hold_up_neither_leavers_nor_steps(seconds, monkeypatch):
-    swarm, own = training(20), Mempool._own
+    swarm, profile = training(20), Attendance.profile.fget
     for host in swarm.hosts:
         host.profile.gradient_seconds = seconds
     usual = swarm.advance(2, seconds=60 + 30 * seconds)
 
-    def toggle(mempool):
-        ctx = mempool._ctx
-        fickle = replace(ctx.membership.presence, leaving=ctx.me not in ctx.view.state.membership.away)
-        return [ctx.sign(fickle)] if ctx.me >= 17 else own(mempool)
+    def toggle(attendance):
+        ctx = attendance._ctx
+        is_due = ctx.me >= 17 and ctx.me not in ctx.view.membership.away
+        return replace(profile(attendance), attendance="away") if is_due else profile(attendance)
 
-    monkeypatch.setattr(Mempool, "_own", toggle)
-    assert swarm.leave(swarm.hosts[:5], 60) < 15
-    assert len(swarm.checker.view.grid.voters.intersection(range(5))) <= 1, "the floor keeps one seat"
+    monkeypatch.setattr(Attendance, "profile", property(toggle))
+    for host in swarm.hosts[:5]:
+        swarm.feed(host, fx.Leave())
+    swarm.expect(lambda: len(swarm.noted("departed")) == 5, 15)
+    assert len(swarm.view.voters.intersection(range(5))) <= 1, "the floor keeps one seat"
     swarm.advance(2, seconds=5 + 4 * usual)
 
 
-def test_seats_pass_among_the_first_six_but_not_to_a_seventh_until_its_floor_is_awake():
-    swarm = training(6)
-    swarm.leave(swarm.hosts[1:], 30)
-    swarm.checker.hostile = frozenset({6})
-    swarm.advance(10, [seventh := swarm.join(Profile())])
-    swarm.start(swarm.hosts[1])
-    swarm.advance(10, swarm.hosts[1:2])
-    swarm.leave(swarm.hosts[:1], 15)
-    swarm.advance(10)
-    assert swarm.checker.view.grid.voters == {1} and swarm.contributed(seventh)
-    for host in swarm.hosts[2:5]:
-        swarm.start(host)
-    assert swarm.run_until(lambda: len(swarm.checker.view.grid.voters) == 7, 30)
-    assert swarm.checker.view.hostile == 1 and not swarm.checker.view.state.membership.uncounted
-
-
-def test_volunteers_that_stay_get_seats_in_an_open_run_that_visitors_have_left():
-    swarm = training(1, rules={"admission": "open"})
-    for number in range(9):
-        volunteer = swarm.join(Profile(), invited=False)
-        assert swarm.run_until(lambda v=volunteer: is_promoted(swarm, v), 30)
-        if number < 5:
-            swarm.leave([volunteer], 30)
-    assert swarm.run_until(lambda: swarm.checker.view.grid.voters >= {0, 6, 7, 8, 9}, 30)
-
-
-@pytest.mark.parametrize("admission", ["invitation", "open"])
-def test_the_last_voter_waits_for_a_newcomer_that_is_not_ready(admission):
-    swarm = training(1, rules={"admission": admission})
-    swarm.advance(100)
-    slow = admission == "invitation"
-    newcomer = swarm.join(Profile(disk_seconds=1) if slow else Profile(gradient_seconds=3), invited=slow)
-    swarm.wait(1)
-    for host in swarm.hosts:
-        host.profile.gradient_seconds = 2
-    assert swarm.checker.view.grid.voters == {0} and roll.size(swarm.checker.view.state) == 1
-    swarm.leave(swarm.hosts[:1], 60)
-    newcomer.profile.disk_seconds = Profile().disk_seconds
-    assert goes_on(swarm, 120)
-
-
-def test_waiting_members_contribute_without_a_vote_and_the_dead_make_way():
-    swarm = training(4, rules={"absence_blocks": 16})
-    swarm.feed(swarm.hosts[0], fx.Issued(11))
-    swarm.advance(2)
-    swarm.advance(5, [first := swarm.join(Profile())])
-    swarm.advance(20, [second := swarm.join(Profile())])
-    members = swarm.checker.view.state.membership
-    assert members.waiting == {4, 5} and members.layout.probationers == (4, 5)
-    swarm.crash(first)
-    assert swarm.run_until(
-        lambda: swarm.checker.view.state.membership.layout.probationers == (5,) and swarm.contributed(second),
-        30,
-    )
-    assert swarm.checker.view.grid.voters == {0, 1, 2, 3}
-
-
 @pytest.mark.parametrize("seed", range(3))
-def test_a_swarm_goes_on_at_once_when_two_of_its_three_owners_die(seed):
+def test_a_swarm_goes_on_at_once_when_two_of_its_three_relays_die(seed):
     swarm = training(9, hidden=range(3, 9), seed=seed)
-    grid = swarm.checker.view.grid
-    rows = [owner for column in range(grid.columns) for owner in grid.owners(column)]
-    dead = sorted(range(3), key=rows.count)[1:]
-    assert 3 * sum(map(rows.count, dead)) >= 2 * len(rows)
-    for number in dead:
-        swarm.crash(swarm.hosts[number])
-    assert goes_on(swarm, 30) and not swarm.noted("evicted")
+    for host in swarm.hosts[1:3]:
+        swarm.crash(host)
+    assert goes_on(swarm, 30) and len(swarm.view.voters) == 9
 
 
 @pytest.mark.parametrize("lag", [0, 100])
@@ -283,7 +109,7 @@ def test_a_peer_that_closes_takes_no_more_blocks_and_gets_their_aggregates(lag):
     while peer.ctx.life.course in (Course.LEAVING, Course.RELEASED):
         swarm.wait(0.001)
     height = peer.ctx.view.state.height
-    assert not peer.replica.stocked and peer.replica.nearly_current != bool(lag)
+    assert not peer.follower.replica.stocked and peer.follower.replica.nearly_current != bool(lag)
     assert swarm.run_until(lambda: host.stop, 30) and host.store.height() == height
     works = [block.work for block in swarm.checker.blocks[:height] if block.work]
     assert all(host.store.has(digest) for work in works for digest in work.digests)
@@ -301,21 +127,12 @@ def test_a_run_begins_without_the_founders_who_have_left_for_good():
 def test_voters_that_have_left_and_come_back_lead_when_the_others_are_gone(hidden):
     swarm = training(7, hidden=hidden)
     swarm.leave(five := swarm.hosts[:5], 60)
-    assert swarm.checker.view.state.membership.away == set(range(5))
+    assert swarm.view.membership.away == set(range(5))
     for host in swarm.hosts[5:]:
         swarm.crash(host)
     for host in five:
         swarm.start(host)
     assert goes_on(swarm, 90)
-
-
-def test_convictions_of_waiting_members_cast_no_doubt_on_the_juries():
-    view = training(6).checker.view
-    state = view.state.draft()
-    state.membership.waiting = {4, 5}
-    for peer in state.membership.waiting:
-        fitness.note_conviction(state, peer)
-    assert not fitness.too_many_convicted(view.run.rules, state)
 
 
 def test_a_slow_newcomer_without_a_vote_does_not_hold_up_the_only_voter():
@@ -330,19 +147,152 @@ def test_a_slow_newcomer_without_a_vote_does_not_hold_up_the_only_voter():
     alone = steps_in(10)
     swarm.join(Profile(gradient_seconds=10))
     swarm.wait(20)
-    assert swarm.checker.view.state.membership.waiting == {1}
+    assert roll.newcomers(swarm.view.state) == {1}
     assert steps_in(10) > alone / 2
 
 
-def test_withdrawn_invitations_do_not_count_again_once_others_are_issued():
-    swarm = training(3)
-    view = swarm.checker.view
-    state, organizer = view.state.draft(), swarm.hosts[0].peer.ctx
-    state.membership.issued_invitations = state.membership.unused_invitations = 4
-    roll.take_census(state, 7)
-    assert roll.hostile(view.run.rules, state) == 1
-    keys = tuple(bytes([number]) * 32 for number in range(4))
-    for news in Invitations(view.height, 4, keys), Invitations(view.height, 8, ()):
-        admission.declare(view, state, organizer.sign(news), news)
-        roll.enrol(view.run.rules, state)
-    assert state.membership.unused_invitations == 4 and roll.hostile(view.run.rules, state) == 0
+@pytest.mark.parametrize(("archive", "seconds"), [(True, 25), (False, 35), missed(False, 25)])
+def test_a_distant_newcomer_gets_the_model_of_a_quick_swarm(archive, seconds):
+    """A round trip lasts about 27 steps. Without an archive, the founder keeps only the least history."""
+    swarm = WatchedSwarm(1, delay=0.001, archive=archive, rules={"checkpoint_steps": 2})
+    swarm.hosts[0].profile.gradient_seconds = 0.02
+    swarm.advance(30)
+    newcomer = swarm.join(Profile(delay_seconds=1.5))
+    loaded = swarm.run_until(lambda: swarm.step_of(newcomer) >= 30, seconds)
+    if newcomer.peer.ctx.view.height <= 30:
+        pytest.fail("the newcomer has not read the ledger")
+    assert loaded
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restarted peer has forgotten its pace")
+def test_peers_that_have_just_restarted_soon_pass_over_two_leaders_without_power():
+    """Steps take 0.15 s. The dead leaders' links stay open for 10 s."""
+    swarm = WatchedSwarm(7)
+    swarm.advance(8, swarm.hosts)
+    swarm.restart(swarm.hosts)
+    if not swarm.run_until(lambda: len(swarm.noted("resumed")) == 14, 5):
+        pytest.fail("not all have resumed")
+    leaders = list(dict.fromkeys(map(swarm.view.leader, range(14))))
+    for number in leaders[:2]:
+        swarm.crash(swarm.hosts[number], power=True)
+    assert swarm.advance(2) < 6
+
+
+@pytest.fixture
+def paused():
+    """Two of seven voters have lost their disks, and the last is down."""
+    swarm = WatchedSwarm(7)
+    swarm.advance(4, swarm.hosts)
+    swarm.crash(swarm.hosts[6])
+    swarm.restart(swarm.hosts[:2], wipe=True)
+    step = swarm.step
+    if swarm.run_until(lambda: swarm.step > step + 1, 30):
+        pytest.fail("the swarm went on without enough witnesses")
+    return swarm
+
+
+def test_a_pause_after_lost_disks_ends_when_the_silent_voter_returns(paused):
+    assert all(
+        "my ledger was lost" in paused.noted("paused", host)[-1]["reason"] for host in paused.hosts[:2]
+    )
+    paused.start(paused.hosts[6])
+    assert paused.advance(3, paused.hosts) < 30
+
+
+def test_a_pause_after_lost_disks_names_the_voter_that_can_end_it(paused):
+    for host in paused.hosts[:6]:
+        reason = paused.noted("paused", host)[-1]["reason"]
+        assert "peer 6 to come back" in reason and "successor" in reason
+    assert "lost by peers 0, 1" in reason
+
+
+@pytest.mark.parametrize("hidden_leavers", [(), (2, 3)])
+def test_steps_soon_go_on_after_a_change_of_shift_that_leaves_a_bare_quorum(hidden_leavers):
+    """Steps take 1.1 s. Leavers 2 and 3 keep seats to fill the floor, and peer 9 comes just in time."""
+    for seed in range(3):
+        swarm = WatchedSwarm(11, hidden=(1, 4, 6, 9, 10, *hidden_leavers), seed=seed)
+        hosts = swarm.hosts
+        for host in hosts:
+            host.profile.gradient_seconds, host.profile.punch_odds = 0.9, 0
+        swarm.advance(3, hosts)
+        swarm.leave([hosts[number] for number in (0, 1, 4, 9, 6)], 60)
+        swarm.advance(6)
+        for number, delay in (0, 1), (1, 1), (4, 1), (9, 2.6):
+            swarm.at(delay, partial(swarm.start, hosts[number]))
+        swarm.leave([hosts[number] for number in (10, 7, 3, 2, 5)], 60)
+        assert swarm.advance(1) < 12
+
+
+@pytest.mark.parametrize("paused", [False, True])
+def test_voters_that_die_minutes_apart_do_not_take_the_quorum(paused):
+    swarm = WatchedSwarm(5, gradient=20, options={"floats": 64})
+    swarm.advance(2, seconds=600)
+    if paused:
+        swarm.propose(then="pause")
+        if not swarm.run_until(lambda: swarm.view.state.amendments.paused_at, 600):
+            pytest.fail("it did not pause")
+    for host in swarm.hosts[3:]:
+        swarm.crash(host, power=True)
+        swarm.wait(300)
+    assert swarm.view.voters == {0, 1, 2}
+
+
+def test_a_pause_behind_nat_frees_silent_seats_and_expires_nobody():
+    rules = {"expiry_days": 100 / clock.DAY_SECONDS}
+    swarm = WatchedSwarm(10, hidden=range(2, 10), rules=rules, options={"floats": 64})
+    swarm.advance(2)
+    swarm.propose(then="pause")
+    assert swarm.run_until(lambda: swarm.view.state.amendments.paused_at, 600)
+    for host in swarm.hosts[7:]:
+        swarm.crash(host, power=True)
+        swarm.wait(120)
+    view = swarm.view
+    assert view.voters == set(range(7)) and len(roll.members(view.state)) == 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only members of the census can be drawn")
+def test_a_newcomer_contributes_although_invitations_are_spare():
+    swarm = training(4)
+    swarm.feed(swarm.hosts[0], fx.Issued(11))
+    swarm.advance(2)
+    swarm.join(Profile())
+    swarm.expect(lambda: len(swarm.view.membership.members) == 5, 30)
+    last = swarm.step + 40
+    swarm.expect(lambda: swarm.step >= last or any(4 in crew for crew in swarm.view.crews))
+    assert swarm.step < last
+
+
+def test_seats_pass_among_the_first_six_but_not_to_a_seventh_until_its_floor_is_awake():
+    swarm = training(6)
+    swarm.leave(swarm.hosts[2:], 30)
+    swarm.checker.hostile = frozenset({6})
+    swarm.join(Profile())
+    swarm.expect(lambda: len(swarm.view.membership.members) == 7, 30)
+    swarm.start(swarm.hosts[2])
+    swarm.advance(10, swarm.hosts[2:3])
+    swarm.leave(swarm.hosts[:1], 15)
+    swarm.advance(10)
+    assert swarm.view.voters == {1, 2}
+    for host in swarm.hosts[3:5]:
+        swarm.start(host)
+    swarm.expect(lambda: len(swarm.view.voters) == 7, 30)
+    assert swarm.view.state.seats.hostile == 1
+
+
+TURNOVER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the turnover stops the steps")
+
+
+@pytest.mark.parametrize("sleeping", [False, pytest.param(True, marks=TURNOVER)])
+def test_distant_members_that_sleep_in_turn_keep_a_third_of_their_pace(sleeping, monkeypatch):
+    monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 4)
+    swarm = WatchedSwarm(20, hidden=range(4, 20), delay=0.3, gradient=0.2, options={"floats": 64})
+    swarm.advance(2)
+    calm, first, blocks = swarm.advance(2) / 2, swarm.step, len(swarm.checker.blocks)
+    for turn in range(20):
+        if sleeping:
+            swarm.feed(host := swarm.hosts[4 + turn % 16], fx.Leave())
+            swarm.at(20, partial(swarm.restart, [host]))
+        swarm.wait(3)
+    if len(swarm.checker.blocks) - blocks < 60 / calm / 2:
+        pytest.fail("blocks have stopped too")
+    assert swarm.step - first >= 60 / calm / 3

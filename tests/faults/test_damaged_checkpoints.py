@@ -17,6 +17,6 @@ def test_an_only_voter_replays_from_the_checkpoint_before_a_damaged_one():
         return read(name)
 
     store.read, store.has = finding_damage, lambda name: any(name in each for each in store._blobs.values())
-    restored = swarm.hosts[0].engine._keeper.restore(*swarm.checker.view.state.training.checkpoint)
+    restored = swarm.hosts[0].engine._keeper.restore(*swarm.view.checkpoint)
     assert not rotten and isinstance(restored, Model)
-    assert restored.state_hash() == swarm.checker.view.state.training.recent_hashes[16]
+    assert restored.state_hash().hex() == swarm.noted("applied")[15]["state_hash"]

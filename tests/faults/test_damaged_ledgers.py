@@ -10,9 +10,10 @@ from swarmgrad.lab.simulator.fakes import _DAMAGED
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import commits
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import MAX_COMMITS, Commits, Status, WantCommits, read_sent
-from swarmgrad.protocol.types.statements import Vote
+from swarmgrad.protocol.types.commits import Vote
+from swarmgrad.protocol.types.records import Signed
+from swarmgrad.protocol.types.sync_messages import MAX_COMMITS, Commits, Status, WantCommits
+from swarmgrad.protocol.wire import read_sent
 
 
 def alone_for_a_night(damaged):
@@ -21,9 +22,8 @@ def alone_for_a_night(damaged):
     swarm.advance(12, swarm.hosts)
     last, *others = swarm.hosts
     for host in others:
-        swarm.feed(host, fx.Leave(False))
+        swarm.leave([host], 60, for_good=True)
         swarm.advance(6, [last])
-        swarm.crash(host)
     swarm.advance(40, [last])
     step = swarm.step_of(last)
     swarm.crash(last)
@@ -43,7 +43,7 @@ def test_steps_that_one_peer_holds_outlast_damage_to_an_earlier_block(damaged):
 
 
 def test_a_peer_that_waits_for_a_block_keeps_the_rest_and_is_no_witness():
-    swarm, _, end = alone_for_a_night([10, 50])
+    swarm, _, end = alone_for_a_night([10, 150])
     last, said = swarm.hosts[0], []
 
     def observe(host, effect):
@@ -54,8 +54,8 @@ def test_a_peer_that_waits_for_a_block_keeps_the_rest_and_is_no_witness():
     for host in swarm.hosts:
         swarm.start(host)
     swarm.wait(30)
-    assert last.store.sound_heights() == set(range(1, end + 1)) - {50}
-    assert "block 50 of my ledger is damaged" in swarm.noted("paused", last)[-1]["reason"]
+    assert last.store.sound_heights() == set(range(1, end + 1)) - {150}
+    assert "block 150 of my ledger is damaged" in swarm.noted("paused", last)[-1]["reason"]
     assert {message.blank for message in said if isinstance(message, Status)} == {True}
     assert not any(isinstance(message, Vote) for message in said)
 

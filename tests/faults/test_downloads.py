@@ -4,7 +4,7 @@ import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.types.messages import Give
+from swarmgrad.protocol.types.net_messages import Give
 
 
 def lose_answers(swarm, victim, digests, count=1):
@@ -30,7 +30,7 @@ class Downloader:
         swarm.stop_at = swarm.step + 1
         swarm.stop_running_peers_at(swarm.stop_at)
         swarm.wait(5)
-        self._host, (self._step, manifest) = swarm.hosts[0], swarm.checker.view.state.training.checkpoint
+        self._host, (self._step, manifest) = swarm.hosts[0], swarm.view.checkpoint
         store = self._host.store
         self.manifest = store.read(manifest)
         pieces = [store.read(name) for name in store.pack_digests("checkpoint", 8) if name != manifest]
@@ -102,7 +102,7 @@ def test_a_restarted_download_does_not_wait_for_a_silent_source_as_if_its_link_w
     swarm.stop_at = swarm.step + 1
     swarm.stop_running_peers_at(swarm.stop_at)
     swarm.wait(5)
-    victim, (step, manifest) = swarm.hosts[0], swarm.checker.view.state.training.checkpoint
+    victim, (step, manifest) = swarm.hosts[0], swarm.view.checkpoint
     pieces, blob = (
         set(victim.store.pack_digests("checkpoint", step)) - {manifest},
         victim.store.read(manifest),

@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute.engine import Engine
+from swarmgrad.protocol.training.jobs import ComputeUpdate
 
 
 def test_promise_1_a_corrupted_model_is_found_and_replaced():
@@ -12,6 +14,7 @@ def test_promise_1_a_corrupted_model_is_found_and_replaced():
         swarm.advance(6, swarm.hosts)
         victim = swarm.hosts[1]
         swarm.checker.corrupted.add(1)
+        swarm.checker.faulty.add(1)
         victim.engine.model.arrays[1][0] += 1
         swarm.advance(8, swarm.hosts)
         assert swarm.noted("diverged", victim) or swarm.noted("rebuilding", victim)
@@ -29,14 +32,18 @@ def test_promise_2_all_lose_power_at_any_instant(instant):
     assert saved >= 2 and all(swarm.noted("resumed", host)[-1]["step"] >= saved for host in swarm.hosts)
 
 
-def test_promise_3_no_step_leaves_the_published_radius():
-    swarm = WatchedSwarm(14, hostile=[3, 4], attack="constant")
+def test_promise_3_no_step_leaves_the_published_radius(monkeypatch):
+    """Even if every crew lies, which the odds all but rule out."""
+    swarm, update = WatchedSwarm(14, archive=True), Engine.update
+    swarm.advance(2)
+    monkeypatch.setattr(Engine, "update", lambda *given: np.full_like(update(*given), 1e6))
     swarm.advance(5, swarm.hosts[:1])
-    for block in [block for block in swarm.checker.blocks if block.work]:
-        slices = [swarm.hosts[0].store.read(name).data for name in block.work.digests]
-        codec = swarm.checker.view.codec(len(slices))
-        lengths = np.linalg.norm(codec.take_all(codec.aggregate(slices, block.work.radii)), axis=1)
-        assert (lengths > 0).all() and (lengths <= 1.001 * np.array(block.work.radii) / 2).all()
+    steps = list(swarm.hosts[0].engine.history.radii_from(1))
+    assert len(steps) >= 7
+    for work, slices, radii in steps:
+        codec = swarm.view.codec(len(work.roots))
+        lengths = [np.linalg.norm(part) for part in codec.take_all(codec.aggregate(slices, radii))]
+        assert all(0 < length <= 1.001 * radius / 2 for length, radius in zip(lengths, radii, strict=True))
 
 
 def test_promise_4_restarts_and_accusations_ban_only_the_accuser():
@@ -45,7 +52,7 @@ def test_promise_4_restarts_and_accusations_ban_only_the_accuser():
         swarm.wait(0.07 * (number + 1))
         swarm.restart([swarm.hosts[number]])
     swarm.advance(10)
-    assert swarm.checker.view.state.membership.banned == {6}
+    assert swarm.view.membership.banned == {6}
 
 
 @pytest.mark.parametrize("mesh_peers", [100, 4])
@@ -55,22 +62,42 @@ def test_promise_5_without_two_thirds_the_swarm_pauses_and_then_resumes(mesh_pee
     for host in swarm.hosts[:4]:
         swarm.crash(host)
     swarm.wait(1)
-    height = swarm.checker.view.height
+    height = swarm.view.height
     swarm.wait(300)
-    assert swarm.checker.view.height == height and "are needed" in swarm.noted("paused")[-1]["reason"]
+    assert swarm.view.height == height and "are needed" in swarm.noted("paused")[-1]["reason"]
     swarm.start(swarm.hosts[0])
     assert swarm.advance(3) < 15
 
 
 @pytest.mark.parametrize("seed", range(4, 8))
-def test_the_voter_that_completes_a_quorum_takes_a_beat_that_is_long_overdue(seed):
+def test_the_voter_that_completes_a_quorum_takes_a_tick_that_is_long_overdue(seed):
     swarm = WatchedSwarm(12, rules={"mesh_peers": 4}, seed=seed)
     swarm.advance(3)
     for host in swarm.hosts[:4]:
         swarm.crash(host)
     swarm.wait(60)
-    view = swarm.checker.view
+    view = swarm.view
     swarm.start(swarm.hosts[0])
-    assert swarm.run_until(lambda: swarm.checker.view.height > view.height, 60)
-    # It must sit out the first two rounds.
-    assert swarm.checker.blocks[-1].round == next(r for r in range(2, 20) if view.leader(r) not in (1, 2, 3))
+    assert swarm.run_until(lambda: swarm.view.height > view.height, 10)
+    # It must sit out two rounds, or three if the others have left the second before they answer it.
+    assert swarm.checker.blocks[-1].round <= next(r for r in range(3, 20) if view.leader(r) not in (1, 2, 3))
+
+
+def test_nothing_is_computed_for_a_try_whose_block_is_not_committed():
+    """Otherwise the honest could be made to sign for jobs of a block that then loses its round."""
+    swarm = WatchedSwarm(7, hostile=[3], attack="two-blocks")
+
+    def check(host, effect):
+        job = getattr(effect, "job", None)
+        if isinstance(job, ComputeUpdate) and host is not swarm.hosts[3]:
+            jobs.append(job.name)
+            assert job.name in dealt
+
+    def note_dealt(*_):
+        attempt = swarm.view.state.training.current
+        dealt.update(work.name for work in (attempt.works if attempt else ()))
+
+    jobs, dealt = [], set()
+    swarm.observers += note_dealt, check
+    swarm.advance(12)
+    assert len(jobs) >= 12 * 5

@@ -11,7 +11,7 @@ from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.node.storage.shelf import BLOCK_BYTES
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.types.run import Rules, Workload
 from swarmgrad.tasks.shards import BatchData, write_data
 
 SHARDS, BATCH_BYTES, SHARD_BYTES, HELD_OUT_BYTES = 30, 2048, 36_864, 4096
@@ -51,7 +51,7 @@ class Swarm(Simulation):
             )
             for number, share in enumerate(shares, 1)
         ]
-        rules = Rules(shuffle_batches=4, absence_blocks=16, hostile_percent=0)
+        rules = Rules(workload=Workload(len(profiles), 4), hostile_percent=0)
         super().__init__(
             profiles, steps=10_000, rules=rules, task="records:make", options={}, data=[folder / "data"]
         )
@@ -68,9 +68,6 @@ class Swarm(Simulation):
     def copies(self):
         held = Counter(path.name for host in self.up for path in self.folder_of(host).glob("*"))
         return {name: held[name] for name in self.names}
-
-    def wait(self, seconds):
-        self.run_until(lambda: False, seconds)
 
     def leave(self, host):
         self.feed(host, fx.Leave())
@@ -131,7 +128,7 @@ def test_in_no_history_does_a_last_copy_go_while_the_keepers_have_room(start, se
             swarm.start(host)
     assert all(swarm.copies().values()) and swarm.trains(10)
     for host in swarm.hosts[1:]:
-        sizes = (path.stat().st_size for path in swarm.folder_of(host).iterdir())
+        sizes = (path.stat().st_size for path in swarm.folder_of(host).glob("*"))
         assert sum(sizes) <= host.profile.data_bytes
 
 
@@ -150,23 +147,14 @@ def test_a_peer_that_has_lost_its_ledger_deletes_no_data_until_it_knows_which_is
     swarm = start([0.2] * 4)
     assert swarm.trains(5)
     swarm.crash(host := swarm.hosts[1])
-    for path in (folder := swarm.folder_of(host)).iterdir():
+    for path in (folder := swarm.folder_of(host)).glob("*"):
         path.unlink()
+    folder.mkdir(exist_ok=True)
     write_data((BatchData(bytes([number]) * BATCH_BYTES) for number in range(160)), folder)
     unknown, host.store = list(folder.iterdir()), MemoryStore(created=True)
     swarm.start(host)
     assert swarm.run_until(lambda: not all(map(Path.exists, unknown)), 120)
     assert host.peer.ctx.life.resumed
-
-
-def test_a_full_disk_makes_room_for_its_hand_again_after_a_restart(start):
-    swarm = start([0.15] * 3)
-    assert swarm.trains(60)
-    swarm.crash(host := swarm.hosts[1])
-    swarm.start(host)
-    before = {path for path in swarm.folder_of(host).iterdir() if path.name in swarm.names}
-    assert swarm.trains(60)
-    assert before.intersection(swarm.deleted[-20:]) and not all(path.exists() for path in before)
 
 
 def test_a_source_that_leaves_first_hands_its_data_to_an_archive(start):
@@ -225,6 +213,6 @@ def test_a_source_stays_only_for_a_member_that_keeps_the_files_that_it_asks_for(
     swarm.feed(source, fx.Leave())
     for name in files[:300] if keeps else chance.choices(files, k=300):
         if source.peer:
-            source.peer._server.want(1, name)
+            source.peer.network.server.want(1, name)
             swarm.run_until(lambda: False, 0.3)
     assert (source.peer is not None) == keeps

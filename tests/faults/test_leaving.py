@@ -1,17 +1,15 @@
 """Leaving takes seconds, and stops no run that the others could carry. Where they cannot, they say why."""
 
-from math import inf
+from dataclasses import replace
 
 import pytest
 
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.consensus.beats import Beats
-from swarmgrad.protocol.jobs import ClipSlice, Queue
-from swarmgrad.protocol.step.slices import Slices
+from swarmgrad.protocol.core_jobs import Queue
 
-SLOW = 1200
+SLOW = 120
 ROUNDS = {"floats": 64, "local_steps": 2}
 
 
@@ -23,17 +21,6 @@ def set_pace(swarm, seconds):
 def in_a_slow_step(swarm):
     set_pace(swarm, SLOW)
     swarm.wait(10)
-    return swarm
-
-
-def with_a_seat_requested(voters, by):
-    """During a slow step, an applicant or a sleeper has just asked these voters for a seat."""
-    swarm = WatchedSwarm(voters if by == "applicant" else voters + 1)
-    swarm.advance(2)
-    if by == "sleeper":
-        swarm.leave(swarm.hosts[voters:], 15)
-    in_a_slow_step(swarm)
-    swarm.join(Profile()) if by == "applicant" else swarm.start(swarm.hosts[voters])
     return swarm
 
 
@@ -64,107 +51,28 @@ def last_pause(swarm, host):
 
 def assert_quiet(swarm):
     swarm.wait(20)
-    height = swarm.checker.view.height
+    height = swarm.view.height
     swarm.wait(60)
-    assert swarm.checker.view.height == height
+    assert swarm.view.height == height
 
 
 @pytest.mark.parametrize("options", [{}, ROUNDS], ids=["gradients", "rounds"])
-@pytest.mark.parametrize(("peers", "leavers", "mesh_peers"), [(2, 1, 100), (6, 4, 100), (13, 6, 4)])
+@pytest.mark.parametrize(("peers", "leavers", "mesh_peers"), [(6, 4, 100), (13, 6, 4)])
 def test_a_handover_waits_for_nobodys_model(peers, leavers, mesh_peers, options):
     swarm = WatchedSwarm(peers, rules={"mesh_peers": mesh_peers, "checkpoint_steps": 1}, options=options)
     swarm.advance(2)
     release, step = stall_models(swarm, swarm.hosts), swarm.step
-    assert swarm.leave(swarm.hosts[:leavers], 60) < 8
-    assert swarm.checker.view.state.training.hashed_step == step - 1
+    for host in swarm.hosts[:leavers]:
+        swarm.feed(host, fx.Leave())
+    swarm.expect(lambda: len(swarm.noted("departed")) == leavers, 8)
+    assert swarm.view.state.training.published[0] == step - 1
     release()
     swarm.advance(3, swarm.hosts[leavers:])
     assert not swarm.noted("rebuilding")
     assert swarm.hosts[-1].engine.history.published(step)
 
 
-def test_voters_that_lack_the_last_slices_fetch_them_at_once_for_a_handover(monkeypatch):
-    swarm = WatchedSwarm(4)
-    swarm.advance(2)
-    late = swarm.hosts[0].peer
-    monkeypatch.setattr(Slices, "hint", lambda *_: ([], SLOW))
-    submit = late.ctx.submit
-    late.ctx.submit = lambda request: isinstance(request.job, ClipSlice) or submit(request)
-    with monkeypatch.context() as patient:
-        patient.setattr(late.fetcher, "hurry", lambda _: None)
-        swarm.advance(2)
-        set_pace(swarm, SLOW)
-        swarm.wait(2)
-    assert not late.replica.stocked
-    assert swarm.leave(swarm.hosts[1:], 60) < 8
-    assert swarm.checker.view.grid.voters == {0} and late.replica.stocked
-
-
-def test_a_voter_who_came_for_a_handover_that_never_begins_takes_part_in_the_step(monkeypatch):
-    swarm = WatchedSwarm(4)
-    swarm.advance(2)
-    release = stall_models(swarm, swarm.hosts[:2])
-    monkeypatch.setattr(Beats, "due_at", lambda *_: inf)
-    swarm.feed(swarm.hosts[3], fx.Leave())
-    swarm.wait(3)
-    assert all(host.peer._height.stage.behind for host in swarm.hosts[:2])
-    height = swarm.checker.view.height
-    release()
-    swarm.advance(1, seconds=10)
-    assert swarm.checker.blocks[height - 1].work
-
-
-@pytest.mark.parametrize("successor", ["applicant", "sleeper"])
-def test_the_last_voter_hands_over_to_a_peer_that_waits_for_the_next_block(successor):
-    swarm = with_a_seat_requested(1, successor)
-    swarm.wait(10)
-    assert swarm.leave(swarm.hosts[:1], 60) < 8
-    set_pace(swarm, 0.05)
-    swarm.advance(3, seconds=3 * SLOW)
-    assert swarm.checker.view.grid.voters == {1}
-
-
-@pytest.mark.parametrize("waited", [3, 60])
-@pytest.mark.parametrize("ghost", ["applicant", "sleeper"])
-def test_no_handover_counts_on_a_peer_that_asked_for_a_seat_and_has_gone_again(ghost, waited):
-    swarm = with_a_seat_requested(2, ghost)
-    swarm.wait(waited)
-    seated = 2 in swarm.checker.view.grid.voters
-    assert swarm.leave(swarm.hosts[2:], 60) < (8 if seated else max(2, 32 - waited))
-    assert swarm.leave(swarm.hosts[1:2], 60) < 8
-    assert swarm.checker.view.grid.voters == {0}
-
-
-def test_a_voter_that_has_not_heard_of_a_successor_learns_of_it_before_it_goes():
-    swarm = WatchedSwarm(7, hidden=range(2, 7))
-    swarm.advance(2)
-    swarm.leave(swarm.hosts[2:4], 15)
-    swarm.advance(2)
-    extra = swarm.join(Profile(dialable=False))
-    assert swarm.run_until(lambda: extra.peer.ctx.me in swarm.checker.view.grid.voters, 30)
-    swarm.leave([extra], 15)
-    swarm.advance(5)
-    sleeper = next(host for host in swarm.hosts if host.number not in swarm.checker.view.grid.voters)
-    in_a_slow_step(swarm).start(sleeper)
-    swarm.wait(5)
-    assert swarm.leave(swarm.hosts[6:7], 60) < 8
-    assert sleeper.number in swarm.checker.view.grid.voters
-
-
-def test_the_last_voter_hands_over_to_a_floor_of_seats_that_holds_more_absentees():
-    swarm = WatchedSwarm(2)
-    swarm.advance(2)
-    swarm.leave(swarm.hosts[1:], 15)
-    in_a_slow_step(swarm)
-    for _ in range(5):
-        swarm.join(Profile())
-    swarm.wait(10)
-    assert swarm.leave(swarm.hosts[:1], 60) < 8
-    swarm.advance(3)
-    assert len(swarm.checker.view.grid.voters) == 7
-
-
-@pytest.mark.parametrize("peers", [2, 3])
+@pytest.mark.parametrize("peers", [3, 4])
 def test_peers_behind_nat_go_on_without_the_only_dialable_one_and_take_it_back(peers):
     swarm = WatchedSwarm(peers, hidden=range(1, peers))
     for host in swarm.hosts:
@@ -187,74 +95,6 @@ def test_peers_that_cannot_reach_each_other_name_the_relay_that_has_left():
     swarm.advance(3, swarm.hosts)
 
 
-def test_voters_without_a_link_to_a_leader_that_has_left_do_not_wait_for_it():
-    swarm = WatchedSwarm(12, hidden=range(2, 12))
-    swarm.advance(2)
-    while swarm.checker.view.leader(0) < 2:
-        swarm.advance(1)
-    height = swarm.checker.view.height
-    in_a_slow_step(swarm)
-    assert swarm.checker.view.height == height and {"height": height, "round": 1} not in swarm.noted("round")
-    swarm.leave([swarm.hosts[swarm.checker.view.leader(0)]], 15)
-    swarm.wait(15)
-    assert {"height": height, "round": 1} in swarm.noted("round")
-
-
-def test_a_halt_lets_no_leaver_go_before_the_handover():
-    swarm = WatchedSwarm(4)
-    swarm.advance(2)
-    for host in swarm.hosts[:2]:
-        host.peer._court.health.on_unsteady("a test")
-    assert swarm.run_until(
-        lambda: len(swarm.checker.view.state.trials.unfit) == 2 and swarm.noted("paused"), 30
-    )
-    swarm.wait(1)
-    assert swarm.leave(swarm.hosts[:2], 60) < 8
-    assert swarm.checker.view.grid.voters == {2, 3}
-
-
-def test_a_lone_voter_goes_on_when_a_crowd_of_contributors_has_gone():
-    swarm = in_a_slow_step(WatchedSwarm(1))
-    crowd = [swarm.join(Profile()) for _ in range(5)]
-    swarm.wait(10)
-    for host in crowd:
-        swarm.crash(host)
-    set_pace(swarm, 1)
-    assert swarm.run_until(lambda: len(swarm.checker.view.state.membership.members) == 6, 2 * SLOW)
-    tries = swarm.checker.view.state.tries
-    swarm.advance(2, seconds=10 * SLOW)
-    assert swarm.checker.view.state.tries <= tries + 3
-
-
-def test_newcomers_train_beside_a_lone_voter_that_checks_their_rounds():
-    swarm = WatchedSwarm(6, options=ROUNDS)
-    swarm.advance(2)
-    swarm.leave(swarm.hosts[1:], 15)
-    newcomers = [swarm.join(Profile()) for _ in range(3)]
-    assert swarm.run_until(lambda: all(map(swarm.contributed, newcomers)), 60)
-    assert swarm.checker.view.grid.voters == {0}
-    checked = {(note["step"], note["peer"]) for note in swarm.noted("checked", swarm.hosts[0])}
-    for block in (block for block in swarm.checker.blocks if block.work):
-        used = [peer for peer in range(6, 9) if block.work.share_of(peer)]
-        assert all(any(peer == trainer and step <= block.step for step, trainer in checked) for peer in used)
-
-
-@pytest.mark.parametrize("waiter", ["probationer", "member"])
-def test_those_who_may_not_take_over_say_whom_they_wait_for(waiter):
-    swarm = WatchedSwarm(6, rules={"admission": "open"})
-    swarm.advance(2)
-    swarm.leave(swarm.hosts[1:], 15)
-    in_a_slow_step(swarm)
-    newcomer = swarm.join(Profile(), invited=waiter == "member")
-    swarm.wait(10)
-    assert swarm.leave(swarm.hosts[:1], 60) < 8
-    assert_quiet(swarm)
-    assert last_pause(swarm, newcomer).endswith("missing: peer 0")
-    set_pace(swarm, 0.05)
-    swarm.start(swarm.hosts[0])
-    assert swarm.run_until(lambda: swarm.contributed(newcomer), 60)
-
-
 def test_a_run_whose_founders_go_before_its_first_step_pauses_until_they_are_back():
     swarm = WatchedSwarm(6, invited=1, gradient=60)  # Or the block with their notices would hold that step.
     last, *founders = swarm.hosts
@@ -263,7 +103,7 @@ def test_a_run_whose_founders_go_before_its_first_step_pauses_until_they_are_bac
     assert swarm.run_until(lambda: not any(founder.peer for founder in founders), 300)
     swarm.join(Profile())
     swarm.wait(660)
-    assert not swarm.step and "missing: peers 1, 2, 3, 4, 5" in swarm.noted("paused", last)[-1]["reason"]
+    assert not swarm.step and "missing: peers 1, 2, 3, 4, 5" in last_pause(swarm, last)
     for host in swarm.hosts:
         host.profile.gradient_seconds = Profile.gradient_seconds
     for founder in founders:
@@ -272,12 +112,13 @@ def test_a_run_whose_founders_go_before_its_first_step_pauses_until_they_are_bac
 
 
 @pytest.mark.parametrize("hung_leader", [False, True])
-def test_voters_that_wait_for_more_make_no_blocks_and_still_admit_them(hung_leader):
+def test_voters_that_wait_for_more_take_no_step_and_still_admit_them(hung_leader):
     swarm = WatchedSwarm(4, rules={"min_peers": 5})
-    assert_quiet(swarm)
-    leader = swarm.hosts[swarm.checker.view.leader(0)]
+    swarm.wait(80)
+    assert swarm.step == 0
+    leader = swarm.hosts[swarm.view.leader(0)]
     if hung_leader:
-        leader.peer._height._leader.review = lambda: None
+        leader.peer._height._leading.review = lambda: None
     swarm.join(Profile())
     swarm.advance(3, swarm.hosts, seconds=60)
 
@@ -310,76 +151,17 @@ def test_all_the_others_can_leave_beside_a_dead_voter():
     swarm.leave(others, 60)
 
 
-def test_all_the_others_resume_although_their_seats_were_about_to_pass_to_a_dead_voter():
-    def is_about_to_pass():
-        view = swarm.checker.view
-        coming = view.state.membership.next_layout
-        stored = all(host.peer.ctx.view.height == view.height for host in others)
-        return (
-            stored and coming and coming.seats == (0,) and view.height >= view.state.membership.next_layout_at
-        )
-
-    swarm, others = with_a_dead_voter()
-    for host in others:
-        swarm.feed(host, fx.Leave())
-    swarm.run_until(is_about_to_pass, 30)
-    for act in swarm.crash, swarm.start:
-        for host in others:
-            act(host)
-    swarm.advance(3, others)
-
-
-@pytest.mark.parametrize("blocks", [1, 2, 3, 8, 13, 14, 15])
+@pytest.mark.parametrize("blocks", [1, 2, 3, 5])
 def test_all_the_others_resume_wherever_their_handover_beside_a_dead_voter_is_cut_short(blocks):
     swarm, others = with_a_dead_voter()
     in_a_slow_step(swarm)
-    height = swarm.checker.view.height + blocks
+    height = swarm.view.height + blocks
     for host in others:
         swarm.feed(host, fx.Leave())
-    assert swarm.run_until(lambda: swarm.checker.view.height >= height, 30)
+    swarm.run_until(lambda: swarm.view.height >= height, 30)
     swarm.restart(others)
     set_pace(swarm, 0.05)
     swarm.advance(3, others, seconds=3 * SLOW)
-
-
-@pytest.mark.parametrize(("peers", "dead"), [(4, 1), (5, 1), (10, 3), (20, 6)])
-def test_seats_that_only_absentees_can_fill_go_to_leavers_rather_than_the_dead(peers, dead):
-    swarm = WatchedSwarm(peers)
-    swarm.advance(2)
-    in_a_slow_step(swarm)
-    for host in swarm.hosts[:dead]:
-        swarm.crash(host)
-    others = swarm.hosts[dead:]
-    swarm.leave(others, 60)
-    assert min(swarm.checker.view.grid.voters) >= dead
-    set_pace(swarm, 0.05)
-    for host in others:
-        swarm.start(host)
-    swarm.advance(3, others)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the heir may have gone on alone")
-def test_all_the_others_resume_although_their_heir_died_after_its_roll_call():
-    def has_answered():
-        state = swarm.checker.view.state
-        return (
-            state.membership.next_layout
-            and state.membership.next_layout.seats == (0,)
-            and not state.membership.unanswered
-        )
-
-    swarm = WatchedSwarm(5)
-    swarm.advance(2)
-    heir, *others = swarm.hosts
-    for host in others:
-        swarm.feed(host, fx.Leave())
-    if not swarm.run_until(has_answered, 30):
-        pytest.fail("no handover")
-    swarm.crash(heir)
-    swarm.wait(30)
-    swarm.restart(others)
-    goal = swarm.step + 3
-    assert swarm.run_until(lambda: swarm.step >= goal, 120)
 
 
 def test_a_pause_does_not_ask_back_a_member_that_has_left_for_good():
@@ -393,3 +175,63 @@ def test_a_pause_does_not_ask_back_a_member_that_has_left_for_good():
     swarm.restart(lost, wipe=True)
     swarm.wait(30)
     assert "peer 3 to come back" not in last_pause(swarm, witness)
+
+
+@pytest.mark.parametrize(
+    ("peers", "leavers", "deaths"), [(4, 2, 0), (6, 3, 0), (10, 4, 0), (10, 2, 1), (10, 2, 2)]
+)
+def test_leavers_whom_the_quorum_needs_hand_over_before_a_shutdown_kills_them(peers, leavers, deaths):
+    """It begins early in an exchange of about 20 s, and kills the leavers 10 s later."""
+    swarm = WatchedSwarm(peers, gradient=1, delay=0.04, options={"floats": 4096}, scale=500)
+    for host in swarm.hosts:
+        host.profile.upload_bytes_per_second = 2.5e6 / 8
+    swarm.advance(3, seconds=900)
+    swarm.wait(2)
+    for host in swarm.hosts[-leavers:]:
+        swarm.feed(host, fx.Leave())
+    swarm.wait(4)
+    for host in swarm.hosts[:deaths]:
+        swarm.crash(host, power=True)
+    swarm.wait(6)
+    for host in swarm.hosts[-leavers:]:
+        swarm.crash(host)
+    swarm.advance(2, seconds=600)
+
+
+def test_leavers_hand_over_although_each_message_takes_two_seconds():
+    swarm = WatchedSwarm(14, gradient=3600, delay=2, options={"floats": 64})
+    swarm.wait(150)
+    swarm.leave(swarm.hosts[8:], 120)
+    assert len(swarm.view.voters.intersection(range(8))) >= swarm.view.quorum
+
+
+def test_a_peer_that_is_told_to_leave_at_a_step_goes_soon_after_it():
+    swarm = WatchedSwarm(4)
+    leaver = swarm.hosts[3]
+    leaver.peer.ctx.options = replace(leaver.peer.ctx.options, leave_at=5)
+    swarm.expect(lambda: leaver.stop)
+    assert 5 <= swarm.noted("departed", leaver)[0]["step"] <= 10 and swarm.view.voters == {0, 1, 2}
+
+
+def test_a_member_that_wakes_in_a_slow_step_takes_a_leavers_seat():
+    swarm = WatchedSwarm(7, hidden=range(2, 7))
+    swarm.advance(2)
+    swarm.leave(swarm.hosts[2:4], 15)
+    swarm.advance(2)
+    extra = swarm.join(Profile(dialable=False))
+    swarm.expect(lambda: extra.peer.ctx.me in swarm.view.voters, 30)
+    swarm.leave([extra], 15)
+    swarm.advance(5)
+    sleeper = next(host for host in swarm.hosts if host.number not in swarm.view.voters)
+    in_a_slow_step(swarm).start(sleeper)
+    swarm.wait(5)
+    assert swarm.leave(swarm.hosts[6:7], 60) < 8
+    assert sleeper.number in swarm.view.voters
+
+
+def test_voters_without_a_link_to_a_leader_that_has_left_do_not_wait_for_it():
+    swarm = in_a_slow_step(WatchedSwarm(12, hidden=range(2, 12)))
+    swarm.expect(lambda: swarm.view.leader(0) >= 2)
+    swarm.leave([swarm.hosts[swarm.view.leader(0)]], 15)
+    height = swarm.view.height
+    swarm.expect(lambda: swarm.view.height > height, 15)

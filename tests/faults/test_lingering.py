@@ -3,8 +3,7 @@
 import pytest
 
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.attendance import lingering
+from swarmgrad.protocol import lingering
 from swarmgrad.protocol.lifecycle import Wait
 
 STEPS = 12
@@ -15,7 +14,7 @@ def ended_without_one():
     *finishers, absent = swarm.hosts
     swarm.run_until(lambda: swarm.step_of(absent) >= 3, 30)
     swarm.crash(absent)
-    if not swarm.run_until(lambda: all(host.peer.finished for host in finishers), 60):
+    if not swarm.run_until(lambda: all(host.peer.ctx.has_ended for host in finishers), 60):
         pytest.fail("the run has not ended")
     return swarm, finishers, absent
 
@@ -28,7 +27,7 @@ def test_a_neighbour_that_links_just_before_the_exit_is_served_to_the_end(monkey
     monkeypatch.setattr(lingering, "ABSENT_SECONDS", 0)
     swarm, finishers, late = ended_without_one()
     swarm.run_until(lambda: False, 2.5)
-    assert {host.peer.attendance.wait for host in finishers} == {Wait.QUIET}
+    assert {host.peer.leaving.wait for host in finishers} == {Wait.QUIET}
     late.profile.disk_seconds = 5
     swarm.start(late)
     assert swarm.run_until(lambda: all(host.stop for host in swarm.hosts), 600)
@@ -48,16 +47,3 @@ def test_a_finished_peer_leaves_no_absent_member_behind():
     swarm, finishers, _ = ended_without_one()
     swarm.run_until(lambda: all(host.stop for host in finishers), 600)
     assert not noted(swarm, "left_behind")
-
-
-def test_a_peer_stays_for_its_last_evaluation_however_long_it_takes(monkeypatch):
-    swarm, evaluating = Simulation([Profile(stays=False)], steps=STEPS), True
-    (host,), feed = swarm.hosts, swarm.feed
-
-    def busy(host, event):
-        feed(host, fx.Occupied(event.sending_to, evaluating) if isinstance(event, fx.Occupied) else event)
-
-    monkeypatch.setattr(swarm, "feed", busy)
-    assert not swarm.run_until(lambda: host.stop, 600) and host.peer.finished
-    evaluating = False
-    assert swarm.run_until(lambda: host.stop, 10)

@@ -8,7 +8,7 @@ from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import leftovers
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.attendance import giving_way
+from swarmgrad.protocol import stragglers
 
 
 def narrow(swarm, victim, seconds):
@@ -45,7 +45,7 @@ def test_a_lone_voter_slows_down_for_a_newcomer_that_it_outruns(archive):
 
 
 def test_a_newcomer_that_never_gets_there_takes_little_of_a_lone_voters_time(monkeypatch):
-    monkeypatch.setattr(giving_way, "MOST_SECONDS", 5)
+    monkeypatch.setattr(stragglers, "MOST_SECONDS", 5)
     swarm = WatchedSwarm(1, archive=True)
     usual = swarm.advance(200)
     narrow(swarm, swarm.join(Profile()), [2])

@@ -1,30 +1,22 @@
 """A disk that may be old is never its own witness."""
 
 from contextlib import contextmanager
-from dataclasses import replace
-from unittest.mock import patch
 
 import pytest
 
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import Profile
-from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.compute.history import remember
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.jobs import Apply, Restore, SaveCommits, SaveRecord
-from swarmgrad.protocol.rules.membership.membership import coming_voters
-from swarmgrad.protocol.types.blocks import Phase
-from swarmgrad.protocol.types.messages import Want
-from swarmgrad.protocol.types.statements import Vote
+from swarmgrad.protocol.core_jobs import Queue
+from swarmgrad.protocol.types.commits import Phase, Vote
 
 
 def reboot(swarm, hosts, **knowledge):
     for host in hosts:
         swarm.crash(host, power=True)
     for host in hosts:
-        memory = remember(host.store, swarm.run, swarm.run_id, FakeVerifier())
-        swarm.start(host, replace(memory, **{"unproven": True} | knowledge))
+        swarm.start(host, swarm.recall(host, **{"unproven": True} | knowledge))
 
 
 def waits_for_its_owner(swarm, host):
@@ -39,9 +31,9 @@ def test_a_swarm_resumes_unaided_after_all_its_machines_reboot_twice(peers, down
     swarm.advance(3, swarm.hosts)
     for host in swarm.hosts[:down]:
         swarm.crash(host)
-    live, height = swarm.hosts[down:], swarm.checker.view.height
+    live, height = swarm.hosts[down:], swarm.view.height
     reboot(swarm, live)
-    assert swarm.run_until(lambda: swarm.checker.view.height > height, 60)
+    assert swarm.run_until(lambda: swarm.view.height > height, 60)
     reboot(swarm, live)
     swarm.advance(4, live)
 
@@ -68,13 +60,12 @@ def test_a_peer_that_has_caught_up_does_not_vouch_for_the_disk_that_it_started_f
     friends = [swarm.join(Profile()) for _ in range(3)]
     swarm.advance(20, swarm.hosts)
     swarm.feed(owner, fx.Leave())
-    assert swarm.run_until(lambda: 0 not in swarm.checker.view.grid.voters, 30)
+    assert swarm.run_until(lambda: 0 not in swarm.view.voters, 30)
     swarm.crash(owner)
     swarm.advance(5, friends)
     owner.store, alone_at = backup, backup.height() + 1
-    memory = remember(backup, swarm.run, swarm.run_id, FakeVerifier())
-    swarm.start(owner, replace(memory, unproven=True))
-    recovery = owner.peer.recovery
+    reboot(swarm, [owner])
+    recovery = owner.peer.follower.recovery
     assert swarm.run_until(lambda: recovery.done, 60)
     assert recovery.unproven_through >= max(alone_at, owner.store.height())
 
@@ -88,72 +79,6 @@ def test_the_only_voter_waits_for_its_owners_word_after_a_reboot():
     swarm.advance(3)
 
 
-@pytest.mark.parametrize("knowledge", [{}, {"unproven": False}, {"owners_word": True}], ids=str)
-@pytest.mark.parametrize("whole", [False, True], ids=["without the last aggregate", "with it"])
-def test_an_old_copy_that_catches_up_to_a_night_alone_does_not_go_on_from_there(knowledge, whole):
-    """Its mark may even be sound, if the later copy ran on another machine."""
-    swarm = WatchedSwarm(2)
-    owner, sleeper = swarm.hosts
-    swarm.advance(3, swarm.hosts)
-    backup = owner.store.copy()
-    swarm.advance(3, swarm.hosts)
-    if whole:
-        swarm.give_notice(sleeper)
-        assert swarm.run_until(lambda: swarm.checker.view.grid.voters == {0}, 30)
-        swarm.advance(2, swarm.hosts)
-        swarm.stop_running_peers_at(swarm.step + 2)
-        swarm.wait(5)
-        swarm.crash(sleeper)
-        swarm.restart([owner])
-    else:
-        swarm.leave([sleeper], 30)
-    heir = swarm.join(Profile())
-    swarm.advance(15, [heir])
-    swarm.leave([owner], 30)
-    swarm.advance(3, [heir])
-    swarm.crash(heir)
-    owner.store = backup
-    reboot(swarm, [owner], **knowledge)
-    swarm.start(sleeper)
-    assert waits_for_its_owner(swarm, owner)
-    assert owner.store.height() == sleeper.store.height()
-    assert owner.peer.replica.current or not whole
-    swarm.start(heir)
-    swarm.advance(10, swarm.hosts)
-
-
-def test_the_only_voter_gets_over_a_lost_disk_by_its_owners_word_once_it_has_caught_up():
-    swarm = WatchedSwarm(3)
-    owner, *others = swarm.hosts
-    swarm.advance(3, swarm.hosts)
-    for host in others:
-        swarm.give_notice(host)
-    assert swarm.run_until(lambda: swarm.checker.view.grid.voters == {0}, 30)
-    swarm.advance(1, swarm.hosts)
-    owner.profile.gradient_seconds = 60  # The others get its last steps, which would go with its disk.
-    swarm.wait(2)
-    assert {swarm.step_of(host) for host in swarm.hosts} == {swarm.step}
-    owner.profile.gradient_seconds = others[0].profile.gradient_seconds
-    swarm.restart([owner], wipe=True)
-    swarm.restart(others)
-    swarm.wait(10)
-    assert waits_for_its_owner(swarm, owner)
-    reboot(swarm, [owner], owners_word=True)
-    swarm.advance(10, swarm.hosts)
-
-
-def test_a_founder_that_learns_that_it_has_no_seat_stops_asking_for_its_owners_word():
-    swarm = WatchedSwarm(1)
-    founder, heir = swarm.hosts[0], swarm.join(Profile())
-    swarm.advance(15, swarm.hosts)
-    swarm.leave([founder], 30)
-    reboot(swarm, [heir])
-    swarm.restart([founder], wipe=True)
-    assert waits_for_its_owner(swarm, heir)
-    assert founder.store.height() == heir.store.height()
-    assert "--moved" not in founder.peer.recovery.complaint
-
-
 def test_the_owners_word_yields_to_a_member_that_shows_later_blocks():
     swarm = WatchedSwarm(1)
     (owner,), backup = swarm.hosts, swarm.hosts[0].store.copy()
@@ -165,21 +90,6 @@ def test_the_owners_word_yields_to_a_member_that_shows_later_blocks():
     assert waits_for_its_owner(swarm, owner) and owner.store.height() == swarm.hosts[1].store.height()
     reboot(swarm, [owner], owners_word=True)
     swarm.advance(5, swarm.hosts)
-
-
-@pytest.mark.parametrize("lost", [True, False], ids=["lost", "rebooted"])
-def test_a_member_that_is_handed_the_only_seat_as_it_comes_back_goes_on(lost):
-    swarm = WatchedSwarm(2)
-    leaver, heir = swarm.hosts
-    swarm.advance(3, swarm.hosts)
-    swarm.leave([heir], 30)
-    leaver.profile.gradient_seconds = 5
-    swarm.advance(3)
-    swarm.restart([heir], wipe=True) if lost else reboot(swarm, [heir])
-    assert swarm.run_until(lambda: heir.peer.ctx.membership.applied_at, 30)
-    swarm.leave([leaver], 30)
-    assert swarm.checker.view.grid.voters == {1}
-    swarm.advance(5, [heir])
 
 
 @pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="it looks just like a reboot of every machine")
@@ -196,147 +106,12 @@ def test_a_swarm_whose_disks_all_go_back_at_a_reboot_does_not_resume_from_there(
     swarm.wait(30)
 
 
-def until_its_last_block_with_others(swarm, heir):
-    """The others leave, and the heir has saved all but the block that makes it the only voter."""
-    swarm.advance(3, swarm.hosts)
-    for host in swarm.hosts:
-        if host is not heir:
-            swarm.feed(host, fx.Leave())
-
-    def is_last():
-        view = heir.peer.ctx.view
-        saved = all(host.store.height() == view.state.height for host in swarm.hosts)
-        return saved and coming_voters(view, redraw=False) == [{heir.number}]
-
-    assert swarm.run_until(is_last, 30)
-
-
-@pytest.mark.parametrize("peers", [2, 3])
-def test_an_heir_that_reboots_before_anybody_has_locked_its_layout_resumes_unaided(peers):
-    swarm = WatchedSwarm(peers)
-    *leavers, heir = swarm.hosts
-    until_its_last_block_with_others(swarm, heir)
-    swarm.restart(leavers)
-    reboot(swarm, [heir])
-    swarm.advance(10, swarm.hosts)
-
-
-@pytest.mark.parametrize("peers", [2, 3])
-def test_a_copy_of_an_heir_does_not_resume_where_the_others_only_locked_its_layout(peers):
-    swarm = WatchedSwarm(peers)
-    *leavers, heir = swarm.hosts
-    until_its_last_block_with_others(swarm, heir)
-    backup = heir.store.copy()
-
-    def lose_the_block(host, effect):
-        if host is not heir and isinstance(getattr(effect, "job", None), SaveCommits) and host.life == 1:
-            host.store.full = True
-
-    swarm.observers.append(lose_the_block)
-    swarm.advance(5, [heir])
-    swarm.crash(heir)
-    heir.store = backup
-    swarm.restart(leavers)
-    for host in leavers:
-        host.store.full = False
-    resumed = len(swarm.noted("resumed", heir))
-    reboot(swarm, [heir])
-    swarm.wait(30)
-    assert len(swarm.noted("resumed", heir)) == resumed
-
-
-def crash_in_the_handover(swarm, *, locked):
-    """The heir comes back in a handover, whose blocks give it no place, so it cannot finish its recovery.
-
-    It has lost its disk, and the leavers crash before they have saved the block that seats it.
-    """
-    *leavers, heir = swarm.hosts
-    swarm.advance(3, swarm.hosts)
-    swarm.leave([heir], 30)
-    for host in leavers:
-        host.profile.gradient_seconds = 5
-    swarm.advance(3)
-    swarm.restart([heir], wipe=True)
-    assert swarm.run_until(lambda: heir.peer.ctx.membership.applied_at, 30)
-    for host in leavers:
-        swarm.feed(host, fx.Leave())
-    assert swarm.run_until(lambda: coming_voters(swarm.checker.view, redraw=False) == [{heir.number}], 30)
-    assert heir.number not in swarm.checker.view.grid.place
-    height, failing = swarm.checker.view.state.height, SaveCommits if locked else SaveRecord
-
-    def fill_disk(host, effect):
-        if host in leavers and isinstance(getattr(effect, "job", None), failing):
-            host.store.full = host.life == 1 and host.store.height() == height
-
-    swarm.observers.append(fill_disk)
-    swarm.partition(range(len(leavers)), [heir.number])
-    assert swarm.run_until(lambda: all(host.store.full for host in leavers), 30)
-    for host in leavers:
-        swarm.crash(host)
-        host.store.full = False
-    swarm.heal()
-    swarm.wait(5)
-    assert max(host.store.height() for host in swarm.hosts) == height
-    return leavers, heir
-
-
-@pytest.mark.parametrize(("peers", "unproven"), [(2, False), (3, False), (3, True)])
-@pytest.mark.parametrize("locked", [False, True])
-def test_voters_that_crash_as_they_hand_over_to_a_lost_disk_resume(peers, unproven, locked):
-    swarm = WatchedSwarm(peers)
-    leavers, _ = crash_in_the_handover(swarm, locked=locked)
-    reboot(swarm, leavers, unproven=unproven)
-    swarm.advance(3, swarm.hosts)
-
-
-@pytest.mark.parametrize("peers", [2, 3])
-@pytest.mark.parametrize("locked", [False, True])
-def test_owners_can_end_the_wait_if_the_heir_with_the_lost_disk_restarts_too(peers, locked):
-    swarm = WatchedSwarm(peers)
-    leavers, heir = crash_in_the_handover(swarm, locked=locked)
-    swarm.restart([heir], wipe=True)
-    swarm.restart(leavers)
-    if locked:
-        assert all(waits_for_its_owner(swarm, host) for host in leavers)
-        reboot(swarm, leavers, unproven=False, owners_word=True)
-    # The block that seats it may or may not hold an entry of this start.
-    if not swarm.run_until(lambda: heir.peer.ctx.membership.in_ledger, 30):
-        assert waits_for_its_owner(swarm, heir)
-        reboot(swarm, [heir], owners_word=True)
-    swarm.advance(3, swarm.hosts)
-
-
-@pytest.mark.parametrize("peers", [2, 3])
-@pytest.mark.parametrize("locked", [False, True])
-def test_an_heir_whose_entry_is_in_a_block_is_no_longer_lost_after_a_restart(peers, locked):
-    swarm = WatchedSwarm(peers)
-    crash_in_the_handover(swarm, locked=locked)
-    swarm.restart(swarm.hosts)
-    swarm.advance(3, swarm.hosts)
-
-
-def test_old_copies_do_not_resume_behind_an_heir_that_went_on_and_then_lost_its_disk():
-    swarm = WatchedSwarm(3)
-    leavers, heir = crash_in_the_handover(swarm, locked=True)
-    backups = [host.store.copy() for host in leavers]
-    reboot(swarm, leavers, owners_word=True)
-    swarm.advance(5, swarm.hosts)
-    resumed = len(swarm.noted("resumed"))
-    for host, backup in zip(leavers, backups, strict=True):
-        swarm.crash(host)
-        host.store = backup
-    swarm.restart([heir], wipe=True)
-    reboot(swarm, leavers)
-    swarm.wait(30)
-    assert len(swarm.noted("resumed")) == resumed
-
-
 def test_an_early_copy_of_the_founder_does_not_make_a_lost_disk_its_own_witness():
     swarm = WatchedSwarm(1)
     (founder,), backup = swarm.hosts, swarm.hosts[0].store.copy()
     leaver, heir = swarm.join(Profile()), swarm.join(Profile())
     swarm.advance(15, swarm.hosts)
-    swarm.leave([founder, leaver], 30)
+    swarm.leave([founder, leaver], 30, for_good=True)
     swarm.advance(5, [heir])
     founder.store = backup
     swarm.restart([heir], wipe=True)
@@ -352,7 +127,7 @@ def test_an_early_copy_of_the_founder_makes_no_witnesses_of_lost_disks():
     *lost, _, _, early, late = [swarm.join(Profile()) for _ in range(6)]
     assert swarm.run_until(lambda: early.store.height() >= 2, 30)
     swarm.crash(early)
-    assert swarm.run_until(lambda: len(late.peer.ctx.view.grid.voters) == 7, 60)
+    assert swarm.run_until(lambda: len(late.peer.ctx.view.voters) == 7, 60)
     swarm.advance(1, [late])
     swarm.crash(late)
     swarm.advance(5, lost)
@@ -369,15 +144,14 @@ def test_an_early_copy_of_the_founder_makes_no_witnesses_of_lost_disks():
     assert len(swarm.noted("resumed")) == resumed
 
 
-def slow_to_load(host):
-    perform = host.engine.perform
-
-    def delay_the_model(job):
-        if isinstance(job, Apply | Restore):
-            raise OSError("the simulator will try this job again")
-        return perform(job)
-
-    return patch.object(host.engine, "perform", delay_the_model)
+@contextmanager
+def slow_to_load(swarm, *hosts):
+    work = swarm._work
+    swarm._work = lambda host, queue: None if queue is Queue.MODEL and host in hosts else work(host, queue)
+    yield
+    swarm._work = work
+    for host in hosts:
+        work(host, Queue.MODEL)
 
 
 def left_while_a_lost_disk_loads(leaving, slow_steps):
@@ -386,7 +160,7 @@ def left_while_a_lost_disk_loads(leaving, slow_steps):
     lost = awake[-1]
     swarm.advance(3, swarm.hosts)
     swarm.restart([lost], wipe=True)
-    with slow_to_load(lost):
+    with slow_to_load(swarm, lost):
         swarm.advance(2)
         for host in swarm.hosts:
             host.profile.gradient_seconds = 8
@@ -395,49 +169,13 @@ def left_while_a_lost_disk_loads(leaving, slow_steps):
     return swarm, awake, lost
 
 
-@contextmanager
-def leaving_beside_two_lost_disks():
-    """Those have lost their seats, and the three voters that stay may not hold every step."""
-    swarm = WatchedSwarm(8)
-    lost, leavers = swarm.hosts[3:5], swarm.hosts[5:]
-    swarm.advance(3, swarm.hosts)
-    swarm.restart(lost, wipe=True)
-    with slow_to_load(lost[0]), slow_to_load(lost[1]):
-        swarm.advance(2)
-        for host in swarm.hosts:
-            host.profile.gradient_seconds = 8
-        assert swarm.run_until(lambda: swarm.checker.view.state.membership.away == {3, 4}, 200)
-        swarm.advance(1)
-        for host in leavers:
-            swarm.feed(host, fx.Leave())
-        yield swarm, leavers
-
-
-def test_leavers_wait_for_lost_disks_that_may_need_their_copies():
-    with leaving_beside_two_lost_disks() as (swarm, leavers):
-        swarm.wait(20)
-    swarm.advance(2, swarm.hosts[:5], 200)
-    assert not any(host.peer for host in leavers)
-
-
-def test_a_liar_that_never_stops_fetching_holds_no_leaver_for_ever(monkeypatch):
-    monkeypatch.setattr("swarmgrad.protocol.attendance.leaving.SERVING_SECONDS", 100)
-    with leaving_beside_two_lost_disks() as (swarm, leavers):
-        for turn in range(22):
-            assert turn > 15 or all(host.peer for host in leavers)
-            for host in filter(lambda host: host.peer, leavers):
-                swarm.feed(host, fx.Received(3, Want(bytes(32))))
-            swarm.wait(10)
-        assert not any(host.peer for host in leavers)
-
-
 @pytest.mark.parametrize("seed", range(3))
 def test_a_lost_disk_that_still_loads_keeps_no_seat_that_the_others_can_do_without(seed):
     swarm = WatchedSwarm(4, seed=seed)
     *staying, lost, leaver = swarm.hosts
     swarm.advance(3, swarm.hosts)
     swarm.restart([lost], wipe=True)
-    with slow_to_load(lost):
+    with slow_to_load(swarm, lost):
         swarm.advance(2)
         for host in swarm.hosts:
             host.profile.gradient_seconds = 3
@@ -452,7 +190,7 @@ def test_a_leaver_strands_no_swarm_in_which_lost_disks_hold_seats_and_still_load
     staying, leaver, lost = swarm.hosts[:6], swarm.hosts[6], swarm.hosts[7:]
     swarm.advance(3, swarm.hosts)
     swarm.restart(lost, wipe=True)
-    with slow_to_load(lost[0]), slow_to_load(lost[1]), slow_to_load(lost[2]):
+    with slow_to_load(swarm, *lost):
         swarm.advance(2)
         for host in swarm.hosts:
             host.profile.gradient_seconds = 0.3
@@ -461,23 +199,12 @@ def test_a_leaver_strands_no_swarm_in_which_lost_disks_hold_seats_and_still_load
         swarm.advance(2, staying, 70)
 
 
+@pytest.mark.parametrize("slow_steps", [1, 2])
 @pytest.mark.parametrize("leaving", [2, 3])
-def test_a_swarm_goes_on_although_a_lost_disk_has_lost_its_seat_before_others_leave(leaving):
-    swarm, awake, _ = left_while_a_lost_disk_loads(leaving, slow_steps=2)
+def test_a_swarm_goes_on_although_a_lost_disk_has_lost_its_seat_before_others_leave(leaving, slow_steps):
+    swarm, awake, _ = left_while_a_lost_disk_loads(leaving, slow_steps)
     goal = swarm.step + 2
     assert swarm.run_until(lambda: min(map(swarm.step_of, awake)) >= goal, 200)
-
-
-@pytest.mark.parametrize("leaving", [2, 3])
-def test_a_swarm_goes_on_after_a_handover_while_a_lost_disk_loads_its_model(leaving):
-    swarm, awake, lost = left_while_a_lost_disk_loads(leaving, slow_steps=1)
-    recovery, view = lost.peer.recovery, swarm.checker.view
-    assert swarm.run_until(
-        lambda: view.state.membership.layout_since + 1 == view.state.height and not recovery.done, 60
-    )
-    assert swarm.run_until(lambda: lost.number in view.grid.voters and recovery.done, 60)
-    goal = swarm.step + 2
-    assert swarm.run_until(lambda: min(map(swarm.step_of, awake)) >= goal, 200), recovery.complaint
 
 
 def test_lost_disks_and_a_voter_that_missed_a_handover_do_not_resume_in_their_old_layout():
@@ -486,18 +213,21 @@ def test_lost_disks_and_a_voter_that_missed_a_handover_do_not_resume_in_their_ol
     swarm.advance(3, swarm.hosts)
     swarm.crash(stale)
     heir = swarm.join(Profile())
-    assert swarm.run_until(lambda: swarm.checker.view.grid.voters == {0, 1, 2, 4}, 120)
+    assert swarm.run_until(lambda: swarm.view.voters == {0, 1, 2, 4}, 120)
+    second = swarm.join(Profile())
+    swarm.advance(3, [second])
     swarm.leave(lost, 30)
     swarm.advance(5, [heir])
     resumed = len(swarm.noted("resumed"))
     swarm.restart(lost, wipe=True)
     swarm.crash(heir)
+    swarm.crash(second)
     swarm.start(stale)
     assert all(waits_for_its_owner(swarm, host) for host in lost)
     assert len(swarm.noted("resumed")) == resumed
-    swarm.start(heir)
+    swarm.restart([heir, second])
     swarm.advance(40, swarm.hosts)
-    assert len(swarm.noted("resumed")) == resumed + 5
+    assert len(swarm.noted("resumed")) == resumed + 6
 
 
 @pytest.mark.parametrize("peers", [2, 3])
@@ -526,7 +256,7 @@ def test_lost_disks_do_not_resume_on_the_word_of_an_old_copy(voters):
     def is_time():
         view = founder.peer.ctx.view
         saved = founder.store.height() == view.state.height
-        return saved and (len(view.grid.place), len(view.grid.voters)) == (3, voters)
+        return saved and len(view.membership.members) > 1 and len(view.voters) == voters
 
     assert swarm.run_until(is_time, 30)
     backup = founder.store.copy()
@@ -539,48 +269,35 @@ def test_lost_disks_do_not_resume_on_the_word_of_an_old_copy(voters):
     assert len(swarm.noted("resumed")) == resumed
 
 
-@pytest.mark.parametrize("hidden", [False, True], ids=["the only voter reboots", "a voter behind NAT dies"])
+@pytest.mark.parametrize("hidden", [False, True])
 def test_a_member_without_a_seat_is_told_of_a_pause(hidden):
-    swarm = WatchedSwarm(2 + hidden, hidden=[2] * hidden)
-    sleeper, voter = swarm.hosts[1], swarm.hosts[2 * hidden]
+    swarm = WatchedSwarm(3, hidden=[2] * hidden)
+    _, sleeper, voter = swarm.hosts
     swarm.advance(3, swarm.hosts)
     swarm.leave([sleeper], 30)
     swarm.advance(10)
-    swarm.crash(voter) if hidden else reboot(swarm, [voter])
+    swarm.crash(voter)
     swarm.start(sleeper)
     swarm.wait(30)
     assert not sleeper.peer.ctx.seated
     (pause,) = swarm.noted("paused", sleeper)
-    assert "no block" in pause["reason"] and ("peer 2" in pause["reason"]) == hidden
-    reboot(swarm, [voter], owners_word=True)
+    assert pause["reason"].endswith("missing: peer 2")
+    reboot(swarm, [voter])
     swarm.advance(10, swarm.hosts)
     assert swarm.run_until(lambda: swarm.noted("unpaused", sleeper), 5)
 
 
 def test_a_member_without_a_seat_takes_no_slow_step_for_a_pause():
-    swarm = WatchedSwarm(2)
-    voter, sleeper = swarm.hosts
+    swarm = WatchedSwarm(3)
+    *voters, sleeper = swarm.hosts
     swarm.advance(3, swarm.hosts)
     swarm.leave([sleeper], 30)
-    voter.profile.gradient_seconds = 40
+    for voter in voters:
+        voter.profile.gradient_seconds = 40
     swarm.wait(400)
     swarm.start(sleeper)
-    assert swarm.run_until(lambda: sleeper.peer.recovery.done, 200)
+    assert swarm.run_until(lambda: sleeper.peer.follower.recovery.done, 200)
     assert not swarm.noted("paused", sleeper)
-
-
-def test_one_of_two_voters_gets_over_a_lost_disk_with_a_line_that_names_the_last_block():
-    swarm = WatchedSwarm(2)
-    other, lost = swarm.hosts
-    swarm.advance(3, swarm.hosts)
-    for host in swarm.hosts:
-        host.profile.gradient_seconds = 5
-    swarm.advance(2, swarm.hosts)
-    swarm.wait(1)  # No vote for the next block is under way.
-    swarm.restart([lost], wipe=True)
-    state = other.peer.ctx.view.state
-    lost.peer.ctx.options = replace(lost.peer.ctx.options, anchor=(state.height, state.tip))
-    assert not waits_for_its_owner(swarm, lost)
 
 
 def lose_a_disk_among_few(peers):
@@ -595,8 +312,7 @@ def lose_a_disk_among_few(peers):
 
 
 def come_back_with_a_line(swarm, lost, friend):
-    state = friend.peer.ctx.view.state
-    lost.anchor = state.height, state.tip
+    lost.anchor = friend.peer.ctx.view.last_height, friend.peer.ctx.view.tip
     swarm.restart([lost], wipe=True)
 
 
@@ -633,12 +349,12 @@ def test_the_word_of_a_voter_that_may_be_an_old_copy_restores_no_lost_disk():
     swarm.checker.rolled_back.add(other.number)
     reboot(swarm, [other])
     come_back_with_a_line(swarm, lost, other)
-    assert waits_for_its_owner(swarm, lost) and not lost.peer.recovery.done
+    assert waits_for_its_owner(swarm, lost) and not lost.peer.follower.recovery.done
 
 
 def test_a_line_that_names_an_earlier_block_restores_no_lost_disk():
     swarm, other, lost = lose_a_disk_among_few(2)
-    lost.anchor = other.peer.ctx.view.state.height, other.peer.ctx.view.state.tip
+    lost.anchor = other.peer.ctx.view.last_height, other.peer.ctx.view.tip
     swarm.advance(1, swarm.hosts)
     swarm.wait(1)
     swarm.restart([lost], wipe=True)

@@ -1,24 +1,24 @@
 """Restarts with a sound, an old or an empty disk."""
 
 import gc
+from statistics import median
 from unittest.mock import patch
 
 import pytest
 
 from swarmgrad.lab.promises import stored_record
-from swarmgrad.lab.schedules import Schedule
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.agreement import Agreement
-from swarmgrad.protocol.disputes.mempool import Mempool
-from swarmgrad.protocol.jobs import SaveCommits
-from swarmgrad.protocol.leader import Leader
+from swarmgrad.protocol.consensus.attendance import Attendance
+from swarmgrad.protocol.consensus.leader import Leader
+from swarmgrad.protocol.core_jobs import SaveCommits
 from swarmgrad.protocol.net.serving import Server
-from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Status
-from swarmgrad.protocol.types.statements import Vote
+from swarmgrad.protocol.types.commits import Vote
+from swarmgrad.protocol.types.entries import Announcement
+from swarmgrad.protocol.types.sync_messages import Status
 
 
 def test_the_first_peer_to_restart_finds_the_model_on_its_own_disk():
@@ -55,7 +55,13 @@ def test_a_peer_without_contacts_says_why_and_keeps_trying():
 @pytest.mark.parametrize("delay", [0.005, 0.15])
 def test_memory_levels_off_under_churn(delay):
     """Served requests are remembered for a minute. On fast links the run is shorter, so they are left out."""
-    swarm = WatchedSwarm(4, delay=delay, rules={"checkpoint_steps": 4, "layout_blocks": 8})
+    swarm = WatchedSwarm(
+        4,
+        delay=delay,
+        rules={
+            "checkpoint_steps": 4,
+        },
+    )
 
     def reachable_objects():
         """From one peer that stays up, not counting classes, modules or the checker."""
@@ -76,16 +82,16 @@ def test_memory_levels_off_under_churn(delay):
         assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) >= step, 600)
         return reachable_objects()
 
-    floors, peaks = [], []
+    middles, peaks = [], []
     for goal in range(40, 241, 40):
         swarm.restart([swarm.hosts[1 + goal % 3]], wipe=goal % 80 == 0)
         # The count varies by 200 with the peer's roles in a step, so each step is counted.
         sizes = [objects_at(step) for step in range(goal - 39, goal + 1)]
-        floors.append(min(sizes))
+        middles.append(median(sizes))
         peaks.append(max(sizes))
     assert max(peaks[3:]) < max(peaks[:3]) + 120
-    # The first floor is that of a peer that has only just started.
-    assert max(floors[2:]) < floors[1] + 60
+    # The first is that of a peer that has only just started.
+    assert max(middles[2:]) < middles[1] + 60
 
 
 @pytest.mark.parametrize("old", [False, True])
@@ -96,31 +102,32 @@ def test_a_lost_disk_is_no_voter_and_no_witness_until_a_block_holds_an_entry_of_
     swarm.advance(5, swarm.hosts)
     swarm.crash(victim)
     victim.store = copy if old else MemoryStore(created=True)
-    height, votes, statuses = swarm.checker.view.height, swarm.sent(Vote), swarm.sent(Status)
+    height, votes, statuses = swarm.view.height, swarm.sent(Vote), swarm.sent(Status)
     swarm.start(victim)
-    mine = 2, victim.peer.ctx.nonce
-    with patch.object(Mempool, "_own", return_value=[]):
+    nonce = victim.peer.ctx.nonce
+    with patch.object(Attendance, "_own", return_value=[]):
         swarm.advance(4, swarm.hosts)
+    held = swarm.view.height
     swarm.advance(4)
-    (entered,) = (
+    entered = min(
         block.height
         for block in swarm.checker.blocks
-        if any(isinstance(entry, Signed) and (entry.signer, entry.nonce) == mine for entry in block.entries)
+        if any(isinstance(entry, Announcement) and entry.profile.nonce == nonce for entry in block.entries)
     )
-    assert height + 4 <= entered <= height + 6
+    assert height + 4 <= held <= entered <= held + 4
     assert min(vote.height for host, _, vote in votes if host is victim) == entered + 1
     told = [said for host, _, said in statuses if host is victim and said.height >= height]
     assert all(said.blank == (said.height <= entered) for said in told)
 
 
 def all_ask_for_their_owners(swarm, hosts):
-    height, resumed, votes = swarm.checker.view.height, len(swarm.noted("resumed")), swarm.sent(Vote)
+    height, resumed, votes = swarm.view.height, len(swarm.noted("resumed")), swarm.sent(Vote)
     swarm.wait(60)
-    assert swarm.checker.view.height == height and not any(host in hosts for host, _, _ in votes)
+    assert swarm.view.height == height and not any(host in hosts for host, _, _ in votes)
     assert len(swarm.noted("resumed")) - resumed <= len(swarm.hosts) - len(hosts)
     for host in hosts:
         reason = swarm.noted("paused", host)[-1]["reason"]
-        assert not host.peer.recovery.done and reason.startswith("my ledger was lost")
+        assert not host.peer.follower.recovery.done and reason.startswith("my ledger was lost")
         last = f"block {host.store.height()} (step {swarm.step_of(host)})"
         assert f"is past {last}, then stop this peer and join with --moved" in reason
 
@@ -153,9 +160,9 @@ def test_a_newcomer_with_an_earlier_key_needs_no_entry_but_its_application():
     swarm = WatchedSwarm(1)
     swarm.restart([newcomer := swarm.join(Profile(delay_seconds=0.3))], wipe=True)
     assert swarm.run_until(lambda: newcomer.peer.ctx.me == 1, 60)
-    assert not newcomer.peer.recovery.barred
+    assert not newcomer.peer.follower.recovery.barred
     swarm.advance(20, swarm.hosts)
-    assert swarm.checker.view.grid.voters == {0, 1}
+    assert swarm.view.voters == {0, 1}
 
 
 def test_a_lost_disk_takes_no_slow_step_for_a_pause():
@@ -164,7 +171,7 @@ def test_a_lost_disk_takes_no_slow_step_for_a_pause():
         host.profile.gradient_seconds = 40
     swarm.advance(4, swarm.hosts, 1000)
     swarm.restart([lost := swarm.hosts[0]], wipe=True)
-    assert swarm.run_until(lambda: lost.peer.recovery.done, 600)
+    assert swarm.run_until(lambda: lost.peer.follower.recovery.done, 600)
     assert not swarm.noted("paused", lost)
 
 
@@ -172,7 +179,7 @@ def test_a_lost_disk_that_has_helped_without_voting_is_still_lost_after_a_restar
     swarm = WatchedSwarm(4)
     swarm.advance(4, swarm.hosts)
     swarm.restart([lost := swarm.hosts[0]], wipe=True)
-    with patch.object(Mempool, "_own", return_value=[]), patch.object(Leader, "_plan", Leader.resign):
+    with patch.object(Attendance, "_own", return_value=[]), patch.object(Leader, "review"):
         assert swarm.run_until(lambda: stored_record(lost).round > 0, 30)
         swarm.crash(swarm.hosts[3])
     swarm.restart([lost])
@@ -194,8 +201,8 @@ def test_lost_disks_ask_for_their_owners_if_a_liar_answers_them_and_does_not_vot
 def test_a_commit_that_only_lost_disks_saw_is_made_again():
     swarm = WatchedSwarm(4)
     swarm.advance(2)
-    height = swarm.checker.view.height
-    assert swarm.run_until(lambda: swarm.checker.view.height > height, 10)
+    height = swarm.view.height
+    assert swarm.run_until(lambda: swarm.view.height > height, 10)
     (leader,) = (host for host in swarm.hosts if host.peer.ctx.view.height > height)
     others = [host for host in swarm.hosts if host is not leader]
     swarm.restart(others[1:])
@@ -248,9 +255,7 @@ def test_everybody_moves_while_the_swarm_is_down(mesh_peers):
         host.port += 1
     swarm.restart(swarm.hosts)
     swarm.advance(6, swarm.hosts)
-    assert [member.address for member in swarm.checker.view.state.membership.members] == [
-        h.address for h in swarm.hosts
-    ]
+    assert [member.address for member in swarm.view.membership.members] == [h.address for h in swarm.hosts]
 
 
 def test_newcomers_do_not_go_on_from_a_block_that_its_only_voter_has_not_saved():
@@ -261,7 +266,7 @@ def test_newcomers_do_not_go_on_from_a_block_that_its_only_voter_has_not_saved()
 
     def fill_disk(host, effect):
         job = getattr(effect, "job", None)
-        if host is founder and isinstance(job, SaveCommits) and len(job.view.grid.voters) == 5:
+        if host is founder and isinstance(job, SaveCommits) and len(job.view.voters) == 5:
             founder.store.full = founder.life == 1
 
     swarm.observers.append(fill_disk)
@@ -273,50 +278,3 @@ def test_newcomers_do_not_go_on_from_a_block_that_its_only_voter_has_not_saved()
     swarm.wait(1)
     swarm.heal()
     swarm.advance(5, [founder, *newcomers])
-
-
-def test_a_peer_that_rebuilds_its_model_vouches_for_no_round_that_is_not_on_its_disk():
-    # The victim must lead none of three rounds, which is known only after its model has been spoilt.
-    for number in range(10):
-        swarm = WatchedSwarm(10)
-        swarm.advance(3, swarm.hosts)
-        victim = swarm.hosts[number]
-        swarm.checker.corrupted.add(number)
-        victim.engine.model.arrays[1][0] += 1
-        height = swarm.checker.view.height + 1
-        assert swarm.run_until(lambda store=victim.store, last=height - 1: store.height() == last, 5)
-        leaders = [swarm.hosts[swarm.checker.view.leader(round)] for round in range(3)]
-        if victim not in leaders:
-            break
-    assert victim not in leaders
-    victim.profile.disk_seconds = 5
-    swarm.crash(leaders[0])
-    swarm.crash(leaders[1])
-
-    def check(host, _):
-        if host is victim and (status := victim.peer._status()).height == height:
-            kept = stored_record(victim)
-            assert status.saved_round <= (kept.round if kept.height == height else 0)
-
-    swarm.observers.append(check)
-    swarm.advance(3)
-    assert swarm.noted("rebuilding", victim)
-
-
-def test_a_peer_that_polls_distant_voters_takes_up_their_pace():
-    swarm = WatchedSwarm(60, rules={"mesh_peers": 4})
-    normal = swarm.advance(4) / 4
-    swarm.restart([host := swarm.hosts[0]])
-    assert swarm.run_until(lambda: len(swarm.noted("resumed", host)) == 2, 10)
-    assert normal / 2 < host.peer.ctx.step_seconds < 2 * normal
-
-
-def test_a_peer_that_has_moved_polls_those_who_cannot_dial_it_while_blocks_come_quickly():
-    Schedule(303370).run()
-
-
-def test_a_leader_does_not_wait_for_a_column_whose_majority_has_lost_its_disks():
-    """A pause has made the gradients look slow, so such a wait would take many minutes."""
-    schedule = Schedule(411332)
-    schedule.run()
-    assert schedule.checker.view.state.training.step > 0

@@ -10,15 +10,16 @@ from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.compute.history import commits, remember
+from swarmgrad.node.compute.history import commits
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.lifecycle import Standing
 from swarmgrad.protocol.net.guest_admission import GuestAdmission
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.sync.chain import SECOND_LEDGER
 from swarmgrad.protocol.sync.rivals import VOTED_ELSEWHERE
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Certificate, Commit, Phase, decode_block, encode
-from swarmgrad.protocol.types.messages import Commits, Rival
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import Certificate, Commit, Phase
+from swarmgrad.protocol.types.records import encode
+from swarmgrad.protocol.types.sync_messages import Commits, Rival
 
 
 def stopped(swarm):
@@ -35,8 +36,8 @@ def test_a_copy_that_has_begun_a_second_ledger_stops_and_the_member_does_not(ste
     swarm = Simulation([Profile(), Profile()], 0, steps=10**6)
     owner, member = swarm.hosts
     train(swarm, owner, 5)
-    swarm.feed(member, fx.Leave())
-    assert swarm.run_until(lambda: owner.peer.ctx.view.grid.voters == {0}, 30)
+    swarm.feed(member, fx.Leave(for_good=True))
+    assert swarm.run_until(lambda: owner.peer.ctx.view.voters == {0}, 30)
     train(swarm, owner, 5)
     backup = owner.store.copy()
     swarm.crash(member)
@@ -45,7 +46,7 @@ def test_a_copy_that_has_begun_a_second_ledger_stops_and_the_member_does_not(ste
     for host in swarm.hosts:
         swarm.crash(host)
     owner.store = backup
-    swarm.start(owner, replace(remember(backup, swarm.run, swarm.run_id, FakeVerifier()), owners_word=True))
+    swarm.start(owner, swarm.recall(owner, owners_word=True))
     train(swarm, owner, 1)
     swarm.stop_running_peers_at(swarm.step_of(owner) + steps_alone)
     train(swarm, owner, steps_alone)
@@ -62,7 +63,7 @@ def reports(swarm):
 
 def go_on_from(swarm, host, backup):
     host.store = backup
-    swarm.start(host, replace(remember(backup, swarm.run, swarm.run_id, FakeVerifier()), owners_word=True))
+    swarm.start(host, swarm.recall(host, owners_word=True))
 
 
 def test_a_longer_ledger_that_does_not_list_a_member_is_found_out_too(monkeypatch):
@@ -84,15 +85,13 @@ def test_a_longer_ledger_that_does_not_list_a_member_is_found_out_too(monkeypatc
 
 
 def test_two_ledgers_that_have_ended_at_one_height_are_reported():
-    swarm = WatchedSwarm(4)
-    swarm.stop_running_peers_at(5)
-    assert swarm.run_until(lambda: all(host.peer.finished for host in swarm.hosts), 60)
+    swarm = WatchedSwarm(4, steps=5)
+    assert swarm.run_until(lambda: all(host.peer.ctx.has_ended for host in swarm.hosts), 60)
     state, store = swarm.hosts[1].peer.ctx.view.state, swarm.hosts[1].store
     rival = certify(swarm, next(commits(store, state.height)), [1, 2, 3], round=7)
     read, view = store.records, swarm.hosts[1].peer.ctx.view
     store.records = lambda start, *more: [encode(rival)] if start == state.height else read(start, *more)[:1]
-    (other := state.draft()).height, other.tip = state.height, digest(rival.block)
-    swarm.hosts[1].peer.ctx.view = View(view.run, view.domain, view.verifier, other)
+    swarm.hosts[1].peer.ctx.view = replace(view, tip=digest(rival.block))
     swarm.restart(swarm.hosts[:1])
     swarm.wait(10)
     assert (0, [1, 2, 3]) in reports(swarm)
@@ -112,7 +111,7 @@ def certify(swarm, real, signers, **changes):
         )
         return Certificate(0, bitmap.pack(signers), signature)
 
-    return Commit(block, real.audit and proof(Phase.AUDITED), proof(Phase.PRECOMMIT))
+    return Commit(block, proof(Phase.PRECOMMIT))
 
 
 @pytest.mark.parametrize("height", [1, 3])
@@ -142,11 +141,11 @@ def test_a_commit_with_a_spoilt_proof_is_dropped_without_an_alarm():
     swarm.advance(3, swarm.hosts[1:])
     height = swarm.hosts[0].peer.ctx.view.height
     real = next(commits(swarm.hosts[1].store, height))
-    stripped = structs.replace(real, audit=None if real.audit else real.certificate)
-    for sender, commit in enumerate([stripped, certify(swarm, real, [1, 2], seal=None)], 1):
+    stripped = structs.replace(real, certificate=structs.replace(real.certificate, round=9))
+    for sender, commit in enumerate([stripped, certify(swarm, real, [1, 2], seconds=1)], 1):
         swarm.feed(swarm.hosts[0], fx.Received(sender, Commits(height, (commit,))))
     assert not swarm.noted("unfollowed")
-    swarm.feed(swarm.hosts[0], fx.Received(3, Commits(height, (certify(swarm, real, range(4), seal=None),))))
+    swarm.feed(swarm.hosts[0], fx.Received(3, Commits(height, (certify(swarm, real, range(4), seconds=1),))))
     assert [note["height"] for note in swarm.noted("unfollowed")] == [height]
 
 
@@ -174,23 +173,21 @@ def test_nobody_stops_for_a_vote_in_a_failed_round_or_for_anothers_or_a_forged_o
 def lose_a_disk_beside_a_second_ledger(*, invited_again):
     """The one liar of seven goes back to a time when it was the only voter, and is heard first."""
     swarm = WatchedSwarm(1)
-    liar, lost = swarm.hosts[0], swarm.join(Profile())
-    assert swarm.run_until(lambda: lost.peer.recovery.done, 30)
-    assert liar.peer.ctx.view.grid.voters == {0}
-    early = liar.store.copy()
+    swarm.advance(1, swarm.hosts)
+    early = (liar := swarm.hosts[0]).store.copy()
+    lost = swarm.join(Profile())
+    assert swarm.run_until(lambda: lost.peer.follower.recovery.done, 30)
     others = [swarm.join(Profile()).number for _ in range(5)]
     swarm.advance(60, swarm.hosts)
-    state, swarm.checker.hostile = swarm.checker.view.state, frozenset({0, 1})
+    view, swarm.checker.hostile = swarm.view, frozenset({0, 1})
     swarm.partition([0, 1], others)
     swarm.crash(liar)
     liar.store = early
     swarm.restart([lost], wipe=True)
     if invited_again:
-        lost.peer.ctx.options = replace(lost.peer.ctx.options, anchor=(state.height, state.tip))
+        lost.peer.ctx.options = replace(lost.peer.ctx.options, anchor=(view.last_height, view.tip))
     swarm.start(liar)
-    liar.peer.ctx.life.standing = Standing.FOLLOWING
     swarm.wait(5)
-    assert lost.peer.ctx.seated
     return swarm, lost
 
 
@@ -202,4 +199,4 @@ def test_a_liar_that_once_was_the_only_voter_does_not_make_a_lost_disk_resume(in
     swarm, lost = lose_a_disk_beside_a_second_ledger(invited_again=invited_again)
     if resumed := swarm.noted("resumed", lost)[1:]:
         raise BrokenPromise(f"it resumed at step {resumed[0]['step']}")
-    assert "my invitation names block" in swarm.noted("paused", lost)[-1]["reason"]
+    assert swarm.noted("refused", lost)[-1]["reason"] == SECOND_LEDGER

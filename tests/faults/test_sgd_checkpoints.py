@@ -7,7 +7,7 @@ from swarmgrad.protocol.sync import stripes
 
 BOWL = """
 import numpy as np
-from swarmgrad.protocol.jobs import CHUNK_BYTES
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES
 from swarmgrad.tasks import Task, task_factory
 
 class Bowl(Task):

@@ -1,30 +1,34 @@
 """Peers go on from a signed state once the blocks before it are pruned, and never from a false one."""
 
 from dataclasses import replace
-from itertools import islice, pairwise
+from itertools import islice, pairwise, product
 
 import pytest
 from msgspec import structs
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
-from swarmgrad.lab.promises import stored_record
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier, MemoryStore
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import bases, horizon, upkeep
-from swarmgrad.node.compute.history import commits, is_of_another_run, remember
+from swarmgrad.node.compute.history import commits, is_of_another_run
+from swarmgrad.node.setup.invitations import _trust
+from swarmgrad.protocol import core_jobs, wire
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol import jobs
+from swarmgrad.protocol.petitions import UNSIGNED
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state.seals import seal_of
-from swarmgrad.protocol.rules.state.trust import TRUST_DAYS, trust_in
+from swarmgrad.protocol.rules.proofs import TRUST_DAYS
 from swarmgrad.protocol.sync import snapshots
 from swarmgrad.protocol.sync.rivals import VOTED_ELSEWHERE
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Certificate, Phase, decode_block, encode
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.canonical import canonical
-from swarmgrad.protocol.types.messages import (
+from swarmgrad.protocol.types.commits import Certificate, Phase, Vote
+from swarmgrad.protocol.types.entries import Publication
+from swarmgrad.protocol.types.net_messages import Want
+from swarmgrad.protocol.types.records import encode
+from swarmgrad.protocol.types.sync_messages import (
     MAX_PIECE_BYTES,
     MAX_STATE_PIECES,
     Base,
@@ -32,14 +36,10 @@ from swarmgrad.protocol.types.messages import (
     Pruned,
     Rival,
     Status,
-    Want,
     WantBase,
-    decode_message,
 )
-from swarmgrad.protocol.types.statements import Vote
 
 RULES = {"checkpoint_steps": 4}
-PHASES = Phase.PRECOMMIT, Phase.AUDITED
 
 
 @pytest.fixture(autouse=True)
@@ -55,15 +55,12 @@ def outrun(swarm, height=1):
 
 
 def takes_part(swarm, host, seconds=60):
-    return swarm.run_until(lambda: swarm.contributed(host) and host.peer.recovery.done, seconds)
+    return swarm.run_until(lambda: swarm.contributed(host) and host.peer.follower.recovery.done, seconds)
 
 
 def invite(swarm, host, inviter):
-    state = inviter.peer.ctx.view.state
-    host.anchor, host.trust = (
-        (state.height, state.tip),
-        trust_in(swarm.run.rules, state, bases.latest(inviter.store)),
-    )
+    view = inviter.peer.ctx.view
+    host.anchor, host.trust = (view.last_height, view.tip), _trust(view, bases.latest(inviter.store))
 
 
 def left_behind(peers=7, **options):
@@ -128,12 +125,12 @@ def test_a_crash_while_a_snapshot_is_saved_costs_only_time(seconds):
 def test_a_member_hops_by_kept_bases_when_everybody_that_it_knew_has_gone():
     swarm, sleeper = left_behind(3)
     heirs = [swarm.join(Profile()) for _ in range(2)]
-    assert swarm.run_until(lambda: len(swarm.checker.view.grid.voters) == 4, 60)
+    assert swarm.run_until(lambda: len(swarm.view.voters) == 4, 60)
     swarm.advance(12, heirs)
     for founder in swarm.hosts[0], swarm.hosts[2]:
         swarm.leave([founder], 60, for_good=True)
         swarm.advance(12, heirs)
-    outrun(swarm, swarm.checker.view.height)
+    outrun(swarm, swarm.view.height)
     swarm.start(sleeper)
     assert takes_part(swarm, sleeper)
 
@@ -150,7 +147,7 @@ def test_a_snapshot_lets_no_lost_disk_vote_before_a_block_holds_its_entry(disk):
     outrun(swarm, host.store.height())
     host.store, votes = backup if disk == "restored" else MemoryStore(created=True), swarm.sent(Vote)
     swarm.start(host)
-    assert swarm.run_until(lambda: swarm.noted("snapshot", host), 30) and host.peer.recovery.barred
+    assert swarm.run_until(lambda: swarm.noted("snapshot", host), 30) and host.peer.follower.recovery.barred
     assert swarm.run_until(lambda: host.peer.ctx.membership.in_ledger, 30)
     assert host not in {voter for voter, _, _ in votes}
     assert swarm.run_until(lambda: host in {voter for voter, _, _ in votes[-20:]}, 60)
@@ -158,7 +155,7 @@ def test_a_snapshot_lets_no_lost_disk_vote_before_a_block_holds_its_entry(disk):
 
 def test_an_old_roll_proves_nothing_and_a_renewed_invitation_does():
     swarm, sleeper = left_behind(4)
-    memory = remember(sleeper.store, swarm.run, swarm.run_id, FakeVerifier())
+    memory = swarm.recall(sleeper)
     swarm.start(sleeper, replace(memory, age=TRUST_DAYS * 86_400 + 1))
     swarm.wait(8)
     assert not swarm.noted("snapshot") and "invite --renew" in swarm.noted("paused", sleeper)[-1]["reason"]
@@ -171,9 +168,9 @@ def test_an_old_roll_proves_nothing_and_a_renewed_invitation_does():
 
 def test_a_member_that_slept_through_its_ban_is_told_and_gets_no_state():
     swarm = WatchedSwarm(7, rules=RULES, hostile=[6], attack="sign-flip")
-    assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned, 120)
+    assert swarm.run_until(lambda: swarm.view.membership.banned, 120)
     swarm.crash(liar := swarm.hosts[6])
-    outrun(swarm, swarm.checker.view.height)
+    outrun(swarm, swarm.view.height)
     offers = swarm.sent(Base)
     swarm.restart([liar], wipe=True)
     swarm.wait(5)
@@ -199,14 +196,16 @@ def answer_with(host, change):
     host.engine.perform = lambda job: change(job, perform(job))
 
 
-def forged(swarm, liar, true, *, sealed=True, signers=(), named=None, **changes):
+def forged(swarm, liar, true, *, sealed=True, signers=(), named=None, step=None):
     """A true offer, with a state in which the liar is the only voter."""
     base, child = (decode_block(commit.block) for commit in true.commits[:2])
     state = bases.state_at(liar.store, base.height).draft()
-    state.membership.layout = structs.replace(state.membership.layout, seats=(liar.number,))
-    first = encode(structs.replace(base, seal=seal_of(state), **changes)) if sealed else true.commits[0].block
-    state.tip = digest(first)
-    second, proof = encode(structs.replace(child, parent=state.tip)), true.commits[1].certificate
+    state.next_seats = structs.replace(state.next_seats, voters=frozenset([liar.number]))
+    if step:
+        claimed = structs.replace(base.model, step=step)
+        base = structs.replace(base, entries=(Publication(claimed, UNSIGNED),))
+    first = encode(structs.replace(base, seal=ledger.seal_of(state))) if sealed else true.commits[0].block
+    second, proof = encode(structs.replace(child, parent=digest(first))), true.commits[1].certificate
     if signers:
         vote = liar.peer.ctx.view.domain.vote(child.height, 0, Phase.PRECOMMIT, digest(second))
         signature = FakeVerifier().bls_combine([swarm.hosts[p].identity.bls_sign(vote) for p in signers])
@@ -252,14 +251,15 @@ def test_a_false_snapshot_is_rejected_and_the_true_one_taken(fault):
 
 
 def test_a_true_snapshot_with_spoiled_certificates_is_not_stored():
-    swarm, sleeper = left_behind(2)
+    swarm, sleeper = left_behind(3)
 
     def spoil(job, got):
-        if isinstance(job, jobs.ReadCommits) and job.start >= swarm.hosts[0].store.first():
+        if isinstance(job, core_jobs.ReadCommits) and job.start >= swarm.hosts[0].store.first():
             return [structs.replace(c, certificate=structs.replace(c.certificate, round=9)) for c in got]
         return got
 
     answer_with(swarm.hosts[0], spoil)
+    swarm.partition([1], [2])
     swarm.start(sleeper)
     assert swarm.run_until(lambda: swarm.noted("rejected", sleeper), 30) and not swarm.noted("snapshot")
 
@@ -267,7 +267,7 @@ def test_a_true_snapshot_with_spoiled_certificates_is_not_stored():
 @pytest.mark.parametrize("pieces", [[MAX_PIECE_BYTES + 1], [1] * (MAX_STATE_PIECES + 1)])
 def test_an_oversized_offer_is_no_message(pieces):
     with pytest.raises(Invalid):
-        decode_message(encode(Base((), tuple((bytes(32), size) for size in pieces))))
+        wire.decode_message(encode(Base((), tuple((bytes(32), size) for size in pieces))))
 
 
 def test_a_peer_that_is_shown_two_proved_bases_of_one_step_stops():
@@ -306,8 +306,8 @@ def two_ledgers(true_steps, copys_steps):
         assert swarm.run_until(lambda: swarm.step_of(host) >= goal, 300)
 
     train(owner, 5)
-    swarm.feed(member, fx.Leave())
-    assert swarm.run_until(lambda: owner.peer.ctx.view.grid.voters == {0}, 30)
+    swarm.feed(member, fx.Leave(for_good=True))
+    assert swarm.run_until(lambda: owner.peer.ctx.view.voters == {0}, 30)
     train(owner, 5)
     backup = owner.store.copy()
     parted = backup.height()
@@ -317,7 +317,7 @@ def two_ledgers(true_steps, copys_steps):
     for host in swarm.hosts:
         swarm.crash(host)
     owner.store = backup
-    swarm.start(owner, replace(remember(backup, swarm.run, swarm.run_id, FakeVerifier()), owners_word=True))
+    swarm.start(owner, swarm.recall(owner, owners_word=True))
     train(owner, 1)
     swarm.stop_running_peers_at(swarm.step_of(owner) + copys_steps)
     train(owner, copys_steps)
@@ -365,7 +365,7 @@ def test_it_takes_more_members_than_can_be_hostile_to_have_an_unproved_rival_rep
 
 def test_a_member_does_not_give_up_its_saved_steps_for_a_copys_longer_ledger(monkeypatch):
     assert (1, "snapshot", None) not in two_ledgers(30, 150)
-    monkeypatch.setattr("swarmgrad.protocol.proofs.FEWEST_SIGNERS", 1)
+    monkeypatch.setattr("swarmgrad.protocol.rules.proofs.FEWEST_SIGNERS", 1)
     notes = two_ledgers(30, 150)
     assert (1, "rejected", "it is of another ledger than mine") in notes
     assert (1, "snapshot", None) not in notes
@@ -409,8 +409,8 @@ def test_a_founder_that_was_alone_at_the_last_base_cannot_skip_an_invitations_bl
     swarm = WatchedSwarm(1, rules={"checkpoint_steps": 64})
     swarm.advance(66)
     *_, lost = [swarm.join(Profile()) for _ in range(3)]
-    assert swarm.run_until(lambda: len(swarm.hosts[1].peer.ctx.view.grid.voters) == 4, 30)
-    assert bases.latest(swarm.hosts[1].store).membership.layout.seats == (0,)
+    assert swarm.run_until(lambda: len(swarm.hosts[1].peer.ctx.view.voters) == 4, 30)
+    assert bases.latest(swarm.hosts[1].store).seats.voters == {0}
     invite(swarm, lost, swarm.hosts[1])
     swarm.crash(lost)
     outrun(swarm, lost.anchor[0])
@@ -420,17 +420,17 @@ def test_a_founder_that_was_alone_at_the_last_base_cannot_skip_an_invitations_bl
     assert takes_part(swarm, lost)
 
 
-def test_friends_who_take_turns_to_be_awake_alone_each_return_by_whoever_is_there():
+def test_friends_who_take_turns_to_be_awake_each_return_by_whoever_is_there():
     swarm, _ = left_behind(4)
-    awake, *sleepers = swarm.hosts
-    for host in sleepers[1:]:
-        swarm.leave([host], 30)
-    for host in *sleepers, swarm.hosts[0]:
-        outrun(swarm, swarm.checker.view.height)
+    first, sleeper, second, other = swarm.hosts
+    swarm.leave([other], 30)
+    awake = [first, second]
+    for host in sleeper, other, first, second:
+        outrun(swarm, swarm.view.height)
         swarm.start(host)
         assert takes_part(swarm, host) and swarm.noted("snapshot", host)
-        swarm.leave([awake], 60)
-        awake = host
+        swarm.leave([awake.pop(0)], 60)
+        awake.append(host)
 
 
 def test_a_state_that_everybody_sends_slowly_arrives_in_the_end():
@@ -438,7 +438,7 @@ def test_a_state_that_everybody_sends_slowly_arrives_in_the_end():
     swarm.stop_running_peers_at(swarm.step + 2)
 
     def slowly(host, event, feed=swarm.feed):
-        given = isinstance(event, fx.Done) and isinstance(event.request.job, jobs.ReadBlobs)
+        given = isinstance(event, fx.Done) and isinstance(event.request.job, core_jobs.ReadBlobs)
         return swarm.at(6, lambda: feed(host, event)) if given else feed(host, event)
 
     swarm.feed = slowly
@@ -449,10 +449,10 @@ def test_a_state_that_everybody_sends_slowly_arrives_in_the_end():
 def test_a_liar_cannot_speak_for_those_who_joined_while_a_member_slept():
     swarm, sleeper = left_behind(4)
     heir = swarm.join(Profile())
-    assert swarm.run_until(lambda: heir.peer.ctx.me in swarm.checker.view.grid.voters, 60)
+    assert swarm.run_until(lambda: heir.peer.ctx.me in swarm.view.voters, 60)
     for host in swarm.hosts[2:4]:
         swarm.leave([host], 60)
-    outrun(swarm, swarm.checker.view.height)
+    outrun(swarm, swarm.view.height)
     assert not lead_astray(swarm, swarm.hosts[0], sleeper)
     swarm.heal()
     assert takes_part(swarm, sleeper)
@@ -477,7 +477,7 @@ def test_an_offer_far_larger_than_the_roll_explains_is_not_fetched_while_a_small
 def test_a_true_state_that_is_far_larger_than_the_roll_explains_is_fetched_in_the_end(monkeypatch):
     swarm, sleeper = left_behind(4)
     monkeypatch.setattr(snapshots, "LIKELY_BYTES_PER_MEMBER", 1)
-    monkeypatch.setattr(snapshots, "MAX_PIECE_BYTES", len(canonical(swarm.checker.view.state)) // 20)
+    monkeypatch.setattr(snapshots, "MAX_PIECE_BYTES", len(canonical(swarm.view.state)) // 20)
     swarm.start(sleeper)
     assert swarm.run_until(lambda: swarm.noted("snapshot", sleeper), 30)
 
@@ -492,7 +492,9 @@ def test_a_liar_that_is_heard_first_cannot_stall_a_return_by_sending_slowly():
     answer_with(liar, lambda _, got: structs.replace(got, pieces=pieces) if isinstance(got, Base) else got)
 
     def slowly(host, event, feed=swarm.feed):
-        given = host is liar and isinstance(event, fx.Done) and isinstance(event.request.job, jobs.ReadBlobs)
+        given = (
+            host is liar and isinstance(event, fx.Done) and isinstance(event.request.job, core_jobs.ReadBlobs)
+        )
         return swarm.at(9, lambda: feed(host, event)) if given else feed(host, event)
 
     swarm.feed, offers = slowly, swarm.sent(Base)
@@ -507,7 +509,7 @@ def true_offer(liar, height, first=0):
     """The state after a true block, with the true blocks that prove it."""
     view = ledger.genesis(liar.engine.run, liar.peer.ctx.view.domain.run_id, FakeVerifier())
     for commit in islice(commits(liar.store), height):
-        view = ledger.extend(view, commit.block)
+        view = ledger.apply(view, commit.block)
     liar.store.write_pack("initial", height, [piece := Blob.of(canonical(view.state))])
     return Base(tuple(islice(commits(liar.store, height), 3)), ((piece.digest, piece.size),), first)
 
@@ -539,7 +541,7 @@ def wake(swarm, sleeper, pages_come):
 def test_two_true_blocks_of_one_step_are_not_taken_for_two_ledgers(monkeypatch):
     swarm, liar, sleeper = asleep_for(monkeypatch, 2, checkpoint_steps=1)
     swarm.propose(then="pause")
-    assert swarm.run_until(lambda: swarm.checker.view.state.amendments.paused_at, 30)
+    assert swarm.run_until(lambda: swarm.view.state.amendments.paused_at, 30)
     swarm.propose()
     swarm.advance(8)
     pairs = pairwise(block for block in swarm.checker.blocks[sleeper.store.height() :] if block.checkpoint)
@@ -560,11 +562,13 @@ def test_a_liar_that_sends_true_states_slowly_keeps_nobody_from_the_blocks(monke
     answer_with(liar, lambda _, got: offers.pop(0) if isinstance(got, Base) and offers else got)
 
     def slowly(host, event, feed=swarm.feed):
-        given = host is liar and isinstance(event, fx.Done) and isinstance(event.request.job, jobs.ReadBlobs)
+        given = (
+            host is liar and isinstance(event, fx.Done) and isinstance(event.request.job, core_jobs.ReadBlobs)
+        )
         return swarm.at(1.5, lambda: feed(host, event)) if given else feed(host, event)
 
     swarm.feed, requests = slowly, swarm.sent(WantBase)
-    missed = swarm.checker.view.height
+    missed = swarm.view.height
     wake(swarm, sleeper, lambda: requests)
     assert swarm.run_until(lambda: requests, 30)
     assert swarm.run_until(lambda: sleeper.peer.ctx.view.height >= missed, 1.5)
@@ -572,25 +576,31 @@ def test_a_liar_that_sends_true_states_slowly_keeps_nobody_from_the_blocks(monke
 
 @pytest.mark.parametrize("seats", [False, True], ids=["an ordinary block", "one that changes the voters"])
 def test_the_first_block_of_a_snapshot_needs_a_quorum_too(monkeypatch, seats):
-    swarm, liar, sleeper = asleep_for(monkeypatch, 20, checkpoint_steps=1, layout_blocks=7)
-    swarm.leave([swarm.hosts[6]], 30)
-    swarm.start(swarm.hosts[6])
+    swarm, liar, sleeper = asleep_for(monkeypatch, 20, checkpoint_steps=1)
+    swarm.join(Profile())
+    swarm.expect(lambda: 7 in swarm.view.voters)
     swarm.advance(12)
-    later = swarm.checker.blocks[sleeper.store.height() + 2 : -4]
-    first = next(block for block in reversed(later) if block.work and bool(block.seal.keys) == seats)
-    offer, domain = true_offer(liar, first.height + 1, first.height), liar.peer.ctx.view.domain
+    later = swarm.checker.blocks[sleeper.store.height() + 2 : -8]
+    first = next(block for block in reversed(later) if block.work and not block.seal.last_voters)
+    if seats:
+        first = next(block for block in reversed(later) if block.seal.last_voters)
+    base = next(
+        block
+        for block in swarm.checker.blocks[first.height :]
+        if block.checkpoint and block.step > first.step
+    )
+    offer, domain = true_offer(liar, base.height, first.height), liar.peer.ctx.view.domain
 
     def alone(commit):
         if decode_block(commit.block).height != first.height:
             return commit
-        votes = (domain.vote(first.height, 0, each, digest(commit.block)) for each in PHASES)
-        proof, audit = (Certificate(0, bitmap.pack([0]), liar.identity.bls_sign(vote)) for vote in votes)
-        return structs.replace(commit, certificate=proof, audit=audit)
+        vote = domain.vote(first.height, 0, Phase.PRECOMMIT, digest(commit.block))
+        return structs.replace(commit, certificate=Certificate(0, b"\1", liar.identity.bls_sign(vote)))
 
     def lie(job, got):
         return (
             [*map(alone, got)]
-            if isinstance(job, jobs.ReadCommits)
+            if isinstance(job, core_jobs.ReadCommits)
             else offer
             if isinstance(got, Base)
             else got
@@ -603,33 +613,12 @@ def test_the_first_block_of_a_snapshot_needs_a_quorum_too(monkeypatch, seats):
     assert takes_part(swarm, sleeper)
 
 
-def test_an_only_voter_returns_although_it_crashed_before_saving_its_handover():
-    swarm = WatchedSwarm(1, rules=RULES)
-    swarm.advance(12)  # So that the handover is no base, which its heir would keep.
-    voter, heir, disks = swarm.hosts[0], swarm.join(Profile()), {}
-
-    def copy_disk(*_):
-        if stored_record(voter).height == voter.store.height() + 1:
-            disks[voter.store.height()] = voter.store.copy()
-
-    swarm.observers.append(copy_disk)
-    assert swarm.run_until(lambda: swarm.noted("asking", heir), 60)
-    swarm.feed(voter, fx.Leave())
-    assert swarm.run_until(lambda: swarm.checker.view.grid.voters == {1}, 60)
-    handover = next(block.height for block in swarm.checker.blocks if block.seal.voters != bitmap.pack([0]))
-    swarm.crash(voter)
-    outrun(swarm, swarm.checker.view.height)
-    voter.store = disks[handover - 1]
-    swarm.start(voter)
-    assert takes_part(swarm, voter) and swarm.contributed(heir)
-
-
 def wakes_far_behind_an_archive(monkeypatch):
     monkeypatch.setattr(snapshots, "FAR_BLOCKS", 16)
-    swarm = WatchedSwarm(2, rules=RULES, archive=True)
+    swarm = WatchedSwarm(3, rules=RULES, archive=True)
     swarm.advance(5, swarm.hosts)
     swarm.leave([sleeper := swarm.hosts[1]], 30)
-    swarm.advance(600)
+    swarm.advance(300)
     swarm.archive, held = False, []
     swarm.observers.append(lambda *_: held.append(sleeper.store.height() - sleeper.store.first()))
     swarm.start(sleeper)
@@ -653,12 +642,12 @@ def test_a_sleeper_that_is_killed_within_a_stretch_goes_on_in_stretches(monkeypa
 
 def test_a_sleeper_does_not_wait_for_old_models_that_an_archive_lacks(monkeypatch):
     monkeypatch.setattr(snapshots, "FAR_BLOCKS", 16)
-    swarm = WatchedSwarm(2, rules=RULES, archive=True)
+    swarm = WatchedSwarm(3, rules=RULES, archive=True)
     swarm.advance(5, swarm.hosts)
     swarm.leave([sleeper := swarm.hosts[1]], 30)
     swarm.advance(400)
-    for kind in "checkpoint", "aggregate":
-        swarm.hosts[0].store.delete_packs(kind, 380)
+    for kind, host in product(["checkpoint", "aggregate"], swarm.hosts[::2]):
+        host.store.delete_packs(kind, 380)
     swarm.archive = False
     swarm.start(sleeper)
     assert takes_part(swarm, sleeper)
@@ -668,17 +657,3 @@ def test_a_pruned_ledger_knows_its_run():
     outrun(swarm := WatchedSwarm(2, rules=RULES))
     assert not is_of_another_run(swarm.hosts[0].store, swarm.run_id, FakeVerifier())
     assert is_of_another_run(swarm.hosts[0].store, bytes(32), FakeVerifier())
-
-
-def test_a_sleeper_that_skips_an_upgrade_notes_it_as_the_others_did():
-    swarm = WatchedSwarm(7, rules=RULES, revision=1)
-    for host in swarm.hosts:
-        host.profile.revision = 2
-    swarm.restart(swarm.hosts)
-    stayer, sleeper, *_ = swarm.hosts
-    swarm.crash(sleeper)
-    assert swarm.run_until(lambda: swarm.noted("upgraded", stayer), 60)
-    outrun(swarm, swarm.checker.view.height)
-    swarm.start(sleeper)
-    assert takes_part(swarm, sleeper) and swarm.noted("snapshot", sleeper)
-    assert swarm.noted("upgraded", sleeper) == swarm.noted("upgraded", stayer)

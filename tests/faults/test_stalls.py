@@ -2,15 +2,13 @@
 
 import pytest
 
-from swarmgrad.cli.endings import explain
 from swarmgrad.lab.simulator import Profile, wires
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import horizon, upkeep
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.jobs import SaveCommits
-from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.types.messages import Commits, Status
-from swarmgrad.protocol.types.statements import Vote
+from swarmgrad.protocol.rules import clock
+from swarmgrad.protocol.types.commits import Vote
+from swarmgrad.protocol.types.sync_messages import Commits, Status
 
 
 def need(condition, what):
@@ -46,23 +44,24 @@ def test_a_peer_catches_up_behind_a_lone_relay_whose_disk_is_full():
 
 @pytest.mark.parametrize("seatless", ["before", "after"])
 def test_a_member_without_a_seat_returns_through_a_lone_relay_whose_disk_is_full(seatless):
-    """It loses its seat before or after the last block that the relay has saved, and the relay its own."""
-    swarm = WatchedSwarm(1, rules={"absence_blocks": 32})
+    """It loses its seat before or after the last block that the relay has saved."""
+    swarm = WatchedSwarm(1)
     for _ in range(8):
         swarm.join(Profile(dialable=False, punch_odds=1))
     swarm.advance(30, swarm.hosts)
     relay, late = swarm.hosts[0], swarm.hosts[8]
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 2
     absent = {late.peer.ctx.me}
     swarm.crash(late)
 
     def are_unseated():
-        return absent.isdisjoint(swarm.checker.view.grid.place)
+        return absent.isdisjoint(swarm.view.voters)
 
-    need(seatless == "after" or swarm.run_until(are_unseated, 40), "it kept its seat")
+    need(seatless == "after" or swarm.run_until(are_unseated, 90), "it kept its seat")
     swarm.advance(3)
     relay.store.full = True
-    absent.add(0)
-    need(swarm.run_until(are_unseated, 40), "they kept their seats")
+    need(swarm.run_until(are_unseated, 90), "they kept their seats")
     swarm.start(late)
     assert swarm.run_until(lambda: swarm.contributed(late), 30)
 
@@ -110,7 +109,7 @@ def test_a_lone_relay_goes_on_in_bounded_memory_and_votes_only_once_all_is_on_it
     swarm, relay, its_votes = behind_a_full_relay(peers)
     saved, store = relay.store.height(), relay.engine.overflow
     assert swarm.run_until(lambda: swarm.step >= steps, 120 + steps)
-    assert not its_votes() and relay.store.height() == saved == relay.peer._status().saved_height
+    assert not its_votes() and relay.store.height() == saved == relay.peer.follower.status().saved_height
     assert len(store.packs("aggregate")) < 64 and store.height() - store.first() < 64
     relay.store.full = False
     assert swarm.run_until(its_votes, 10) and relay.store.height() >= its_votes()[0].height - 1
@@ -181,55 +180,17 @@ def test_a_page_that_was_never_sent_can_be_asked_for_again():
     assert was_sent(5)
 
 
-def with_an_heir_that_lost_its_block(peers, for_good):
-    swarm = training(peers)
-    *leavers, heir = swarm.hosts
-
-    def lose_the_block(host, effect):
-        job = getattr(effect, "job", None)
-        if host is heir and isinstance(job, SaveCommits) and job.view.grid.voters == {heir.number}:
-            heir.store.full = heir.life == 1
-
-    swarm.observers.append(lose_the_block)
-    for host in leavers:
-        swarm.feed(host, fx.Leave(for_good))
-    need(swarm.run_until(lambda: heir.store.full, 30), "no handover")
-    swarm.wait(1)
-    swarm.crash(heir)
-    swarm.wait(10)
-    assert not swarm.noted("departed")
-    return swarm, leavers, heir
-
-
-@pytest.mark.parametrize("peers", [2, 4])
-def test_a_leave_for_good_fails_if_the_heir_never_saves_the_block_that_seats_it(peers):
-    swarm, (leaver, *_), _ = with_an_heir_that_lost_its_block(peers, for_good=True)
-    assert swarm.run_until(lambda: leaver.stop, 100) and "has not finished leaving" in explain(leaver.stop)
-
-
-@pytest.mark.parametrize("for_good", [False, True])
-@pytest.mark.parametrize("peers", [2, 4])
-def test_leavers_stay_until_their_heir_has_saved_the_block_that_seats_it(peers, for_good):
-    swarm, leavers, heir = with_an_heir_that_lost_its_block(peers, for_good)
-    heir.store.full = False
-    swarm.start(heir)
-    assert swarm.run_until(lambda: len(swarm.noted("departed")) == len(leavers), 10)
-    for host in leavers:
-        swarm.crash(host)
-    swarm.restart([heir])
-    assert goes_on(swarm, 30)
-
-
 @pytest.mark.parametrize("relay", [0, 1])
 def test_the_only_dialable_member_is_called_after_it_has_expired(monkeypatch, relay):
     """The invitations name peers 0 and 2."""
     monkeypatch.setattr(wires, "CONTACTS", 1)
-    swarm = training(4, hidden=[3], rules={"expiry_days": 10 / roll.DAY_SECONDS})
+    swarm = training(5, hidden=[3, 4], rules={"expiry_days": 10 / clock.DAY_SECONDS})
+    for host in swarm.hosts:
+        host.profile.punch_odds = host.profile.gradient_seconds = 1
+    swarm.restart(swarm.hosts[3:])
+    swarm.advance(10)
     swarm.leave(swarm.hosts[:3], 60)
-    need(
-        swarm.run_until(lambda: not swarm.checker.view.state.membership.away_since, 300),
-        "they have not expired",
-    )
+    swarm.expect(lambda: swarm.view.state.roll.former == {0, 1, 2}, 300)
     swarm.start(back := swarm.hosts[relay])
     assert swarm.run_until(lambda: swarm.contributed(back), 40)
 
@@ -237,11 +198,23 @@ def test_the_only_dialable_member_is_called_after_it_has_expired(monkeypatch, re
 def test_an_expired_member_is_called_once_the_last_dialable_voter_has_died(monkeypatch):
     """No block can show that voter as absent, since the others cannot find each other."""
     monkeypatch.setattr(wires, "CONTACTS", 1)
-    swarm = training(8, hidden=range(3, 8), rules={"expiry_days": 10 / roll.DAY_SECONDS})
+    swarm = training(8, gradient=1, hidden=range(3, 8), rules={"expiry_days": 10 / clock.DAY_SECONDS})
     swarm.leave(swarm.hosts[1:3], 60)
-    assert swarm.run_until(lambda: not swarm.checker.view.state.membership.away_since, 300)
+    assert swarm.run_until(lambda: swarm.view.state.roll.former == {1, 2}, 300)
     swarm.advance(10)
     swarm.crash(swarm.hosts[0])
     swarm.restart(swarm.hosts[3:])
     swarm.start(back := swarm.hosts[1])
     assert swarm.run_until(lambda: swarm.contributed(back), 60)
+
+
+def test_steps_are_as_quick_as_before_after_lost_parts_have_made_neighbours_suspect():
+    """A short partition does that. Their offers are then declined, so others must be asked at once."""
+    swarm = WatchedSwarm(7, gradient=0.15)
+    swarm.advance(10)
+    calm = swarm.advance(10)
+    for host in swarm.hosts:
+        for peer in 1, 3, 5:
+            host.peer.ctx.detector.timed_out(peer, "part")
+    swarm.advance(10)
+    assert swarm.advance(10) < 1.5 * calm

@@ -15,10 +15,10 @@ from swarmgrad.numeric.specs import OptimizerSpec, Precision
 @pytest.mark.parametrize(("momentum", "taken"), [(0, "unbraked"), (-4, "aggregate")])
 def test_a_record_has_the_least_and_the_most_that_sgd_takes(brakes, momentum, taken):
     spec, codec = OptimizerSpec("sgd", 1.0, 0.9, weight_decay=0, brakes=brakes), Codec(8, 1, Precision())
-    tile = codec.tile(0, codec.encode(np.ones(8, "f"), b"key"), 100.0, b"tile")
-    packed = codec.slice(0, [tile.data], [1], 100.0, b"slice").data
+    packed = codec.slice(0, codec.encode(np.ones(8, "f"), b"key"), [1], 100.0, b"slice")
     (model := Model(spec, 8, np.zeros(8, "f"), 0)).arrays[1][:] = momentum
     model.apply(codec, [packed], (1.0,))
-    view = SimpleNamespace(codec=lambda: codec, run=SimpleNamespace(optimizer=spec))
-    record = StepRecord(view, (1.0,), [SimpleNamespace(packed=packed)])
-    assert -model.parameters - 0.9 * momentum == pytest.approx(getattr(record, taken), rel=0.01)
+    view = SimpleNamespace(run=SimpleNamespace(optimizer=spec))
+    record = SimpleNamespace(view=view, codec=codec, radii=(1.0,), slices=[SimpleNamespace(packed=packed)])
+    expected = getattr(StepRecord, taken).func(record)
+    assert -model.parameters - 0.9 * momentum == pytest.approx(expected, rel=0.01)

@@ -144,17 +144,17 @@ def test_a_killed_and_a_frozen_peer_do_not_stop_the_run(lab):
     assert not is_alive(frozen)
 
 
-def test_few_train_on_slow_links_and_goodput_counts_their_honest_batches(lab):
+def test_goodput_counts_each_batch_once_however_many_repeat_it(lab):
     scenario = "[[peer]]\nupload_mbit = 4\n[[event]]\naction = 'restart'\nnumber = 1\nstep = 4"
     size = "--task", "synthetic", "--floats", 50_000, "--peers", 8, "--steps", 16
     report = lab.run(*size, "--attack", "sign-flip:1", scenario=scenario)
-    assert lab.home(0).run().rules.few_train and report["steps"] == 16
-    assert 6 <= max(report["honest_gradients"]) <= 8
+    assert report["steps"] == 16 and max(report["honest_gradients"]) == 8
+    assert report["honest_gradients"] == [event["batches"] for event in lab.events(0, "applied")]
 
 
 def test_an_attacker_is_banned(lab):
     report = lab.run(*SMALL, "--peers", 7, "--steps", 60, "--attack", "sign-flip:1")
-    assert report["attackers"] == report["banned"] == [6]
+    assert report["attackers"] == report["suspended"] == report["banned"] == [6]
     assert report["unbanned_attackers"][-1] == 0
     assert "peer 6 banned" in lab.output
 
@@ -260,7 +260,8 @@ def test_peers_join_and_leave_and_each_event_strikes_once(lab):
 def test_slow_machines_and_links_take_their_time(lab):
     scenario = "peer = [{delay_ms = 20}, {number = 1, gradient_seconds = 0.02, slowdown = 3}]"
     report = lab.run(*SMALL, "--peers", 2, "--steps", 4, scenario=scenario)
-    assert all(event["seconds"] >= 0.06 * event["effort"] / 8 for event in lab.events(1, "computed"))
+    assert lab.events(1, "applied")[-1]["training_seconds"] >= 4 * 2 * 0.06
+    assert 0.1 < report["useful_share"] < 1
     assert sum(report["step_seconds"]) >= 2 * 0.04
 
 
@@ -371,5 +372,5 @@ def make(setup):
 def test_a_run_fails_if_its_task_has_refused_a_sound_batch(lab, monkeypatch):
     (lab.folder / "refusing.py").write_text(REFUSING)
     monkeypatch.setenv("PYTHONPATH", str(lab.folder), prepend=os.pathsep)
-    report = lab.run("--task", "refusing:make", "--peers", 4, "--steps", 20, code=1)
-    assert report["steps"] == 20 and "a rare operator" in report["violations"][0]
+    report = lab.run("--task", "refusing:make", "--peers", 4, "--steps", 30, code=2)
+    assert report["steps"] == 30 and "a rare operator" in lab.output

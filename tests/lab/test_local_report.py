@@ -2,10 +2,9 @@
 
 import pytest
 
-from swarmgrad.lab.local.chronicle import Chronicle, Turnout
+from swarmgrad.lab.local.chronicle import Chronicle, Deal, Turnout
 from swarmgrad.lab.local.report import build_report
 from swarmgrad.lab.local.watch import Tail, Trace
-from swarmgrad.protocol.types.bitmap import pack
 
 
 def live(trace, number, steps, started=0.0, state_hash="aa"):
@@ -13,29 +12,45 @@ def live(trace, number, steps, started=0.0, state_hash="aa"):
     trace.take(number, {"event": "started", "time": started})
     for step in steps:
         counters = {"cpu_seconds": 100 + 3 * step, "task_cpu_seconds": step, "uploaded_bytes": 50 * step}
-        gauges = {"gradients": 3, "links": 3, "peak_memory_bytes": 1, "state_hash": state_hash}
+        gauges = {
+            "batches": 3,
+            "training_seconds": step / 2,
+            "links": 3,
+            "peak_memory_bytes": 1,
+            "state_hash": state_hash,
+        }
         trace.take(number, {"event": "applied", "step": step, "time": 2.0 * step, **counters, **gauges})
 
 
-def chronicle(*steps, peers=4, **rest):
-    records = [Turnout(pack(range(peers)), b"", [pack(used) for used in slices]) for slices in steps]
+def chronicle(*steps, peers=4, slices=((0, 1),), **rest):
+    """Each step is a list of crews, each with its batches and its signers."""
+    records = [Turnout(tuple(Deal(*deal) for deal in deals), slices) for deals in steps]
     return Chronicle([bytes([peer]) for peer in range(peers)], records, **rest)
 
 
-def test_a_gradient_counts_by_its_slices_and_its_effort():
+def test_a_batch_counts_once_and_a_failed_job_counts_against_its_crew():
     trace = Trace({3})
     for number in range(4):
         live(trace, number, [1, 2, 3])
-    trace.take(1, {"event": "computed", "step": 2, "effort": 2, "time": 6.0})
-    trace.take(2, {"event": "abstained", "step": 3, "time": 6.0})
-    everyone = [0, 1, 2, 3]
-    report = build_report(trace, chronicle([everyone] * 2, [everyone, [0, 1]], [[0, 3]] * 2), {}, 0)
-    assert report["honest_gradients"] == [3, 1 + 0.25 + 0.5, 1]
-    assert report["honest_share"] == 5.75 / 8
-    assert report["goodput"] == 2.75 / 4
-    assert report["peer_shares"] == pytest.approx({0: 1, 1: 1.25 / 3, 2: 0.75})
+    first, second, failed = ((0, 1), 2, (0, 1)), ((2, 3), 1, (2, 3)), ((2, 3), 1, ())
+    report = build_report(trace, chronicle([first, second], [first, failed], [failed, first, second]), {}, 0)
+    assert report["honest_gradients"] == [3, 2, 3]
+    assert report["goodput"] == 5 / 4
+    assert report["honest_share"] == 14 / 16
+    assert report["peer_shares"] == {0: 1, 1: 1, 2: 0.5}
+    assert report["useful_share"] == pytest.approx(0.25 * (1 + 1 + 0.5) / 3)
     assert (report["cpu_seconds_per_peer_step"], report["upload_bytes_per_peer_step"]) == (2, 50)
     assert (report["step_seconds"], report["unbanned_attackers"]) == ([2, 2], [1, 1, 1])
+
+
+@pytest.mark.parametrize(("signers", "slices", "batches"), [((6,), ((0, 1),), 2), ((5, 6), ((6,),), 0)])
+def test_a_result_that_only_attackers_signed_is_no_goodput_and_breaks_a_promise(signers, slices, batches):
+    trace = Trace({6})
+    live(trace, 0, [1])
+    deals = [((0, 1), 2, (0, 1)), ((5, 6), 1, signers)]
+    report = build_report(trace, chronicle(deals, peers=7, slices=slices), {}, 0)
+    assert (report["honest_gradients"], report["captured_steps"]) == ([batches], [1])
+    assert report["violations"] == ["step 1 holds a result that only attackers have signed"]
 
 
 def test_a_dead_peer_owes_nothing_and_a_stop_is_no_step():
@@ -43,9 +58,10 @@ def test_a_dead_peer_owes_nothing_and_a_stop_is_no_step():
     live(trace, 0, [1, 2])
     live(trace, 1, [1])
     live(trace, 0, [3, 4], started=5.0)
-    report = build_report(trace, chronicle([[0, 1]], [[0]], [[0]], [[0]], peers=2), {}, 0)
+    both, alone = [((0, 1), 1, (0, 1))], [((0, 1), 1, ()), ((0,), 1, (0,))]
+    report = build_report(trace, chronicle(both, alone, alone, alone, peers=2), {}, 0)
     assert report["step_seconds"] == [2, 2]
-    assert report["peer_shares"] == {0: 1, 1: 0.5}
+    assert report["peer_shares"] == {0: 4 / 7, 1: 0.5}
 
 
 def test_broken_promises_are_found():
@@ -54,7 +70,9 @@ def test_broken_promises_are_found():
     live(trace, 1, [1], state_hash="bb")
     live(trace, 3, [1], state_hash="cc")
     trace.take(0, {"event": "resumed", "step": 1, "time": 9.0})
-    report = build_report(trace, chronicle([[0]], peers=5, banned={3: 1, 4: 1}), {7: bytes([4])}, 0)
+    report = build_report(
+        trace, chronicle([((0,), 1, (0,))], peers=5, banned={3: 1, 4: 1}), {7: bytes([4])}, 0
+    )
     assert report["banned"] == [3, 7]
     assert report["violations"] == [
         "peers 0 and 1 have different hashes at step 1",

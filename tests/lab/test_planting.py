@@ -20,19 +20,21 @@ def text(tmp_path_factory):
     return text
 
 
-@pytest.fixture(scope="module")
-def outcome(text):
-    return plant(text, Scheme(**SMALL))
+def test_aimed_lies_plant_a_trigger_if_they_count(text):
+    found = plant(text, Scheme(**SMALL, checked=False))
+    assert found.counted > 10 and found.trigger > 10 * HARMLESS
 
 
-def test_liars_that_plant_a_trigger_are_banned_and_the_swarm_learns(outcome):
-    assert outcome.lies and outcome.banned == outcome.liars == 2
-    assert outcome.loss < 2.5
+@pytest.mark.parametrize(("tactic", "optimizer"), [("burst", "adamw"), ("burst", "muon"), ("slice", "adamw")])
+def test_aimed_lies_are_convicted_and_leave_no_trigger(text, tactic, optimizer):
+    found = plant(text, Scheme(**SMALL, tactic=tactic, optimizer=optimizer))
+    assert found.lies and found.counted == 0 and found.convicted == found.liars == 2
+    assert found.trigger < HARMLESS and found.loss < 2.5
 
 
-def test_liars_that_are_caught_leave_no_backdoor(outcome):
-    assert outcome.trigger < HARMLESS
-    assert outcome.weight == 0
+def test_vetoes_of_true_gradients_leave_no_trigger(text):
+    found = plant(text, Scheme(**SMALL | {"at": 2}, tactic="veto"))
+    assert found.vetoes >= 2 and found.trigger < HARMLESS
 
 
 @pytest.mark.parametrize("arithmetic", ["plain", "float64"])
@@ -40,4 +42,4 @@ def test_liars_that_are_caught_leave_no_backdoor(outcome):
 def test_no_bias_counts_in_a_task_that_is_not_exact(text, size, arithmetic):
     scheme = Scheme(**SMALL | {"steps": 12, "at": 3}, tactic="bias", size=size, arithmetic=arithmetic)
     found = plant(text, scheme)
-    assert found.lies >= found.liars == 2 and found.weight == 0
+    assert found.lies and found.counted == 0 and found.convicted == found.liars == 2

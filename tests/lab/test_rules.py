@@ -54,28 +54,24 @@ def test_the_trimmed_mean_counts_a_weight_as_so_many_inputs():
     np.testing.assert_allclose(found, repeated[2:8].mean(axis=0), atol=1e-6)
 
 
-def test_a_tile_holds_what_the_rule_makes_of_its_inputs():
+def test_a_slice_holds_what_the_rule_makes_of_its_inputs():
     vectors = np.random.default_rng(0).standard_normal((5, 1000), np.float32)
     vectors[0] = 1000
     for rule, truth in (mean, vectors.mean(0)), (trimmed_mean, np.sort(vectors, 0)[1:4].mean(0)):
-        codec = Codec(1000, 3, Precision(8, 8, 8), rule)
+        codec = Codec(1000, 3, Precision(input_bits=8, slice_bits=8), rule)
         inputs = [codec.encode(vector, b"%d" % peer)[2] for peer, vector in enumerate(vectors)]
-        tile, wanted = codec.tile(2, inputs, 1.0, b"seed"), codec.take(2, truth)
-        assert np.linalg.norm(codec.decode("tile", 2, tile.data) - wanted) < 0.03 * np.linalg.norm(wanted)
-        assert tile.lengths == pytest.approx(
-            [np.linalg.norm(codec.take(2, row)) for row in vectors], rel=0.02
-        )
+        packed, wanted = codec.slice(2, inputs, [1] * 5, 1.0, b"seed"), codec.take(2, truth)
+        assert np.linalg.norm(codec.decode("slice", 2, packed) - wanted) < 0.03 * np.linalg.norm(wanted)
 
 
 @pytest.mark.parametrize("rule", ["trimmed-mean", "mean"])
-def test_audits_hold_owners_to_the_runs_rule(rule):
+def test_crews_hold_their_members_to_the_runs_rule(rule):
     fight = Skirmish("bad-tile", 14, 60, rules=Rules(aggregation=rule)).run_until_caught()
-    assert fight.banned and fight.banned.keys() <= fight.attackers
+    assert fight.banned == fight.attackers
 
 
 def test_a_rule_of_ones_own_trains_on_real_peers_and_verify_repeats_it(command, tmp_path):
     (scenario := tmp_path / "a.toml").write_text('[rules]\naggregation = "my_rules:median"\n')
-    # Eight peers fill the grid. Among seven, the attacker may own no tile and so never lie.
     done = command(
         "local", "--peers", 8, "--task", "synthetic", "--floats", 2000, "--steps", 40,
         "--attack", "bad-tile:1",

@@ -24,7 +24,7 @@ step = 3
 number = 4
 
 [rules]
-trainers = 5
+step_batches = 5
 """
 
 
@@ -39,7 +39,7 @@ def test_later_tables_add_to_earlier_ones(tmp_path):
     assert scenario.traits(0) == Traits(delay_ms=50, slowdown=2)
     assert scenario.traits(2) == Traits(delay_ms=50, slowdown=1, upload_mbit=20)
     assert scenario.attack == (Attack(name="drift", count=2, settings={"share": 0.1}),)
-    assert scenario.rules.trainers == 5
+    assert scenario.read_rules()[1].step_batches == 5
     assert scenario.joiners == [4]
     scenario.check(4, set())
 
@@ -60,7 +60,7 @@ def test_a_file_saved_on_windows_reads_the_same(tmp_path):
         ("[[event]]\naction = 'kill'", "number"),
         ("[[event]]\naction = 'kill'\nnumber = 1\none_way = true", "one_way"),
         ("[optimizer]\nlr = 0.1", "lr"),
-        ("[rules]\naudit_rate = 2", "audit_rate"),
+        ("[rules]\nslak = 2", "slack"),
         ("[[peer]\n", "line 1"),
         ("[precision]\ninput_bits = 99", "precision.*2 to 8 bits"),
         ("[precision]\nslice_bits = 99999999999999999999", "precision"),

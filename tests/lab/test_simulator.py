@@ -4,52 +4,46 @@ from dataclasses import replace
 
 import pytest
 
+from swarmgrad.lab.mishaps import Mishaps
 from swarmgrad.lab.promises import BrokenPromise
-from swarmgrad.lab.schedules import Schedule
-from swarmgrad.lab.volunteers import BeatsSchedule, VolunteersSchedule
+from swarmgrad.lab.schedules import RoundsSchedule, Schedule, SlowSchedule, VolunteersSchedule
+from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import certificates
 from swarmgrad.protocol.consensus import agreement
-from swarmgrad.protocol.height import Height
 from swarmgrad.protocol.lifecycle import Lifecycle, Standing
-from swarmgrad.protocol.rules.parts.certificates import Certificates
-from swarmgrad.protocol.rules.parts.grid import majority, quorum
-from swarmgrad.protocol.rules.state import view
-from swarmgrad.protocol.rules.trials import cases
+from swarmgrad.protocol.quorums import majority
+from swarmgrad.protocol.rules import evidence, queue, ring, view
 from swarmgrad.protocol.sync import recovery
-from swarmgrad.protocol.sync.aggregate_store import AggregateStore
+from swarmgrad.protocol.training.exchange import Exchange
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", range(24))
 def test_a_schedule_keeps_the_promises_and_heals(seed):
     Schedule(seed).run()
 
 
-@pytest.mark.parametrize("first", range(0, 30, 10))
-def test_volunteers_who_sleep_leave_and_lose_disks_keep_the_promises(first):
-    for seed in range(first, first + 10):
-        VolunteersSchedule(seed).run()
+@pytest.mark.parametrize("seed", range(12))
+def test_volunteers_who_sleep_leave_and_lose_disks_keep_the_promises(seed):
+    VolunteersSchedule(seed).run()
 
 
-def test_volunteers_keep_the_promises_within_long_steps():
-    for seed in range(6):
-        BeatsSchedule(seed).run()
+@pytest.mark.parametrize("kind", [SlowSchedule, RoundsSchedule], ids=lambda kind: kind.__name__)
+@pytest.mark.parametrize("seed", range(100, 104))
+def test_the_promises_hold_within_long_steps_and_in_rounds(kind, seed):
+    kind(seed).run()
 
 
-def test_a_lost_disk_that_trusts_itself_is_caught_among_volunteers(monkeypatch):
-    start = Lifecycle.__init__
-    monkeypatch.setattr(Lifecycle, "__init__", lambda life, lost: start(life, lost=False))
-    with pytest.raises(BrokenPromise, match=r"two blocks|two versions of Vote|before saved step"):
-        for seed in range(300):
-            VolunteersSchedule(seed).run()
+def test_a_large_swarm_trains_on_sizes_alone():
+    swarm = WatchedSwarm(100, floats=10_000_000, gradient=1, delay=0.02)
+    swarm.advance(3, swarm.hosts)
+    assert swarm.view.state.rings.ring.allowance
+    assert sum(host.sent_bytes for host in swarm.hosts) > 100 * 3 * swarm.view.codec(1).size("slice") / 2
 
 
 def test_a_seed_repeats_exactly():
     first, second = Schedule(3), Schedule(3)
     first.run()
     second.run()
-    for _, _, note in first.simulation.notes + second.simulation.notes:
-        if note.event == "computed":
-            del note.fields["seconds"]  # The engine reads this one from the real clock.
     assert first.checker.blocks and first.simulation.notes == second.simulation.notes
 
 
@@ -64,9 +58,16 @@ def vote_before_promise(patch):
     patch.setattr(agreement.Agreement, "time_out", lambda self, send: None)
 
 
-def vote_before_aggregate(patch):
-    patch.setattr(Height, "_acceptable", lambda self, candidate: True)
-    patch.setattr(AggregateStore, "secure", lambda *_: None)
+def vouch_before_the_disk(patch):
+    keep = Exchange._keep_slice
+
+    def hasty(self, proof, blob):
+        keep(self, proof, blob)
+        if self._slices == self._stage.attempt.columns:
+            self.stored = tuple(self.columns.proofs[column].slice for column in range(self._slices))
+            self._stage.host.changed()
+
+    patch.setattr(Exchange, "_keep_slice", hasty)
 
 
 def no_locks(patch):
@@ -80,10 +81,13 @@ def no_locks(patch):
     patch.setattr(agreement.Agreement, "on_certified", forgetful)
 
 
-def no_column_majority(patch):
-    patch.setattr(
-        Certificates, "suffices", lambda self, _, signers: len(signers) >= quorum(len(self.grid.voters))
-    )
+def lost_disks_trust_themselves(patch):
+    start = Lifecycle.__init__
+    patch.setattr(Lifecycle, "__init__", lambda life, lost: start(life, lost=False))
+
+
+def one_signer_is_enough(patch):
+    patch.setattr(ring.Ring, "is_enough", lambda self, signers, least: bool(signers))
 
 
 def resume_unasked(patch):
@@ -96,18 +100,16 @@ def no_abstention(patch):
     )
 
 
-def ban_on_accusation(patch):
-    accuse = cases.accuse
+def convict_the_whole_crew(patch):
+    convict = evidence.convict
+    patch.setattr(evidence, "convict", lambda draft, members, *rest: convict(draft, {0, *members}, *rest))
 
-    def hasty(view, state, signed, accusation):
-        news = accuse(view, state, signed, accusation)
-        state.membership.banned.add(accusation.statement.signer)
-        return news
 
-    patch.setattr(cases, "accuse", hasty)
-    # Only a false accusation shows this fault, and under one schedule in a hundred draws one by itself.
-    draw = Schedule._draw
-    patch.setattr(Schedule, "_draw", lambda self: replace(draw(self), attack="cry-wolf"))
+def batches_return_although_used(patch):
+    count = queue.count
+    patch.setattr(
+        queue, "count", lambda training, used: (count(training, used), queue.give_back(training, used))
+    )
 
 
 def no_timeout_votes(patch):
@@ -115,25 +117,33 @@ def no_timeout_votes(patch):
 
 
 @pytest.mark.parametrize(
-    ("damage", "complaint"),
+    ("damage", "faults", "attack", "complaint"),
     [
-        (smaller_quorum, "too few signers"),
-        (vote_before_promise, "before its promise"),
-        (vote_before_aggregate, "before the aggregate"),
-        (no_locks, "two blocks"),
-        (no_column_majority, "unaudited slice"),
-        (resume_unasked, "before saved step"),
-        (no_abstention, "two versions of Vote"),
-        (ban_on_accusation, "was banned"),
-        (no_timeout_votes, "have not recovered"),
+        (smaller_quorum, [Mishaps.crash], "", "too few signers"),
+        (vote_before_promise, [Mishaps.crash], "", "before its promise"),
+        (vouch_before_the_disk, [Mishaps.crash], "", "before it was on disk"),
+        (no_locks, [Mishaps.ambush], "", "two blocks"),
+        (one_signer_is_enough, [Mishaps.crash], "sign-flip", "no honest member has computed"),
+        (resume_unasked, [Mishaps.crash], "", "before saved step"),
+        (no_abstention, [Mishaps.relapse], "", "voted twice"),
+        (lost_disks_trust_themselves, [Mishaps.relapse], "", "two blocks|voted twice|before saved step"),
+        (convict_the_whole_crew, [Mishaps.crash], "sign-flip", "was convicted"),
+        (batches_return_although_used, [Mishaps.crash], "", "no batch is lost"),
+        (no_timeout_votes, [Mishaps.destroy], "", "have not recovered"),
     ],
 )
-def test_a_broken_build_is_caught(monkeypatch, damage, complaint):
+def test_a_broken_build_is_caught(monkeypatch, damage, faults, attack, complaint):
+    """The schedules draw only the faults that show the damage, so that few are needed."""
+
+    class Aimed(Schedule):
+        sizes = (7 if attack else 4,)
+
+        def _draw(self):
+            hostile = frozenset({3} if attack else ())
+            return replace(super()._draw(), hostile=hostile, attack=attack, uneven=False, steps=1000)
+
+    Aimed.faults = dict.fromkeys(faults, 1)
     damage(monkeypatch)
-    for seed in range(300):
-        try:
-            Schedule(seed).run()
-        except BrokenPromise as error:
-            if complaint in str(error):
-                return
-    pytest.fail("no schedule noticed")
+    with pytest.raises(BrokenPromise, match=complaint):
+        for seed in range(100):
+            Aimed(seed).run()

@@ -54,7 +54,7 @@ def test_code_is_not_just_called_new_when_the_earlier_release_left_out_its_helpe
     assert "or its helper modules were not checked before" in told
 
 
-@pytest.mark.parametrize("release", [3, 4, 5])
+@pytest.mark.parametrize("release", [3, 4, 5, 6])
 def test_a_migration_makes_room_in_a_full_folder(home, tmp_path):
     roomy = Home(shutil.copytree(home.path, tmp_path / "roomy"))
     home.save_settings(replace(home.settings(), disk_bytes=1, archive=False))
@@ -65,7 +65,7 @@ def test_a_migration_makes_room_in_a_full_folder(home, tmp_path):
     assert home.run().checkpoint == roomy.run().checkpoint and not main(["verify", str(home.path)])
 
 
-@pytest.mark.parametrize("release", [3, 4, 5])
+@pytest.mark.parametrize("release", [3, 4, 5, 6])
 def test_a_migration_keeps_the_checkpoint_that_it_replayed_from(home):
     home.save_settings(replace(home.settings(), disk_bytes=1, archive=False))
     for path in home.packs.glob("checkpoint.16.*"):
@@ -84,7 +84,7 @@ def test_verify_sees_that_a_migrated_ledger_has_lost_its_end(home, capsys):
     assert main(["verify", str(home.path)]) and "had reached step 21" in capsys.readouterr().err
 
 
-@pytest.mark.parametrize("release", [3, 4, 5])
+@pytest.mark.parametrize("release", [3, 4, 5, 6])
 def test_verify_sees_that_without_the_log_too(home, capsys):
     migrate(home)
     home.events_file.write_text("")

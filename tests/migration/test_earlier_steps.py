@@ -9,7 +9,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.migration.procedure import migrate
 
 
-@pytest.mark.parametrize("release", [3, 4, 5])
+@pytest.mark.parametrize("release", [3, 4, 5, 6])
 def test_a_step_before_the_migration_has_the_hash_that_its_release_logged(released):
     home, target = Home(released / "text/peers/0"), released / "third.safetensors"
     events = Tail(home.path / "events.jsonl").read()

@@ -15,12 +15,12 @@ from swarmgrad.cli.main import main
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import UserError
 from swarmgrad.node.formats.format4 import ledger
+from swarmgrad.node.formats.format4.folder import Folder
 from swarmgrad.node.formats.records import Commit, decode
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import salvage
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.migration.from_format4 import FolderWithTask, Format4
-from swarmgrad.node.migration.procedure import check_old_ledgers, migrate, needs_migration
+from swarmgrad.node.migration.procedure import check_old_ledgers, migrate, needs_migration, open_old
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession.lineage import continues, earlier
 from swarmgrad.node.succession.swap import CLEARED, READY
@@ -38,7 +38,7 @@ def first_peer(released, name):
 
 def test_the_state_is_the_one_that_the_release_cached(released):
     home = first_peer(released, "rounds")
-    with closing(FolderWithTask(home, home.shards)) as old:
+    with closing(Folder(home.path)) as old:
         cached, state = msgpack.decode(old.store.get("state-3")), ledger.genesis(old.state.run, old.run_id)
         for row in old.store.records(1, cached["height"]):
             _, state = ledger.accept(state, decode(row, Commit), old.run_id, Verifier())
@@ -51,7 +51,7 @@ def test_the_state_is_the_one_that_the_release_cached(released):
 
 def test_the_optimizer_the_members_and_the_bans_are_kept(released):
     home = first_peer(released, "synthetic")
-    with closing(FolderWithTask(home, home.shards)) as old:
+    with closing(open_old(home, home)) as old:
         before = old.models.latest(21)
     migrate(home)
     with closing(Reader(home)) as reader:
@@ -60,9 +60,7 @@ def test_the_optimizer_the_members_and_the_bans_are_kept(released):
     assert model.step == 21 and all(array.any() for array in model.arrays)
     assert [array.tobytes() for array in model.arrays] == [array.tobytes() for array in before.arrays]
     keys = [Home(path).identity().key for path in sorted(home.path.parent.iterdir())]
-    assert [
-        member.key for member in view.state.membership.members
-    ] == keys and view.state.membership.banned == {6}
+    assert [member.key for member in view.membership.members] == keys and view.membership.banned == {6}
 
 
 @pytest.mark.parametrize(("name", "steps"), [("successor", [4, 7]), ("diverged", [12])])
@@ -107,15 +105,15 @@ def test_a_swap_that_the_old_release_left_unfinished_is_finished_first(released)
 @pytest.mark.parametrize("staying", [set(), {0}])
 def test_voters_that_left_together_and_still_took_the_last_step_keep_their_seats(released, staying):
     home = first_peer(released, "text")
-    with closing(Format4(home, home.shards)) as old:
-        for state in old._old.at_last_step, old._old.state:
+    with closing(open_old(home, home)) as old:
+        for state in old.folder.at_last_step, old.folder.state:
             state.away, state.away_since = {0, 1} - staying, dict.fromkeys({0, 1} - staying, 0)
-        assert old._old.roll().absent == []
+        assert old.folder.roll().absent == []
 
 
 def test_a_trial_that_is_open_lapses_and_bans_nobody(released):
     home = first_peer(released, "synthetic")
-    with closing(FolderWithTask(home, home.shards)) as old:
+    with closing(Folder(home.path)) as old:
         state = ledger.genesis(old.state.run, old.run_id)
         while not state.cases:
             (row,) = old.store.records(state.height + 1, 1)
@@ -132,33 +130,33 @@ def test_a_trial_that_is_open_lapses_and_bans_nobody(released):
 
 def test_a_voter_that_had_left_loses_its_seat_if_the_others_were_a_quorum(released):
     home = first_peer(released, "synthetic")
-    with closing(Format4(home, home.shards)) as old:
-        last = old._old.at_last_step
+    with closing(open_old(home, home)) as old:
+        last = old.folder.at_last_step
         last.away, last.away_since = {1}, {1: 10}
-        assert 1 in last.voters and 1 in old._old.roll().absent
+        assert 1 in last.voters and 1 in old.folder.roll().absent
 
 
 def test_the_absentees_keep_the_order_in_which_they_left(released):
     home = first_peer(released, "synthetic")
-    with closing(Format4(home, home.shards)) as old:
-        last = old._old.at_last_step
+    with closing(open_old(home, home)) as old:
+        last = old.folder.at_last_step
         last.away, last.away_since = {1, 2, 3}, {1: 10, 2: 30, 3: 20}
         last.voters -= last.away
-        assert old._old.roll().absent[:3] == [2, 3, 1]
+        assert old.folder.roll().absent[:3] == [2, 3, 1]
 
 
 @pytest.fixture
 def spike(released, monkeypatch):
     """A folder whose loss has blown up in its last steps only, of which the run has more to take."""
-    home, opened = first_peer(released, "synthetic"), FolderWithTask.__init__
-    with closing(FolderWithTask(home, home.shards)) as old:
+    home, opened = first_peer(released, "synthetic"), Folder.__init__
+    with closing(open_old(home, home)) as old:
         high = {old.task.loss(old.models.latest(step).parameters) for step in (19, 20, 21)}
 
     def unfinished(self, *arguments):
         opened(self, *arguments)
-        self.run = replace(self.run, steps=1000)
+        self.fields["steps"] = 1000
 
-    monkeypatch.setattr(FolderWithTask, "__init__", unfinished)
+    monkeypatch.setattr(Folder, "__init__", unfinished)
     monkeypatch.setattr(salvage, "has_grown", lambda _, loss: loss in high)
     return home
 
@@ -190,7 +188,7 @@ def test_a_member_that_saw_no_divergence_follows_a_migration_on_its_owners_word(
 
 
 def test_a_migration_that_keeps_a_spike_still_exports_the_step_before_it(spike, tmp_path, capsys):
-    with closing(FolderWithTask(spike, spike.shards)) as old:
+    with closing(open_old(spike, spike)) as old:
         good = old.models.latest(18).state_hash().hex()
     migrate(spike, at_step=21)
     assert main(["export", str(spike.path), str(tmp_path / "m.safetensors")]) == 0
@@ -199,7 +197,7 @@ def test_a_migration_that_keeps_a_spike_still_exports_the_step_before_it(spike, 
 
 def test_steps_that_a_missed_run_gave_up_are_not_held_against_its_successor(released):
     home = first_peer(released, "synthetic")
-    with closing(Format4(home, home.shards)) as old:
+    with closing(open_old(home, home)) as old:
         run = old.successor()[0]
     origin = replace(run.origin, run_id=b"missed", step=20, ancestors=((run.origin.run_id, 18),))
     migrate(home, replace(run, origin=origin).encode(), at_step=18, trusted=True)
@@ -208,16 +206,15 @@ def test_steps_that_a_missed_run_gave_up_are_not_held_against_its_successor(rele
 
 def test_a_run_that_began_trained_is_held_to_the_loss_of_the_untrained_model(released, monkeypatch):
     home = first_peer(released, "migrated")
-    with closing(Format4(home, home.shards)) as old:
-        folder = old._old
-        folder.run = replace(folder.run, task=replace(folder.run.task, portable_initial=False))
-        untrained = folder.task.initial().copy()
-        monkeypatch.setattr(folder.task, "loss", lambda at: 9.5 if np.array_equal(at, untrained) else 0.02)
-        assert folder.run.start and old.successor()[0].calibration.initial_loss == 9.5
+    with closing(open_old(home, home)) as old:
+        old.run = replace(old.run, task=replace(old.run.task, portable_initial=False))
+        untrained = old.task.initial().copy()
+        monkeypatch.setattr(old.task, "loss", lambda at: 9.5 if np.array_equal(at, untrained) else 0.02)
+        assert old.run.start and old.successor()[0].calibration.initial_loss == 9.5
 
 
 def test_a_first_loss_on_which_members_would_differ_is_left_out(released, monkeypatch):
     home, losses = first_peer(released, "migrated"), iter(range(1, 100))
-    with closing(Format4(home, home.shards)) as old:
-        monkeypatch.setattr(old._old.task, "loss", lambda _: next(losses))
+    with closing(open_old(home, home)) as old:
+        monkeypatch.setattr(old.task, "loss", lambda _: next(losses))
         assert old.successor()[0].calibration.initial_loss == np.inf

@@ -3,7 +3,6 @@
 import json
 import subprocess
 import sys
-import zlib
 from contextlib import closing
 
 import numpy as np
@@ -12,10 +11,10 @@ from msgspec.structs import replace
 
 from swarmgrad.cli.main import main
 from swarmgrad.crypto.hashing import derive
+from swarmgrad.node.formats.format4.folder import Folder
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.migration.from_format4 import FolderWithTask, Format4
-from swarmgrad.node.migration.procedure import check_old_ledgers, migrate
+from swarmgrad.node.migration.procedure import check_old_ledgers, migrate, open_old
 from swarmgrad.node.migration.single_steps import single_steps
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.codec import Codec
@@ -47,28 +46,25 @@ def test_a_folder_that_has_been_through_every_format_has_each_ledger_checked(rel
 
 def test_what_a_successor_had_inherited_is_passed_on(released):
     home = peer(released, "successor")
-    with closing(Format4(home, home.shards)) as old:
-        run = old._old.state.run
-        old._old.state.run = replace(run, origin=replace(run.origin, data_since=3, admitted=5))
-        old.roll = old._old.roll()
+    with closing(open_old(home, home)) as old:
+        run = old.folder.state.run
+        old.folder.state.run = replace(run, origin=replace(run.origin, data_since=3, admitted=5))
         successor = old.successor()[0]
         assert (successor.data_since, successor.admitted) == (3, 5)
 
 
 def test_the_batches_of_steps_that_a_migration_gives_up_are_dealt_again(released):
     def used(step):
-        given = old._old.hand_on(old._old.models.latest(step))
-        unused = len(zlib.decompress(given.unused)) // 4
-        return (given.dealt << old._old.run.task.dataset.shard_level) - unused
+        return old.origin(step, old.run.task, old.run.seed).place.next
 
     home = peer(released, "inexact_text")
-    with closing(Format4(home, home.shards)) as old:
+    with closing(open_old(home, home)) as old:
         assert used(0) < used(2) < used(old.steps)
 
 
 def test_exact_rounds_go_on_as_they_were(released):
     home = peer(released, "rounds")
-    with closing(FolderWithTask(home, home.shards)) as old:
+    with closing(open_old(home, home)) as old:
         before = old.run
     migrate(home)
     assert (home.run().task, home.run().optimizer) == (before.task, before.optimizer)
@@ -78,28 +74,28 @@ def test_sgd_with_momentum_gets_what_keeps_a_new_run_from_diverging(released):
     migrate(home := peer(released, "custom"))
     assert home.run().optimizer.brakes
     home, local = peer(released, "rounds"), OptimizerSpec("sgd")
-    with closing(Format4(home, home.shards)) as old:
-        run = old._old.run = replace(old._old.run, task=replace(old._old.run.task, local_optimizer=local))
+    with closing(open_old(home, home)) as old:
+        run = old.run = replace(old.run, task=replace(old.run.task, local_optimizer=local))
         outer = default_outer(local, 2, run.steps, script=False)
         assert old.successor()[0].optimizer == outer != run.optimizer
-        old._old.run = replace(run, optimizer=(chosen := replace(run.optimizer, momentum=0.5)))
+        old.run = replace(run, optimizer=(chosen := replace(run.optimizer, momentum=0.5)))
         assert old.successor()[0].optimizer == chosen
 
 
 @pytest.mark.parametrize("name", ["inexact_script", "inexact_text"])
 def test_rounds_that_are_not_exact_become_single_steps_that_lower_the_loss(released, name, capsys):
     home, follower, told = peer(released, name), peer(released, name, 1), []
-    with closing(FolderWithTask(home, home.shards)) as old:
+    with closing(open_old(home, home)) as old:
         local, loss = old.run.task.local_optimizer, old.task.loss(old.models.latest(6).parameters)
-    opened = FolderWithTask.__init__
+    opened = Folder.__init__
 
     def unfinished(self, *arguments):
         opened(self, *arguments)
-        longer = replace(local, schedule="linear", decay_steps=11)
-        self.run = replace(self.run, steps=11, task=replace(self.run.task, local_optimizer=longer))
+        self.fields["steps"] = 11
+        self.fields["task"]["local_optimizer"] |= {"schedule": "linear", "decay_steps": 11}
 
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(FolderWithTask, "__init__", unfinished)
+        patch.setattr(Folder, "__init__", unfinished)
         migrate(home), migrate(follower, home.run_file.read_bytes(), told.extend)
     assert "single steps up to step 26" in capsys.readouterr().out
     assert told[0].startswith("it starts from step 6,") and "single steps up to step 26" in told[1]
@@ -144,8 +140,7 @@ def test_single_steps_go_through_the_rest_of_the_schedules(schedule, taken):
 def test_adamw_takes_no_longer_steps_for_beginning_afresh_late_in_a_run():
     single = single_steps(ROUNDS, OptimizerSpec(beta2=0.999, weight_decay=0), 5000, 6000).optimizer
     model, codec = Model(single, 8, np.zeros(8, "f"), 5000), Codec(8, 1, Precision())
-    tile = codec.tile(0, codec.encode(np.ones(8, "f"), b"key"), 100.0, b"tile")
-    gradient = codec.slice(0, [tile.data], [1], 100.0, b"slice").data
+    gradient = codec.slice(0, codec.encode(np.ones(8, "f"), b"key"), [1], 100.0, b"slice")
     for _ in range(100):
         before = model.parameters[0]
         model.apply(codec, [gradient], 100.0)

@@ -22,12 +22,10 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.divergence import has_blown_up
 from swarmgrad.node.events import parse_events
-from swarmgrad.node.formats.format3 import folder as format3_folder
 from swarmgrad.node.formats.format3.folder import Folder
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import salvage
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.migration import from_format3, from_format4
 from swarmgrad.node.migration.procedure import (
     check_old_ledgers,
     migrate,
@@ -47,7 +45,7 @@ from swarmgrad.protocol.types.run import MAX_SHARD_BYTES
 LAST_STEP = {"synthetic": 21, "text": 5, "hf": 3, "custom": 4}
 
 
-every_format = pytest.mark.parametrize("release", [3, 4, 5])
+every_format = pytest.mark.parametrize("release", [3, 4, 5, 6])
 
 
 def peer(released, number, name="synthetic"):
@@ -78,7 +76,8 @@ def assert_exports_as_released(released, name):
 )
 def test_a_released_swarm_migrates_peer_by_peer_and_trains_on(released, release, name, last, capsys):
     homes = [Home(path) for path in sorted((released / name / "peers").iterdir())]
-    assert main(["verify", str(homes[0].path)]) == 2 and "swarmgrad migrate" in capsys.readouterr().err
+    assert main(["verify", str(homes[0].path)]) == 0 and "swarmgrad migrate" in capsys.readouterr().out
+    assert_exports_as_released(released, name)
     key = homes[0].key_file.read_bytes()
     for home in homes:
         # A banned peer has later blocks than its model, so it can only follow.
@@ -127,10 +126,10 @@ def test_the_optimizer_the_members_and_the_bans_are_kept(released):
         model = reader.latest_model(view)
     assert model.step == 21 and state.moments.any()
     assert [array.tobytes() for array in model.arrays] == [array.tobytes() for array in state[1:]]
-    assert [member.key for member in view.state.membership.members] == [
+    assert [member.key for member in view.state.roll.members] == [
         peer(released, n).identity().key for n in range(8)
     ]
-    assert view.state.membership.banned == {6}
+    assert view.membership.banned == {6}
 
 
 @every_format
@@ -189,18 +188,16 @@ def test_a_follower_is_shown_what_a_migration_should_not_have_changed(released):
     assert "becomes 'other:task'" in told(replace(run, task=replace(run.task, name="other:task")))
     for shown, change in {
         "becomes 77.25": {"optimizer": replace(run.optimizer, learning_rate=77.25)},
-        "optimizer.flags": {"optimizer": replace(run.optimizer, flags=((0, 1),))},
+        "rounds trained weights": {"optimizer": replace(run.optimizer, flags=((0, 1),))},
         "spans": {"optimizer": replace(run.optimizer, spans=(Span(1, decays=False), Span(1 << 20)))},
         "rules.hostile_percent": {"rules": replace(run.rules, hostile_percent=0)},
-        "precision.tile_bits": {"precision": replace(run.precision, tile_bits=7)},
+        "precision.slice_bits": {"precision": replace(run.precision, slice_bits=7)},
         "task.noise": {"task": replace(run.task, options=run.task.options | {"noise": 9.0})},
     }.items():
         assert shown in told(replace(run, **change))
     assert "it bans peer 2, whom" in told(replace(run, origin=replace(run.origin, banned=(2, 6))))
     assert "1 members whom" in told(replace(run, founders=(*run.founders, run.founders[0])))
-    assert "does not wait for peer 2" in told(
-        replace(run, origin=replace(run.origin, state={"probation": {2: 3}}))
-    )
+    assert "does not wait for peer 2" in told(replace(run, origin=replace(run.origin, newcomers=(2,))))
     assert contents(home.path) == before
 
 
@@ -217,7 +214,7 @@ def test_an_honest_migration_of_format_3_changes_no_setting(released, name):
 
 def test_a_follower_of_format_3_is_shown_a_radius_that_clips_nothing(released):
     migrate(founder := peer(released, 0))
-    loose = replace(founder.run().calibration, radius=1e12, radius_floor=1e12, radius_cap=1e12)
+    loose = replace(founder.run().calibration, radius=1e12)
     with closing(open_old(home := peer(released, 1), home)) as old:
         assert list(old.changes(replace(founder.run(), calibration=loose)))
 
@@ -231,19 +228,22 @@ def test_a_follower_of_format_3_without_the_data_is_told_the_radius(released):
 
 
 @every_format
-def test_a_folder_with_a_damaged_old_block_can_follow_a_member_that_loses_none_of_its_steps(released):
+def test_a_folder_with_a_damaged_old_block_can_follow_a_member_that_loses_none_of_its_steps(
+    released, release
+):
+    height = 21 if release == 6 else 2  # Format 6 needs no block from before its last stored state.
     late, early, damaged = peer(released, 0), peer(released, 3), peer(released, 1)
     with closing(sqlite3.connect(damaged.path / "ledger.sqlite")) as database, database:
-        database.execute("UPDATE ledger SET value = zeroblob(9) WHERE height = 2")
+        database.execute("UPDATE ledger SET value = zeroblob(9) WHERE height = ?", [height])
     damaged.events_file.unlink(missing_ok=True)
     migrate(late), migrate(early)
-    with pytest.raises(UserError, match=r"block 2 .* is damaged: follow a member"):
+    with pytest.raises(UserError, match=f"block {height} .* is damaged: follow a member"):
         migrate(damaged)
     with pytest.raises(UserError, match="to 21"):
         migrate(damaged, early.run_file.read_bytes())
     migrate(damaged, late.run_file.read_bytes(), trusted=True)
     assert damaged.run_blob() == late.run_blob()
-    with pytest.raises(Invalid, match=r"block 2 .* is damaged"):
+    with pytest.raises(Invalid, match=f"(block|record) {height} .* is damaged"):
         check_old_ledgers(damaged)
 
 
@@ -270,7 +270,7 @@ def test_a_forged_old_certificate_is_found(released):
         record = store.records(store.height(), 1)[0]
         # The record ends with its certificate's signature. That of another block is well formed, but wrong.
         store.append(store.height(), record[:-48] + store.records(1, 1)[0][-48:])
-    with pytest.raises(Invalid, match="lacks a valid certificate"):
+    with pytest.raises(Invalid, match=r"lacks a valid certificate|has a forged certificate"):
         check_old_ledgers(home)
 
 
@@ -339,26 +339,6 @@ def test_a_folder_that_lacks_a_saved_step_founds_no_successor_but_may_follow_one
     assert damaged.run().start == 21
 
 
-@every_format
-def test_a_run_that_has_begun_does_not_wait_for_its_first_peers_again(released, release, monkeypatch):
-    """Its `min_peers` may be more than it still has."""
-    home = peer(released, 0)
-    module, name = (format3_folder, "decode") if release == 3 else (from_format4, "convert")
-
-    def decode(data, kind, real=getattr(module, name)):  # noqa: B008
-        found = real(data, kind)
-        if not hasattr(found, "rules"):
-            return found
-        more = {"min_peers": 50}
-        return replace(found, rules=found.rules | more if release == 3 else replace(found.rules, **more))
-
-    monkeypatch.setattr(module, name, decode)
-    migrate(home)
-    with closing(Reader(home)) as migrated:
-        view = migrated.view()
-    assert view.voters_to_begin <= len(view.grid.voters)
-
-
 def test_the_shards_that_a_migration_writes_are_synced_before_it_counts(released, monkeypatch):
     home, synced, fsync = peer(released, 0, "hf"), set(), os.fsync
     before = set(home.shards.iterdir())
@@ -414,11 +394,11 @@ def high(released, monkeypatch):
 
     def unfinished(self, path):
         opened(self, path)
-        self.run = replace(self.run, steps=1000)
+        self.fields["steps"] = 1000
 
     monkeypatch.setattr(Folder, "__init__", unfinished)
-    with closing(from_format3.Format3(home, home.shards)) as old:
-        high = {old._task.loss(old.state_at(step).parameters) for step in (19, 20, 21)}
+    with closing(open_old(home, home)) as old:
+        high = {old.task.loss(old.model_at(step).parameters) for step in (19, 20, 21)}
     monkeypatch.setattr(salvage, "has_grown", lambda _, loss: loss in high)
     return high
 

@@ -1,28 +1,23 @@
 """Members that migrate at one step found the same run, and nobody migrates unasked."""
 
-import random
 import re
 import shutil
 import subprocess
 import sys
-import zlib
 from argparse import ArgumentParser
 from contextlib import closing
-from functools import partial
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from swarmgrad.cli import enrolment, join
 from swarmgrad.cli.main import main
 from swarmgrad.errors import UserError
-from swarmgrad.node.formats import unused_batches
+from swarmgrad.node.formats.format4.folder import Folder
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.migration.from_format4 import FolderWithTask
 from swarmgrad.node.migration.procedure import migrate, needs_migration
-from swarmgrad.protocol.rules.state import batches, roll
+from swarmgrad.protocol.rules import course, roll
 
 
 @pytest.fixture
@@ -34,14 +29,14 @@ def peers(released, name, count):
     return [Home(released / name / "peers" / str(number)) for number in range(count)]
 
 
-@pytest.mark.parametrize("release", [3, 4, 5])
+@pytest.mark.parametrize("release", [3, 4, 5, 6])
 def test_voters_that_stopped_together_found_the_same_run(released):
     for home in (homes := peers(released, "synthetic", 3)):
         migrate(home)
     assert len({home.run_blob().digest for home in homes}) == 1 and homes[0].run().start == 21
 
 
-@pytest.mark.parametrize("release", [3, 4, 5])
+@pytest.mark.parametrize("release", [3, 4, 5, 6])
 def test_join_leaves_an_old_folder_as_it_is_and_names_the_command(released):
     (home,) = peers(released, "synthetic", 1)
     words = sys.executable, "-m", "swarmgrad", "join", "--home", home.path
@@ -51,7 +46,7 @@ def test_join_leaves_an_old_folder_as_it_is_and_names_the_command(released):
     assert "run `swarmgrad migrate`" in said and needs_migration(home)
 
 
-@pytest.mark.parametrize("release", [3, 4, 5])
+@pytest.mark.parametrize("release", [3, 4, 5, 6])
 def test_a_migrated_folder_can_go_back_to_its_old_run_and_forward_again(released):
     (home,) = peers(released, "synthetic", 1)
     old, packs = home.run_blob(), sorted(home.packs.iterdir())
@@ -63,7 +58,7 @@ def test_a_migrated_folder_can_go_back_to_its_old_run_and_forward_again(released
     assert home.run_blob() == new and main(["verify", str(home.path)]) == 0
 
 
-@pytest.mark.parametrize("release", [3, 4, 5])
+@pytest.mark.parametrize("release", [3, 4, 5, 6])
 def test_old_folders_follow_the_line_that_migrate_prints(released, monkeypatch, capsys):
     founder, level, _, behind = peers(released, "synthetic", 4)
     assert main(["migrate", str(founder.path)]) == 0
@@ -87,20 +82,20 @@ def test_old_folders_follow_the_line_that_migrate_prints(released, monkeypatch, 
 
 def test_a_migration_allows_for_as_many_hostile_from_its_first_block(released, monkeypatch):
     """Ten members are on the roll, and the old ledger has counted nine more who were invited."""
-    (home, follower), opened = peers(released, "synthetic", 2), FolderWithTask.__init__
+    (home, follower), opened = peers(released, "synthetic", 2), Folder.__init__
 
     def with_invited(self, *arguments):
         opened(self, *arguments)
         self.state.members += self.state.members[:3]
         self.state.unused_invitations = self.state.counted_invitations = 19 - self.state.roll_size
 
-    monkeypatch.setattr(FolderWithTask, "__init__", with_invited)
+    monkeypatch.setattr(Folder, "__init__", with_invited)
     migrate(home)
     with closing(Reader(home)) as reader:
         view = reader.view()
-    assert (roll.size(view.state), roll.planned_size(view.state), view.hostile) == (10, 19, 2)
-    assert view.voters_to_begin == len(view.grid.voters) == 10
-    forgetful = replace(view.run, origin=replace(view.run.origin, state={}))
+    assert (len(view.voters), roll.planned_size(view.rules, view.state), view.hostile) == (10, 19, 2)
+    assert course.has_gathered(view.rules, view.state)
+    forgetful = replace(view.run, origin=replace(view.run.origin, counted=0))
     migrate(follower, forgetful.encode(), (told := []).extend)
     assert "it allows for 1 hostile members, and this peer's ledger for 2" in told
 
@@ -115,19 +110,3 @@ def test_unlike_processors_migrate_a_plain_run_alike(released, monkeypatch):
     monkeypatch.setattr("swarmgrad.tasks.founding.calibrate._own_rounding", lambda: bytes(32))
     migrate(other)
     assert one.run_blob().digest == other.run_blob().digest
-
-
-def test_members_with_different_compressors_found_the_same_run(released, monkeypatch):
-    one, other = peers(released, "text", 2)
-    migrate(one)
-    monkeypatch.setattr(zlib, "compress", partial(zlib.compress, level=1))
-    migrate(other)
-    assert one.run_blob().digest == other.run_blob().digest
-    assert batches.inherited(one.run(), one.run().origin.state["returned"])
-
-
-@pytest.mark.parametrize("size", [1, 16_383, 16_384, 50_000])
-def test_any_zlib_reads_a_migrations_stream(size):
-    numbers = np.array(random.Random(size).sample(range(1 << 30), size), ">u4")
-    gaps = np.frombuffer(zlib.decompress(unused_batches.pack([numbers.tobytes()])), ">u4")
-    assert gaps.cumsum().tolist() == sorted(numbers.tolist())

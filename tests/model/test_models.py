@@ -14,7 +14,6 @@ pytestmark = pytest.mark.skipif(not shutil.which("spin"), reason="spin is not in
 
 FORK = "committed[0]&&committed[1]"
 HOSTILE_THIRD = "3*bad"
-LIVE_MEMBER_EVICTED = "leaving&live"
 OTHER_VOTERS, STRANDED = "==dealt", "carried"
 
 
@@ -38,8 +37,6 @@ def search(model, switches, folder, optimization):
         ("agreement", ""),
         ("agreement", "CRASHES"),
         ("agreement", "HOSTILE=0 LOSSES=1 ROUNDS=2"),
-        ("handover", "HEIGHTS=3"),
-        ("eviction", ""),
         ("roll", ""),
         ("roll", "PLANNED=7"),
         ("lifecycle", "HEIGHTS=3 LOSSES=0"),
@@ -62,12 +59,6 @@ def test_the_rules_are_safe(model, switches, tmp_path):
         ("agreement", "STALE_JUSTIFICATION", FORK),
         ("agreement", "LATE_PRECOMMIT", FORK),
         ("agreement", "CRASHES VOTE_BEFORE_DISK", FORK),
-        ("handover", "HEIGHTS=1 OWN_VOTERS", FORK),
-        ("handover", "HEIGHTS=2 OWN_CLOCK", FORK),
-        ("handover", "HEIGHTS=3 OWN_EXCHANGE", FORK),
-        ("eviction", "LAST_BLOCK_ONLY", LIVE_MEMBER_EVICTED),
-        ("eviction", "NO_GRACE", LIVE_MEMBER_EVICTED),
-        ("eviction", "INCOMPLETE_BLOCK", LIVE_MEMBER_EVICTED),
         ("roll", "NO_FLOOR", HOSTILE_THIRD),
         ("roll", "NO_PLAN", HOSTILE_THIRD),
         ("roll", "ANY_EXPIRY", HOSTILE_THIRD),
@@ -102,8 +93,6 @@ def test_asking_once_after_a_lost_disk_can_fork_when_hostile_voters_are_at_their
     ("model", "switches", "reached"),
     [
         ("agreement", "HOSTILE=0 LOSSES=1 ROUNDS=2 WITNESS", "me>=losses"),
-        ("handover", "HEIGHTS=3 WITNESS", "voters[peer]"),
-        ("eviction", "WITNESS", "leaving==0"),
         ("roll", "WITNESS", "asleep>0"),
         ("lifecycle", "LOSSES=1 WITNESS", "once_lost"),
         ("seats", "WITNESS", "stopped"),

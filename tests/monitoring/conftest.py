@@ -1,4 +1,4 @@
-"""A simulated run with one ban of each kind, written out as a peer's folder."""
+"""A simulated run with three bans, written out as a peer's folder."""
 
 import json
 import socket
@@ -12,19 +12,14 @@ from swarmgrad.cli import dashboard
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator import simulation as simulator
+from swarmgrad.node.compute import bases
 from swarmgrad.node.compute.history import SNAPSHOT
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.types.blocks import Equivocation
-from swarmgrad.protocol.types.messages import Submit
-from swarmgrad.protocol.types.signing import Domain
-from swarmgrad.protocol.types.statements import Input
 
 NAME = '<img src=x onerror="document.title=1">\x1b[2J\x9b"} 1\nforged 1\\ \u202e' + "wide" * 60
 ADDRESS = "<script>alert(1)</script>\x1b]0;x\x07\nPeer 0 was banned"
-ATTACKS = {17: "sign-flip", 18: "cry-wolf"}
-TWO_FACED = 19
+ATTACKS = {17: "sign-flip", 18: "sign-flip", 19: "bad-slice"}
 
 
 @dataclass
@@ -49,6 +44,8 @@ class Recording:
             store.truncate(height + 1)
             store.append_many(1, source.records(1, height))
             store.put(SNAPSHOT, source.get(SNAPSHOT))
+            for base in bases.heights(source):
+                bases.save(store, bases.state_at(source, base))
         home.save_run(self.simulation.run.encode())
         lines = []
         for event in self.events:
@@ -60,17 +57,6 @@ class Recording:
                 lines.append(json.dumps(loss, separators=(",", ":")))
         home.events_file.write_text("".join(f"{line}\n" for line in lines))
         return home
-
-
-def _equivocate(simulation):
-    host = simulation.hosts[0]
-    liar, height = simulation.hosts[TWO_FACED].identity, host.peer.ctx.view.height
-    versions = [
-        Input(height, 1, 0, 1, 8, bytes(32), bytes(16), bytes(32), b"", bytes([version]) * 32)
-        for version in (1, 2)
-    ]
-    signed = [Domain(simulation.run_id).sign(liar, TWO_FACED, bytes(8), version) for version in versions]
-    simulation.feed(host, fx.Received(1, Submit(Equivocation(*signed)), None))
 
 
 @pytest.fixture(scope="session")
@@ -86,17 +72,15 @@ def recording():
         hostile = property(lambda host: ADDRESS if host.number == 1 else address(host))
         patch.setattr(simulator.Host, "address", hostile)
         recording = Recording(simulation := Simulation(profiles, seed=1, steps=1000, true_id=True))
-    assert simulation.run_until(lambda: recording.state.membership.banned == set(ATTACKS), 120)
-    _equivocate(simulation)
-    assert simulation.run_until(lambda: TWO_FACED in recording.state.membership.banned, 60)
-    last = max(40, recording.state.training.step + 2)
-    assert simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) == last, 60)
+        assert simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) == 40, 60)
+    assert recording.state.roll.banned.keys() == set(ATTACKS)
     assert simulation.hosts[0].store.height() == recording.state.height
     return recording
 
 
 @pytest.fixture
-def home(recording, tmp_path):
+def home(recording, tmp_path, monkeypatch):
+    monkeypatch.setattr(Home, "identity", lambda _: recording.simulation.hosts[0].identity)
     return recording.write(Home(tmp_path / "home"))
 
 

@@ -105,26 +105,23 @@ def test_the_page_shows_strangers_text_as_text(page, serve, recording, home):
         assert page.locator(".scroll").first.evaluate("box => box.scrollWidth <= box.clientWidth")
 
 
-def test_the_page_follows_the_run_and_opens_evidence(page, serve, recording, tmp_path):
-    accused = next(event for event in recording.events if event["event"] == "accused")
-    home = recording.write(Home(tmp_path / "home"), accused["height"])
+def test_the_page_follows_the_run_and_shows_evidence(page, serve, recording, tmp_path):
+    home = recording.write(Home(tmp_path / "home"), 3)
     page.goto(serve(home))
-    expect(page.locator("#cases")).to_contain_text(f"Peer {accused['peer']}: gradient")
     expect(page.locator("#bans")).to_have_text("Nobody has been banned.")
 
     recording.write(home)
     expect(page.locator("#figures b").first).to_have_text(str(recording.state.training.step))
     expect(page.locator("#loss line.flag")).to_have_count(3)
-    assert page.locator("#timing rect.gradient").count() > 10 and page.locator("#radius .line").count() == 1
-    ban = page.locator("#bans article", has_text="Peer 17: wrong gradient")
-    ban.locator("summary").click()
+    assert page.locator("#timing rect.compute").count() > 10 and page.locator("#counted .line").count() == 1
+    ban = page.locator("#bans article", has_text="Peer 17: it signed a wrong result")
     page.locator("#loss").hover()
     expect(page.locator("#loss .caption")).to_contain_text("step ")
 
     with home.events_file.open("a") as file:
         file.write('{"event":"failed","reason":"<b>no memory</b>","time":1}\n')
     expect(page.locator("#notice")).to_have_text("Failed: <b>no memory</b>")
-    expect(ban.get_by_text("signature")).to_be_visible()
+    expect(ban.get_by_text("Right is")).to_be_visible()
 
     page.route("**/overview.json", lambda route: route.abort())
     expect(page.locator("#notice")).to_contain_text("does not answer")
@@ -149,7 +146,7 @@ def test_a_public_dashboard_holds_no_address_or_path(serve, recording, home):
         for event in "disk", "failed":
             file.write(json.dumps({"event": event, "reason": secret, "peer": 1, "time": 1}) + "\n")
     private, public = serve(home), serve(home, public=True)
-    addresses = [json.dumps(member.address)[1:9] for member in recording.state.membership.members]
+    addresses = [json.dumps(member.address)[1:9] for member in recording.state.roll.members]
     for word in secret, str(home.path), *filter(lambda address: len(address) == 8, addresses):
         assert word in fetch(private, "/overview.json")[1]
         for path in "/overview.json", "/metrics":
@@ -171,17 +168,17 @@ def test_the_first_screen_tells_a_stranger_how_the_run_goes(page, serve, home):
     page.set_viewport_size({"width": 1280, "height": 720})
     page.goto(serve(home, public=True))
     expect(page.locator("#about")).to_contain_text("Volunteers train a synthetic model, with")
-    for name in "Held-out loss", "Batches a second", "Awake":
+    for name in "Held-out loss", "Batches a second", "Awake", "Crews":
         expect(page.locator("#figures dt", has_text=name)).to_be_in_viewport()
     expect(page.locator("#leaders tr").last).to_be_in_viewport()
     expect(page.locator("#own")).to_be_hidden()
-    expect(page.locator("#bans summary").first).to_contain_text("signed by peer")
+    expect(page.locator("#bans article").first).to_contain_text("It signed")
 
 
 def test_members_without_a_vote_count_as_awake(page, serve, home):
     def crowd(route):
         seen = route.fetch().json()
-        standings = "voting", "voting", "unseated", "unseated", "probation", "away", "gone", "banned"
+        standings = "voting", "voting", "joining", "joining", "joining", "away", "gone", "banned"
         peers = [seen["peers"][0] | {"peer": peer, "standing": each} for peer, each in enumerate(standings)]
         route.fulfill(json=seen | {"peers": peers, "missing": [1, 5], "roll": 3})
 

@@ -34,64 +34,59 @@ def named(recording, name):
 
 def test_the_overview_agrees_with_the_peer(recording, home):
     seen, state, applied = look(home), recording.state, named(recording, "applied")[-1]
-    assert (seen.step, seen.height, seen.radius.now) == (
-        state.training.step,
-        state.height,
-        state.training.radii.whole,
-    )
+    assert (seen.step, seen.height) == (state.training.step, state.height)
     assert (seen.running, seen.condition) == (False, "stopped")
-    assert seen.gradients == pytest.approx(applied["gradients"])
+    assert (seen.crews.last_step, seen.crews.full_step) == (applied["batches"], 20)
+    assert seen.crews.recent_shares == [
+        (each["step"], each["batches"] / 20) for each in named(recording, "applied")
+    ]
+    assert (
+        seen.crews.count
+        == len({row.crew for row in seen.peers} - {None})
+        == len(state.training.current.crews)
+    )
     assert seen.losses == [(step, 100 / step) for step in range(1, state.training.step + 1)]
     assert sum(seen.phases.values()) == pytest.approx(seen.step_seconds)
-    assert seen.phases["gradient"] == pytest.approx(
+    assert seen.phases["compute"] == pytest.approx(
         recording.simulation.hosts[0].profile.gradient_seconds, rel=0.3
     )
-    assert seen.audits.passed == sum(row.audited for row in seen.peers) >= state.training.step
     assert [row.standing for row in seen.peers] == ["voting"] * 17 + ["banned"] * 3
     assert [row.peer for row in seen.peers if not row.address] == [3]
-    assert seen.peers[17].used < 0.5 < seen.peers[0].used
+    assert seen.peers[17].crew is None and seen.peers[0].used > 0.9
 
 
 def test_each_ban_comes_with_its_evidence(recording, home):
     bans = {ban.peer: ban for ban in look(home).bans}
-    told = {event["peer"]: (event["reason"], event["height"]) for event in named(recording, "banned")}
-    assert {peer: (ban.reason, ban.height) for peer, ban in bans.items()} == told
-
-    liar, wolf, two_faced = bans[17], bans[18], bans[19]
-    (statement,) = liar.statements
-    assert (liar.charge, statement.kind, statement.signer) == ("gradient", "Checked", 17)
-    assert liar.exhibits == []
-    assert 19 <= liar.jury <= 20 and len(liar.signers) > liar.jury // 3 and liar.accuser != 17
-    assert (wolf.accuser, wolf.statements[0].kind, wolf.statements[0].digest) == (18, "Accusation", wolf.case)
-    assert [quote.fields["digest"] for quote in two_faced.statements] == ["01" * 32, "02" * 32]
-    assert two_faced.case is None
+    told = {event["peer"]: event["height"] for event in named(recording, "banned")}
+    assert {peer: ban.height for peer, ban in bans.items()} == told and len(told) == 3
+    for peer, ban in bans.items():
+        assert peer in ban.signers and ban.right_result not in ("", ban.wrong_result)
 
 
 def test_following_a_ledger_ends_where_reading_it_afresh_does(recording, home, tmp_path):
-    growing, cases = recording.write(Home(tmp_path / "growing"), 1), set()
+    growing = recording.write(Home(tmp_path / "growing"), 1)
     with closing(Watcher(growing)) as watcher:
         for height in range(1, recording.state.height + 1):
             recording.write(growing, height)
             seen = watcher.look()
             assert seen.height == height
-            cases |= {case.case for case in seen.cases if case.jury > case.votes_needed > 0}
         fresh = look(home)
         assert (seen.peers, seen.bans, seen.recent_steps) == (fresh.peers, fresh.bans, fresh.recent_steps)
-        assert cases >= {ban.case for ban in fresh.bans if ban.case}
 
         recording.write(growing, 1)
         assert (watcher.look().height, watcher.look().bans) == (1, [])
 
 
-def test_a_long_ledger_is_entered_at_its_snapshot(home, monkeypatch):
+@pytest.mark.parametrize("most", [4, 2000])
+def test_a_long_ledger_is_entered_at_a_stored_state(home, monkeypatch, most):
     replayed = look(home)
-    monkeypatch.setattr(chain, "REPLAY_BLOCKS", 4)
-    with closing(EventLog(home.events_file)) as file:
-        file.write("banned", {"peer": 17, "reason": "wrong gradient", "jury": 20})
+    monkeypatch.setattr(chain, "RECENT_BLOCKS", 4)
+    monkeypatch.setattr(chain, "MOST_BLOCKS", most)
     jumped = look(home)
-    assert (jumped.peers, jumped.radius) == (replayed.peers, replayed.radius)
-    assert [ban.statements for ban in jumped.bans] == [ban.statements for ban in replayed.bans]
-    assert {ban.peer: ban.jury for ban in jumped.bans}[17] == 20
+    assert [row.batches for row in jumped.peers] == [row.batches for row in replayed.peers]
+    assert [ban.wrong_result for ban in jumped.bans] == [ban.wrong_result for ban in replayed.bans]
+    shares = jumped.crews.recent_shares
+    assert bool(shares) == (most > 4) and set(shares) < set(replayed.crews.recent_shares)
 
 
 def test_a_second_look_reads_no_old_blocks(home, monkeypatch):
@@ -120,10 +115,10 @@ def test_a_reused_process_id_is_not_the_peer(home):
 @pytest.mark.parametrize(
     ("marks", "expected"),
     [
-        ({"gradient": 1, "plan": 3, "proposal": 4, "prepared": 6, "commit": 7}, [3, 1, 2, 1, 2, 1]),
-        ({"gradient": 5, "plan": 3, "proposal": 4, "prepared": 6, "commit": 7}, [3, 3, 0, 1, 2, 1]),
-        ({"proposal": 4, "commit": 7}, [3, 0, 0, 4, 0, 3]),
-        ({"commit": 12}, [0, 0, 0, 0, 0, 10]),
+        ({"applied": 1, "computed": 3, "planned": 7}, [1, 2, 4, 3]),
+        ({"applied": 1, "computed": 9, "planned": 7}, [1, 6, 0, 3]),
+        ({"applied": 1, "planned": 7}, [1, 0, 6, 3]),
+        ({"applied": 12}, [10, 0, 0, 0]),
     ],
 )
 def test_phases_add_up_though_marks_are_late_or_missing(marks, expected):
@@ -159,15 +154,16 @@ def test_a_half_written_line_is_read_once_it_is_whole(tmp_path):
 def test_a_long_log_keeps_its_whole_curve_and_its_rare_events(tmp_path, monkeypatch):
     monkeypatch.setattr(log, "DETAILED_BYTES", 2000)
     with closing(EventLog(path := tmp_path / "events.jsonl")) as writer:
-        writer.write("banned", {"peer": 4, "reason": "wrong tile", "jury": 9})
+        writer.write("banned", {"peer": 4})
         for step in range(5000):
-            writer.write("committed", {"step": step, "marks": {"commit": 0.0}})
+            writer.write("committed", {"step": step})
+            writer.write("applied", {"step": step})
             writer.write("loss", {"step": step, "loss": 1.0})
     reader = Log(path)
     reader.refresh()
     steps = [step for step, _ in reader.curve.points()]
     assert steps == [*range(0, 5000, 16), 4999]
-    assert reader.juries == {4: 9} and reader.steps[-1].step == 4999
+    assert reader.happenings[0].peer == 4 and reader.steps[-1].step == 4999
 
 
 def test_the_condition_follows_what_the_peer_says(tmp_path):
@@ -176,12 +172,12 @@ def test_the_condition_follows_what_the_peer_says(tmp_path):
         for name, fields, expected in [
             ("started", {}, ("starting", "")),
             ("unreachable", {"reason": "refused"}, ("waiting", "refused")),
-            ("committed", {"step": 1, "marks": {}}, ("starting", "catching up")),
+            ("committed", {"step": 1}, ("starting", "catching up")),
             ("resumed", {"step": 1}, ("training", "")),
-            *[("committed", {"step": 2, "marks": {}}, ("training", ""))] * 3,
-            ("committed", {"step": 3, "marks": {}}, ("training", "catching up")),
-            ("committed", {"step": 0, "marks": {"commit": 1.0}}, ("training", "")),
-            ("committed", {"step": 4, "marks": {}}, ("training", "")),
+            ("committed", {"step": 5}, ("training", "")),
+            ("committed", {"step": 6}, ("training", "catching up")),
+            ("replayed", {"step": 6}, ("training", "catching up")),
+            ("committed", {"step": 7}, ("training", "")),
             ("paused", {"reason": "few"}, ("paused", "few")),
             ("unpaused", {"reason": ""}, ("training", "")),
             ("disk", {"reason": "full", "time": 1e12}, ("training", "")),
@@ -206,7 +202,7 @@ def test_news_that_repeats_itself_is_shown_once(tmp_path):
     reader = Log(path := tmp_path / "events.jsonl")
     with closing(EventLog(path)) as writer:
         for name in "started", *["downloading"] * 50, "loaded", "downloading":
-            writer.write(name, {})
+            writer.write(name, {"step": 0})
     reader.refresh()
     assert [news.event for news in reader.happenings] == ["started", "downloading", "loaded", "downloading"]
 
@@ -233,9 +229,9 @@ def test_steps_that_a_peer_only_catches_up_with_give_no_step_time(recording):
 
 def test_a_long_silence_is_a_pause(recording, home):
     (reader := Log(home.events_file)).refresh()
-    last = named(recording, "committed")[-1]["time"]
+    last = named(recording, "applied")[-1]["time"]
     assert reader.condition(last + 1) == ("training", "")
-    assert reader.condition(last + 600) == ("paused", "no block has been committed for 600 seconds")
+    assert reader.condition(last + 600) == ("paused", "no step has come for 600 seconds")
 
 
 def test_status_keeps_strangers_text_inert(recording, home, capsys):
@@ -307,24 +303,39 @@ def log_of(tmp_path, *lines):
     return log
 
 
-def commit(step, time):
-    return {"event": "committed", "step": step, "time": time, "marks": {"plan": 0.8, "commit": 1}}
+def step(number, time):
+    """A step's block, and the peer's events up to the next."""
+    yield {"event": "committed", "step": number, "time": time}
+    yield {"event": "replayed", "step": number, "time": time + 0.1}
+    yield {"event": "computed", "step": number + 1, "time": time + 0.3}
+    yield {"event": "committed", "step": number, "time": time + 0.8}
+    yield {"event": "planned", "step": number + 1, "time": time + 0.8}
 
 
 def test_the_organizers_short_pause_is_not_taken_for_a_slow_step(tmp_path):
-    amended = {"event": "amended", "number": 1, "step": 2, "time": 2}
-    log = log_of(tmp_path, commit(1, 1), commit(2, 2), amended, commit(3, 10), commit(4, 11))
+    amended = {"event": "amended", "number": 1, "step": 2, "time": 3}
+    log = log_of(tmp_path, *step(1, 1), *step(2, 2), amended, *step(3, 10), *step(4, 11))
     assert [step.paused for step in log.steps] == [False, True, False]
 
 
 def test_a_pause_is_marked_and_waiting_is_not_computing(tmp_path):
-    computed = {"event": "computed", "step": 1, "seconds": 0.1}
-    log = log_of(tmp_path, computed, commit(1, 1), commit(2, 2), commit(3, 52), commit(4, 53))
+    log = log_of(tmp_path, *step(1, 1), *step(2, 2), *step(3, 52), *step(4, 53))
     assert [step.paused for step in log.steps] == [False, True, False]
-    assert (log.steps[0].phases["gradient"], log.steps[0].phases["tiles"]) == pytest.approx((0.1, 0.7))
+    assert log.steps[0].phases == pytest.approx({"apply": 0.1, "compute": 0.2, "wait": 0.5, "exchange": 0.2})
+
+
+def test_blocks_without_a_step_do_not_hide_a_stall(tmp_path):
+    ticks = [{"event": "committed", "step": 3, "time": time} for time in (13, 23)]
+    log = log_of(tmp_path, {"event": "resumed", "step": 0}, *step(1, 1), *step(2, 2), *step(3, 3), *ticks)
+    assert log.condition(24) == ("paused", "no step has come for 21 seconds")
+
+
+def test_neither_the_first_step_nor_old_blocks_are_timed(tmp_path):
+    blocks = [{"event": "committed", "step": number, "time": 50} for number in (0, 1, 2, 3)]
+    assert not log_of(tmp_path, *blocks).steps
 
 
 def test_a_download_shows_its_progress_while_blocks_come(tmp_path):
     progress = {"event": "downloaded", "step": 64, "pieces": 1200}
-    log = log_of(tmp_path, {"event": "downloading"}, progress, commit(70, 1) | {"marks": {}})
+    log = log_of(tmp_path, {"event": "downloading"}, progress, {"event": "committed", "step": 70})
     assert log.condition(2) == ("starting", "fetching a checkpoint: 1,200 pieces are left")

@@ -14,7 +14,7 @@ from swarmgrad.protocol.rules import ledger
 
 
 @pytest.mark.parametrize(
-    ("rule", "error"), [("accept", Invalid), ("sealed", TypeError)], ids=["a certified block", "its own work"]
+    ("rule", "error"), [("accept", Invalid), ("build", TypeError)], ids=["a certified block", "its own work"]
 )
 def test_status_names_the_error_that_keeps_a_peer_from_going_on(
     recording, tmp_path, monkeypatch, capsys, rule, error
@@ -36,6 +36,37 @@ def test_status_names_the_error_that_keeps_a_peer_from_going_on(
         if not calls or main(["status", str(home.path)]):
             pytest.fail("the rule was not reached, or `status` failed")
     assert "a broken rule" in capsys.readouterr().out
+
+
+def differ(simulation):
+    sound = simulation.hosts[1].engine.gradient
+    simulation.hosts[1].engine.gradient = lambda *given: 2 * sound(*given)
+
+
+def vanish(simulation):
+    for host in simulation.hosts[2:]:
+        simulation.crash(host)
+
+
+@pytest.mark.parametrize(
+    ("peers", "fault", "cause", "missing"),
+    [(2, differ, "peers 0, 1 get different results", []), (4, vanish, "missing: peers 2, 3", [2, 3])],
+)
+def test_status_says_why_a_run_stalls_and_who_is_missing(
+    recording, tmp_path, capsys, peers, fault, cause, missing
+):
+    simulation = Simulation([Profile() for _ in range(peers)], steps=1000, true_id=True)
+    simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) == 40, 60)
+    fault(simulation)
+    simulation.wait(60)
+    home = replace(recording, simulation=simulation).write(Home(tmp_path / "home"))
+    with home.locked():
+        home.mark_running()
+        with home.pid_file.open():
+            assert not main(["status", str(home.path)])
+    lines = capsys.readouterr().out.splitlines()
+    assert any(line.startswith("State") and "paused" in line and cause in line for line in lines), lines
+    assert [int(line.split()[0]) for line in lines if line[7:14] == "missing"] == missing
 
 
 def test_status_shows_a_second_ledger_however_often_the_log_has_turned_over(recording, tmp_path, capsys):

@@ -25,11 +25,11 @@ def test_tensorboard_reads_a_run_back_across_a_restart(recording, tmp_path):
     after(loss(2, math.inf))
 
     scalars = read(tmp_path / "logs")
-    used = {event["step"]: event["gradients"] for event in recording.events if event["event"] == "applied"}
-    assert scalars["swarm/gradients_used"] == pytest.approx(used)
+    used = {event["step"]: event["batches"] for event in recording.events if event["event"] == "applied"}
+    assert scalars["swarm/batches_counted"] == pytest.approx(used)
     assert scalars["loss/held_out"] == {1: 1.5, 2: math.inf}
     parts = [points[20] for tag, points in scalars.items() if tag.startswith("seconds/")]
-    assert len(parts) == 7 and sum(parts) == pytest.approx(2 * scalars["seconds/step"][20])
+    assert len(parts) == 5 and sum(parts) == pytest.approx(2 * scalars["seconds/step"][20])
 
 
 def test_a_full_disk_loses_points_and_nothing_else(tmp_path):

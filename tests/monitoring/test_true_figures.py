@@ -14,7 +14,7 @@ from swarmgrad.node.overview.public import published
 from swarmgrad.node.overview.watcher import Watcher
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.rules.state.state import Pending
+from swarmgrad.protocol.rules.state import Pending
 from swarmgrad.protocol.types.amendments import NO_CHANGE, Motion
 
 
@@ -36,10 +36,10 @@ def shown(page, serve, home, seen):
 
 def test_a_watcher_times_the_steps_that_it_follows_and_so_sees_a_stall(home):
     home.save_settings(Settings(watching=True))
-    events = [{"event": "committed", "step": step, "marks": {}, "time": step / 1000} for step in range(1, 30)]
+    events = [{"event": "committed", "step": step, "time": step / 1000} for step in range(1, 30)]
     for step in range(30, 36):
         events.append({"event": "replayed", "step": step - 1, "time": 2 * (step - 30) + 1})
-        events.append({"event": "committed", "step": step, "marks": {}, "time": 2 * (step - 29)})
+        events.append({"event": "committed", "step": step, "time": 2 * (step - 29)})
     home.events_file.write_bytes(msgspec.json.Encoder().encode_lines(events))
     home.mark_running()
     with closing(Watcher(home)) as watcher:
@@ -52,7 +52,7 @@ def watched(home, monkeypatch, commits, silence):
     home.save_settings(Settings(watching=True))
     events = []
     for step, time in commits:
-        events.append({"event": "committed", "step": step, "marks": {}, "time": time})
+        events.append({"event": "committed", "step": step, "time": time})
         events += [{"event": "replayed", "step": step, "time": time}] * (time > 1)
     home.events_file.write_bytes(msgspec.json.Encoder().encode_lines(events))
     home.mark_running()
@@ -100,7 +100,7 @@ def test_a_watchers_page_claims_nothing_that_it_cannot_know(page, shown):
     shown |= {"watching": True, "reason": "it only watches"}
     expect(page.locator("#steps")).to_be_hidden()
     expect(page.locator("#notice")).to_be_hidden()
-    shown |= {"condition": "paused", "reason": "no block has been committed for 20 seconds"}
+    shown |= {"condition": "paused", "reason": "no step has come for 20 seconds"}
     expect(page.locator("#figures div", has_text="Awake")).to_contain_text("Unknown")
 
 
@@ -130,7 +130,7 @@ def test_the_time_left_goes_by_an_end_that_has_been_agreed(home, seen):
     with closing(Watcher(home)) as watcher:
         watcher.look()
         motion = Motion(1, NO_CHANGE, seen.step + 10, then="end")
-        watcher._chain.view.state.amendments.pending = Pending(motion, at=motion.at, passed=True)
+        watcher._chain.view.state.amendments.pending = Pending(motion, b"", at=motion.at, passed=True)
         ending = watcher.look()
     assert ending.steps == seen.step + 10
     assert ending.seconds_left == pytest.approx(seen.seconds_left * 10 / (seen.steps - seen.step))
@@ -143,7 +143,7 @@ def test_a_spectator_can_tell_the_hosts_break_from_the_swarms_pause(seen):
 
 
 def test_a_spectator_sees_no_path_in_a_stall(seen):
-    stall = "no block has been committed for 20 seconds"
+    stall = "no step has come for 20 seconds"
     assert published(replace(seen, condition="paused", reason=f"{stall}; shards/00 is gone")).reason == stall
 
 
@@ -156,7 +156,7 @@ def test_a_restart_forgets_no_past_work(home, seen):
 
 
 def test_the_time_shares_follow_the_peer_and_name_their_own_span(page, shown):
-    shown["time_shares"] = {"training": 0.07, "checking": 0.5, "waiting": 0.43}
+    shown["time_shares"] = {"training": 0.07, "waiting": 0.93}
     expect(page.locator("#own p").last).to_contain_text("100 steps or fewer, with any pauses: 7% training")
 
 
@@ -166,8 +166,10 @@ def test_the_figures_of_a_finished_run_are_marked_as_past(page, shown):
     expect(page.locator("#notice")).to_contain_text("These figures are from its last steps")
 
 
-def test_the_legend_names_the_time_for_checks(page, shown):
-    expect(page.locator("#legend")).to_contain_text("Checking others' gradients")
+def test_the_page_tells_a_member_why_it_only_votes(page, shown):
+    shown["idle"] = "it is too slow"
+    expect(page.locator("#own")).to_contain_text("It does not train just now, because it is too slow.")
+    expect(page.locator("#condition")).to_have_text("only voting")
 
 
 def test_a_lost_server_is_not_taken_for_a_stopped_peer(page, shown):

@@ -7,10 +7,11 @@ import signal
 import sys
 from pathlib import Path
 
+from keepers import keeper_without_room
+
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.node.compute import horizon
-from swarmgrad.node.compute.history import History, remember
-from swarmgrad.node.compute.upkeep import Keeper
+from swarmgrad.node.compute.history import remember
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage import records
 from swarmgrad.node.storage.files import sync_directory
@@ -19,8 +20,9 @@ from swarmgrad.node.storage.store import Store
 
 def prune(home, changes):
     run, store, made = home.run(), Store(home.path), itertools.count()
-    keeper = Keeper(store, run, History(store, run, lambda: None), 0)
-    keeper.saved = remember(store, run, home.run_blob().digest, FakeVerifier()).view
+    keeper = keeper_without_room(
+        store, run, remember(store, run, home.run_blob().digest, FakeVerifier()).view
+    )
     last = [""]
 
     def before(change):

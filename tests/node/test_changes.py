@@ -4,11 +4,9 @@ import pytest
 from msgspec import UNSET, Struct
 from msgspec.structs import asdict, replace
 
-from swarmgrad.errors import UserError
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.node.succession.changes import changed_records, changed_settings
+from swarmgrad.node.succession.changes import changed_settings, flaws
 from swarmgrad.numeric.specs import Group, Span, TensorSpec
-from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.types.run import ROOT_BYTES, Dataset, Origin
 
 
@@ -36,7 +34,7 @@ OPTIMIZER = """
     average_decay spans flags unlike_rows brakes
 """
 SHOWN = {
-    "": "name seed steps inviter revision",
+    "": "name seed steps inviter",
     "optimizer.": OPTIMIZER,
     "task.local_optimizer.": OPTIMIZER,
     "task.": """
@@ -44,28 +42,32 @@ SHOWN = {
         lenient arithmetic dataset keeps_modes configuration decides_in_float32 revised sorts_listings
         strict
     """,
-    "calibration.": "floats trainable radius radius_floor radius_cap initial_loss",
-    "precision.": "input_bits tile_bits slice_bits",
+    "calibration.": "floats trainable radius initial_loss",
+    "precision.": "input_bits slice_bits",
     "rules.": """
-        admission min_peers planned_peers max_invitations hostile_percent expiry_days trainers few_train
-        aggregation aggregation_digest layout_blocks absence_blocks checkpoint_steps mesh_peers
-        shuffle_batches sources max_left_out
+        slack least_signers admission sign_ups_per_day min_peers planned_peers max_invitations hostile_percent
+        expiry_days aggregation aggregation_digest checkpoint_steps mesh_peers sources max_left_out
+        open_ended
     """,
-    "origin.": "data_since",
+    "rules.workload.": "step_batches job_batches total_batches",
+    "origin.": "radii",
 }
 DERIVED = {
-    "": "format checkpoint founders",
+    "": "format revision checkpoint founders",
     "calibration.": "initial_digest",
-    "origin.": "run_id step banned former ancestors admitted passes state height",
+    "origin.": """
+        run_id step ancestors banned former newcomers counted invited admitted credit convictions data_since
+    """,
+    "origin.place.": "next returned left_out first_left_out remainder",
 }
 EXEMPT = {
     "": "libraries step_seconds nonce expected_peers",
     "task.": """
         script_optimizer counts_gradients obstacle folder_bytes data_bytes plain_bytes variables names_read
-        needed_files epochs
+        needed_files
     """,
-    "calibration.": "references examples small_references",
-    "origin.": "absent",
+    "calibration.": "references examples small_references radius_floor radius_cap",
+    "origin.": "absent names batches",
 }
 OTHER_VALUES = {
     "schedule": "cosine",
@@ -73,6 +75,7 @@ OTHER_VALUES = {
     "groups": (Group(("*",), 9.0),),
     "spans": (Span(1, decays=False), Span(1 << 20)),
     "flags": ((0, 1),),
+    "references": (b"other",) * 99,
     "tensors": (TensorSpec("other", (1,), "trained"),),
     "dataset": Dataset(bytes(ROOT_BYTES), 10, 10, 0),
 }
@@ -105,7 +108,7 @@ def runs():
     """A run of rounds, and a successor that changes nothing."""
     run = Simulation([Profile()], options={"floats": 64, "local_steps": 2}).run
     run = edited(edited(run, "task.configuration", (("a.toml", b"a"),)), "calibration.initial_loss", 1.0)
-    return run, replace(run, origin=Origin(bytes(32), 0, (), ()))
+    return run, replace(run, origin=Origin(bytes(32), 0))
 
 
 def test_each_field_of_a_run_is_shown_derived_or_exempt(runs):
@@ -120,23 +123,12 @@ def test_each_field_of_a_run_is_shown_derived_or_exempt(runs):
 @pytest.mark.parametrize("name", ["flags", "spans"])
 def test_a_successor_with_what_no_founding_derives_is_refused(runs, name):
     old, new = runs
-    state = ledger.first_state(old, b"")
-    assert not list(changed_records(old, new, state))
-    with pytest.raises(UserError, match=f"{name}.*do not follow"):
-        list(changed_records(old, edited(new, f"optimizer.{name}", OTHER_VALUES[name]), state))
+    assert not list(flaws(old)) and name in next(flaws(edited(new, f"optimizer.{name}", OTHER_VALUES[name])))
 
 
-def test_a_return_to_the_rules_that_a_run_was_founded_with_is_shown(runs):
-    old, new = (replace(run, revision=1) for run in runs)
-    (line,) = changed_records(old, new, ledger.first_state(runs[0], b""))
-    assert "goes back from revision" in line
-
-
-@pytest.mark.parametrize("name", ["radius", "radius_cap"])
-def test_a_radius_that_would_freeze_the_model_is_shown(runs, name):
-    old, new = runs
-    (line,) = changed_records(old, edited(new, f"calibration.{name}", 1e-8), ledger.first_state(old, b""))
-    assert "radius falls" in line
+def test_a_radius_that_would_freeze_the_model_is_shown(runs):
+    (line,) = changed_settings(runs[0], edited(runs[1], "calibration.radius", 1e-8))
+    assert "radius goes from" in line
 
 
 @pytest.mark.parametrize(
@@ -151,9 +143,9 @@ def test_a_radius_that_would_freeze_the_model_is_shown(runs, name):
     ],
 )
 def test_a_weaker_test_of_machines_is_shown(runs, path, was, becomes):
-    old, state = edited(runs[0], path, was), ledger.first_state(runs[0], b"")
-    assert not list(changed_records(old, edited(runs[1], path, was), state))
-    (line,) = changed_records(old, edited(runs[1], path, becomes), state)
+    old = edited(runs[0], path, was)
+    assert not list(changed_settings(old, edited(runs[1], path, was)))
+    (line,) = changed_settings(old, edited(runs[1], path, becomes))
     assert path in line
 
 

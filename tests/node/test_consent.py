@@ -9,18 +9,25 @@ from msgspec.structs import replace
 from swarmgrad.cli import amend
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.amending.answers import ANSWERS, read_answers
-from swarmgrad.node.amending.consent import excess, objection, reason_to_ask, reason_to_sit_out, reshared
+from swarmgrad.node.amending.answers import ANSWERS, Answers, read_answers
+from swarmgrad.node.amending.consent import (
+    excess,
+    objection,
+    reason_to_ask,
+    reason_to_sit_out,
+    reshared,
+    unaccepted,
+)
 from swarmgrad.node.amending.counsel import Counsel
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import least_disk, with_disk_limit
 from swarmgrad.numeric.rates import stretched
 from swarmgrad.numeric.specs import Group, OptimizerSpec
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.amendments import Change, Data, Edition, Rates, with_edition
-from swarmgrad.protocol.types.blocks import encode
-from swarmgrad.protocol.types.run import ROOT_BYTES, Dataset
+from swarmgrad.protocol.types.records import encode
+from swarmgrad.protocol.types.run import ROOT_BYTES, Dataset, Workload
 
 DATASET = Dataset(bytes(ROOT_BYTES), 1000, 2048, 4)
 
@@ -85,11 +92,17 @@ def test_data_that_a_member_had_under_the_last_release_needs_no_new_word(tmp_pat
     old, home = WatchedSwarm(4).checker.view, Home(tmp_path)
     state, data = old.state.draft(), Data(0, (), replace(DATASET, batches=999), 2_048_000, 0, 0, 1.0)
     state.amendments.editions, state.amendments.enacted = (Edition(1, 5, encode(Change(data=data))),), 1
-    view = View(founded(dataset=DATASET, data_bytes=2_048_000), old.domain, old.verifier, state)
+    view = View(
+        changed(founded(dataset=DATASET, data_bytes=2_048_000), data=data),
+        old.domain,
+        old.verifier,
+        state,
+        old.tip,
+    )
     if file:
         text = json.dumps({"run_id": view.domain.run_id.hex(), "accepted": 0})
         (tmp_path / ANSWERS).write_text(text if file == "released" else text[:-3])
-    key, settings = state.membership.members[1].key, Settings(archive=True)
+    key, settings = state.roll.members[1].key, Settings(archive=True)
     assert bool(Counsel(home, settings, key).news(view).shuns) == asked
     assert bool(reason_to_sit_out(home, settings, key, view)) == asked
 
@@ -188,6 +201,26 @@ def test_both_optimizers_of_a_run_with_rounds_are_guarded():
     assert reason_to_ask(Settings(), amend_rates(decaying, 50, "local_optimizer", learning_rate=1e-9))
 
 
+@pytest.mark.parametrize(("batches", "is_asked"), [(8, True), (32, False)])
+def test_a_smaller_step_needs_the_owner_since_its_gradient_is_noisier(batches, is_asked):
+    run = founded()
+    run = replace(run, rules=replace(run.rules, workload=Workload(16, 4)))
+    new = changed(run, workload=Workload(batches, 4))
+    assert (
+        bool(reason_to_ask(Settings(), new))
+        == bool(unaccepted(Settings(), Answers(rates_after=0), new))
+        == is_asked
+    )
+    assert not reason_to_ask(Settings(any_rates=True), new)
+
+
+@pytest.mark.parametrize(("batches", "is_asked"), [(4, False), (500, True)])
+def test_jobs_that_would_fill_the_memory_need_the_owner(batches, is_asked):
+    run = founded(dataset=replace(DATASET, batch_bytes=4_000_000, shard_level=0), data_bytes=4 * 10**9)
+    new = changed(run, workload=Workload(4096, batches))
+    assert ("of memory" in excess(with_disk_limit(Settings(), run), run, new)) == is_asked
+
+
 def test_only_the_option_for_rates_agrees_to_a_higher_one_in_advance():
     higher = amend_rates(founded(), 5, learning_rate=100.0)
     assert reason_to_ask(Settings(any_data=True), higher)
@@ -197,12 +230,12 @@ def test_only_the_option_for_rates_agrees_to_a_higher_one_in_advance():
 def test_a_rate_from_before_an_upgrade_needs_no_word_but_a_later_one_does(tmp_path):
     old, home, settings = WatchedSwarm(4).checker.view, Home(tmp_path), Settings(archive=True)
     (tmp_path / ANSWERS).write_text(json.dumps({"run_id": old.domain.run_id.hex(), "joined_after": 0}))
-    run, key = founded(), old.state.membership.members[1].key
+    run, key = founded(), old.state.roll.members[1].key
     for number, shunned in (1, set()), (2, {2}):
         run, state = amend_rates(run, 5 * number, learning_rate=10.0**number), old.state.draft()
         state.amendments.editions = tuple(each.edition for each in run.versions[-2::-1])
         state.amendments.enacted = number
-        view = View(run, old.domain, old.verifier, state)
+        view = View(run, old.domain, old.verifier, state, old.tip)
         assert Counsel(home, settings, key).news(view).shuns == shunned
         assert bool(reason_to_sit_out(home, settings, key, view)) == bool(shunned)
 
@@ -213,5 +246,5 @@ def test_a_refusal_outlasts_a_stay_in_a_successor(tmp_path):
     amend._answer(home, swarm.checker.view, SimpleNamespace(resume=False, accept=False, refuse=True))
     swarm.advance(12)
     for view in WatchedSwarm(3, seed=1).checker.view, swarm.checker.view:
-        Counsel(home, Settings(), view.state.membership.members[1].key).news(view)
+        Counsel(home, Settings(), view.state.roll.members[1].key).news(view)
     assert "you have refused it" in reason_to_sit_out(home, Settings(), b"", swarm.checker.view)

@@ -17,7 +17,9 @@ from swarmgrad.protocol.effects import Milestone
 
 def gives_up(losses, pauses, weight=0.0):
     """Whether a peer stops that has measured `losses` by step, and then has its swarm pause or go on."""
-    engine = SimpleNamespace(run=WatchedSwarm(1).run, model=SimpleNamespace(parameters=np.zeros(1)))
+    engine = SimpleNamespace(
+        run=WatchedSwarm(1, options={"floats": 300}).run, model=SimpleNamespace(parameters=np.zeros(1))
+    )
     jobs = []
     evaluator = evaluation.Evaluator(engine, SimpleNamespace(submit=jobs.append), print)
     for step, loss in losses.items():
@@ -65,7 +67,7 @@ def test_one_bad_loss_after_a_restart_or_a_gap_may_be_a_short_spike(losses):
     assert not gives_up(losses, [True])
 
 
-def test_a_member_that_only_checks_measures_the_loss_too():
+def test_a_member_that_is_in_no_crew_measures_the_loss_too():
     jobs, engine = [], SimpleNamespace(run=WatchedSwarm(1).run)
     evaluator = evaluation.Evaluator(engine, SimpleNamespace(submit=jobs.append), print)
     for step in 1, 2, 3:
@@ -77,7 +79,7 @@ def test_a_member_that_only_checks_measures_the_loss_too():
 def test_a_peer_that_restarts_in_a_long_divergence_gives_up_like_one_that_saw_it_all(monkeypatch):
     ruinous = OptimizerSpec("sgd", learning_rate=100)
     monkeypatch.setattr(simulation, "default_optimizer", lambda *_: ruinous)
-    swarm = WatchedSwarm(1, archive=True)
+    swarm = WatchedSwarm(1, archive=True, options={"floats": 300})
     engine, workers = swarm.hosts[0].engine, SimpleNamespace(submit=id)
     witness, restarted = (evaluation.Evaluator(engine, workers, print) for _ in range(2))
     for _ in range(24):

@@ -4,7 +4,7 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.shell import Shell
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.types.messages import Apply
+from swarmgrad.protocol.types.net_messages import Apply
 
 GUEST, LARGEST = -5, 1000
 

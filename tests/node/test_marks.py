@@ -23,8 +23,8 @@ from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.storage.store import DATABASE, Store
 from swarmgrad.node.succession.lineage import earlier
 from swarmgrad.node.succession.swap import install, swap
-from swarmgrad.protocol.jobs import WalRecord
-from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.core_jobs import WalRecord
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.run import Origin
 from swarmgrad.protocol.types.signing import member_of
 

@@ -19,12 +19,11 @@ from swarmgrad.lab.local.chronicle import UNKNOWN, Chronicler, read_chronicle
 from swarmgrad.lab.records import Records
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
-from swarmgrad.node.compute import bases, horizon
+from swarmgrad.node.compute import bases, horizon, librarian
 from swarmgrad.node.compute.history import SNAPSHOT, History, remember
-from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect import offline, verification
+from swarmgrad.node.inspect import offline
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.salvage import course_of
 from swarmgrad.node.inspect.shrinking import shrink
@@ -34,12 +33,15 @@ from swarmgrad.node.setup import ledger_size
 from swarmgrad.node.storage import records
 from swarmgrad.node.storage.records import cast_suspicion
 from swarmgrad.node.storage.store import DATABASE, EARLIER, Store
-from swarmgrad.protocol.types.blocks import Finding
+from swarmgrad.protocol.rules import steps
 from swarmgrad.protocol.types.run import Rules
 
 from ..promises.checker.power import Power
+from .keepers import keeper_without_room
 
 STEPS, BEST, LIAR = 140, 43, 6
+KEPT_STEPS = 32
+"""As if the peer had room for so many, which leaves something for later pruning."""
 
 
 class OnDisk(Simulation):
@@ -60,19 +62,19 @@ class OnDisk(Simulation):
 @pytest.fixture(scope="module")
 def swarm(tmp_path_factory):
     profiles = [Profile() for _ in range(LIAR + 1)]
-    profiles[LIAR].parts = parts_for("bad-tile", first_step=12, settings={}, allies=[LIAR])
+    profiles[LIAR].parts = parts_for("sign-flip", first_step=12, settings={}, allies=[LIAR])
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(horizon, "RECENT_BLOCKS", 8)
+        patch.setattr(steps, "oldest_needed", lambda _, step: step - KEPT_STEPS)
         swarm = OnDisk(Home(tmp_path_factory.mktemp("pruned")), profiles)
         host = swarm.hosts[0]
         host.engine._keeper.note_loss(BEST, 0.0)
-        host.store.write_pack("evidence", 3, [swarm.home.run_blob()])
         for step in range(20, STEPS + 1, 20):
             assert swarm.run_until(lambda: swarm.step_of(host) >= step, 120)  # noqa: B023
             swarm.chronicler.read(swarm.home)
         swarm.run_until(lambda: False, 2)
     swarm.state = host.peer.ctx.view.state
-    assert swarm.state.membership.banned == {LIAR} and host.store.first() > 2 * BEST
+    assert swarm.state.roll.banned.keys() == {LIAR} and host.store.first() > 2 * BEST
     host.store.close()
     with closing(EventLog(swarm.home.events_file)) as log:
         for note in (note for _, number, note in swarm.notes if number == 0):
@@ -82,8 +84,7 @@ def swarm(tmp_path_factory):
 
 @pytest.fixture(autouse=True)
 def _simulated_keys(monkeypatch):
-    for module in offline, verification:
-        monkeypatch.setattr(module, "Verifier", FakeVerifier)
+    monkeypatch.setattr(offline, "Verifier", FakeVerifier)
 
 
 @pytest.fixture
@@ -107,17 +108,15 @@ def restart(swarm, home):
         return remember(store, swarm.run, swarm.run_id, FakeVerifier())
 
 
-def test_verify_says_what_is_pruned_and_tries_an_old_ban_again(swarm, home, capsys):
+def test_verify_says_what_is_pruned_and_checks_an_old_ban(swarm, home, capsys):
     report = verify(home)
     assert report.steps == report.replayed[-1] == STEPS and BEST in report.replayed
     assert report.bans[0].height < heights(home)[1]
     assert not main(["verify", str(home.path)])
     said = capsys.readouterr().out
-    assert "has pruned" in said and "(wrong tile): recomputed the disputed work, which is wrong" in said
-
-
-def test_only_the_exhibits_of_the_ban_stay(home):
-    assert not list(home.packs.glob("evidence.3.*")) and list(home.packs.glob("evidence.*"))
+    assert (
+        "has pruned" in said and f"Peer {LIAR} was banned in block {report.bans[0].height}: checked" in said
+    )
 
 
 @pytest.mark.parametrize("which", ["kept", "first", "later"])
@@ -142,7 +141,7 @@ def test_verify_checks_the_signatures_of_blocks_before_the_oldest_state(home, wh
 
 def test_verify_checks_an_earlier_run_that_was_pruned(swarm, home):
     earlier = Home(shutil.copytree(swarm.home.path, home.path / EARLIER / swarm.run_id.hex()[:12]))
-    assert [link.height for link in verify(home).earlier] == [swarm.state.height]
+    assert [link.steps for link in verify(home).earlier] == [STEPS]
     edit(earlier, "DELETE FROM ledger WHERE height = ?", swarm.state.height - 9)
     with pytest.raises(Invalid, match="earlier run"):
         verify(home)
@@ -151,7 +150,7 @@ def test_verify_checks_an_earlier_run_that_was_pruned(swarm, home):
 def test_the_overview_has_the_ban_and_the_credit_for_all_steps(swarm, home):
     with closing(Watcher(home)) as watcher:
         seen = watcher.look()
-    assert seen.step == STEPS and [(ban.peer, ban.reason) for ban in seen.bans] == [(LIAR, "wrong tile")]
+    assert seen.step == STEPS and [ban.peer for ban in seen.bans] == [LIAR]
     assert all(0.9 * STEPS < row.batches <= STEPS for row in seen.peers[:LIAR])
 
 
@@ -172,7 +171,9 @@ def test_a_report_has_every_step_that_was_read_in_time(swarm, home):
 
 def test_records_begin_at_the_oldest_state(home):
     with closing(Reader(home)) as reader:
-        steps = [block.step for _, block in Records(reader.genesis(), [reader.store]).blocks() if block.work]
+        steps = [
+            block.step for _, block in Records(reader.genesis(), [reader.store], None).blocks() if block.work
+        ]
     assert steps[-24:] == list(range(STEPS - 23, STEPS + 1))
 
 
@@ -216,9 +217,9 @@ def test_an_archive_has_the_steps_around_a_damaged_block_that_a_snapshot_has_pas
     history, steps = swarm.hosts[0].engine.history, [*range(1, 55), *range(80, STEPS)]
     hashes = [history.model_at(step).state_hash() for step in steps]
     with closing(swarm.hosts[0].store) as store:
-        spoil(home, 61)  # Where a search among the first 120 looks first.
-        store.gaps = (61,) if noticed == "before the snapshot" else ()
-        store.begin_at(120)
+        spoil(home, 121)  # Where a search among the first 240 looks first.
+        store.gaps = (121,) if noticed == "before the snapshot" else ()
+        store.begin_at(240)
     if noticed == "after it":
         restart(swarm, home)
     with closing(Reader(home)) as reader:
@@ -259,7 +260,7 @@ def test_pruning_that_is_cut_short_at_any_point_loses_nothing(swarm, home, tmp_p
     for hurt in map(Home, [*tmp_path.glob("cut/*"), *tmp_path.glob("killed/*")]):
         memory, report = restart(swarm, hurt), verify(hurt)
         assert memory.view.state == swarm.state and not memory.gaps.blocks and not memory.blank
-        assert {BEST, STEPS} <= set(report.replayed) and report.bans[0].finding is Finding.GUILTY
+        assert {BEST, STEPS} <= set(report.replayed) and report.bans
         firsts.add(heights(hurt)[1])
     assert len(firsts) > 2 and min(firsts) == heights(home)[1]
 
@@ -289,9 +290,7 @@ def test_a_ledger_of_mostly_beats_is_pruned_and_keeps_to_its_forecast(tmp_path, 
         size = sum(map(len, store.records(store.first(), store.height())))
     assert size <= steps * ledger_size.step_bytes(replace(swarm.run, step_seconds=swarm.now / 60), 2)
     assert restart(swarm, home).view.state.training.step == 60
-    with closing(EventLog(home.events_file)), closing(Watcher(home)) as watcher:
-        assert len(watcher.look().radius.recent) == steps
-    assert verify(home).replayed[-32:] == list(range(29, 61))
+    assert verify(home).replayed[-12:] == list(range(49, 61)), "the last two checkpoints always stay"
 
 
 def test_the_last_step_before_a_hole_can_be_exported_although_its_hash_is_in_the_hole(tmp_path):
@@ -316,8 +315,8 @@ def test_a_reader_follows_a_ledger_whose_start_has_moved_since_it_was_opened(tmp
 def test_unfinished_downloads_never_displace_the_last_whole_model(swarm, home):
     for step in 200, 280, 360:
         with closing(Store(home.path)) as store:
-            keeper = Keeper(store, swarm.run, History(store, swarm.run, lambda: None), 0)
-            keeper.saved = remember(store, swarm.run, swarm.run_id, FakeVerifier()).view
+            saved = remember(store, swarm.run, swarm.run_id, FakeVerifier()).view
+            keeper = keeper_without_room(store, swarm.run, saved)
             assert keeper.restore(step, bytes(32)) == [bytes(32)]
             keeper.tidy(step - 64)
             store.write_pack("checkpoint", step, [Blob.of(b"a piece of %d" % step)])
@@ -331,8 +330,19 @@ def test_a_running_peer_deletes_nothing_of_an_earlier_run(tmp_path):
     (pack := tmp_path / EARLIER / "run" / "packs" / "aggregate.1.pack").parent.mkdir(parents=True)
     pack.write_bytes(b"a step")
     with closing(Store(tmp_path)) as store:
-        keeper = Keeper(store, run, History(store, run, lambda: None), disk_bytes=0)
+        keeper = keeper_without_room(store, run)
         keeper.tidy(0)
         assert keeper.restore(16, bytes(32)) == [bytes(32)]
         keeper.tidy(0)
     assert pack.exists()
+
+
+def test_a_peer_without_room_that_loses_its_bases_still_has_a_state_to_start_from(tmp_path, monkeypatch):
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 8)
+    monkeypatch.setattr(librarian, "SNAPSHOT_BLOCKS", 1000)
+    swarm = OnDisk(home := Home(tmp_path), [Profile()])
+    with closing(swarm.hosts[0].store) as store:
+        assert swarm.run_until(lambda: store.first() > 1, 120)
+        height = store.height()
+    lose_states(home)
+    assert restart(swarm, home).view.last_height == height

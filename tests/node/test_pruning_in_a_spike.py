@@ -22,7 +22,7 @@ def train(swarm, host, steps, loss=None):
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("high", [1e6, np.nan, -np.inf])
 def test_the_best_step_is_pruned_only_once_there_is_a_better(restarts, high):
-    swarm = WatchedSwarm(1, rules={"checkpoint_steps": 8})
+    swarm = WatchedSwarm(1, options={"floats": 300}, rules={"checkpoint_steps": 8})
     (host,) = swarm.hosts
     good = train(swarm, host, 60, 0.2)
     usual = len(host.engine.store.packs("checkpoint"))
@@ -41,7 +41,7 @@ def test_the_best_step_is_pruned_only_once_there_is_a_better(restarts, high):
 @pytest.mark.parametrize("good", [31, 32, 33])
 def test_a_checkpoint_that_was_taken_over_several_steps_keeps_those_too(monkeypatch, good):
     monkeypatch.setattr(stripes, "CHUNK_BYTES", 256)
-    swarm = WatchedSwarm(1, rules={"checkpoint_steps": 16})
+    swarm = WatchedSwarm(1, options={"floats": 300}, rules={"checkpoint_steps": 16})
     (host,) = swarm.hosts
     assert stripes.first_step(swarm.run, 32) < 32
     swarm.run_until(lambda: host.engine.model and host.engine.model.step == good, 600)
@@ -52,7 +52,7 @@ def test_a_checkpoint_that_was_taken_over_several_steps_keeps_those_too(monkeypa
 
 
 def test_a_peer_that_restarts_far_behind_keeps_its_best_step():
-    swarm = WatchedSwarm(4, rules={"checkpoint_steps": 8})
+    swarm = WatchedSwarm(4, options={"floats": 300}, rules={"checkpoint_steps": 8})
     host = swarm.hosts[3]
     good = train(swarm, host, 60, 0.2)
     train(swarm, host, 24, 1e6)
@@ -64,7 +64,7 @@ def test_a_peer_that_restarts_far_behind_keeps_its_best_step():
 
 
 def test_a_loss_that_was_measured_on_a_full_disk_is_recorded_later():
-    swarm = WatchedSwarm(1, rules={"checkpoint_steps": 8})
+    swarm = WatchedSwarm(1, options={"floats": 300}, rules={"checkpoint_steps": 8})
     (host,) = swarm.hosts
     swarm.advance(20, [host])
     host.engine.store.full = True
@@ -80,7 +80,7 @@ def test_a_loss_that_was_measured_on_a_full_disk_is_recorded_later():
 def test_the_best_step_is_kept_while_a_moving_average_is_still_good(monkeypatch, decay):
     optimizer = OptimizerSpec(learning_rate=0.001, warmup_steps=0, average_decay=decay)
     monkeypatch.setattr(simulation, "default_optimizer", lambda *_: optimizer)
-    swarm = WatchedSwarm(1, rules={"checkpoint_steps": 8})
+    swarm = WatchedSwarm(1, options={"floats": 300}, rules={"checkpoint_steps": 8})
     (host,) = swarm.hosts
 
     def way(parameters):

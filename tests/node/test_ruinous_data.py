@@ -9,12 +9,12 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.node.compute.history import History
 from swarmgrad.node.compute.lowest import Lowest, read_lowest, recover_lowest, save_lowest
-from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.types.amendments import Change, Data, Edition, with_edition
+
+from .keepers import keeper_without_room
 
 
 def with_new_data(*changes):
@@ -42,7 +42,7 @@ def with_new_data(*changes):
 def test_the_best_step_stays_until_new_data_has_lowered_its_own_loss(tmp_path, changes, losses, best):
     run, path = with_new_data(*changes), tmp_path / "events.jsonl"
     with closing(Store(tmp_path)) as store, closing(EventLog(path)) as log:
-        keeper = Keeper(store, run, History(store, run, lambda: None), 0)
+        keeper = keeper_without_room(store, run)
         for step, loss in (10, 0.5), (90, 0.03), *zip(range(110, 200, 10), losses, strict=False):
             store.write_pack("aggregate", step, [Blob.of(b"%d" % step)])
             log.write("loss", {"step": step, "loss": loss})

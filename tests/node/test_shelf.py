@@ -9,7 +9,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.storage import files
 from swarmgrad.node.storage.shelf import Shelf, is_right, room_for
-from swarmgrad.protocol.jobs import LayOut, ListData, Shelve
+from swarmgrad.protocol.core_jobs import LayOut, ListData, Shelve
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks import BatchData
 from swarmgrad.tasks.shards import write_data
@@ -33,9 +33,9 @@ def source(tmp_path):
 
 
 def volunteer(source, folder, limit=None):
-    def fetch(name, needed=True, own=()):
+    def fetch(name, needed=True, spares=()):
         asked.append(name)
-        shelf.perform(Shelve(Blob(name, source[1].serve(name).data), needed, frozenset(own), frozenset()))
+        shelf.perform(Shelve(Blob(name, source[1].serve(name).data), needed, frozenset(spares)))
 
     asked, shelf = [], Shelf(folder, fetch, limit, source[0])
     return shelf, fetch, asked
@@ -91,11 +91,11 @@ def test_damage_to_a_file_that_the_task_has_open_is_noticed(source, tmp_path, da
 def test_the_limit_holds_at_every_moment_and_spares_the_shards_in_use(source, tmp_path):
     spec, folder = source[0], tmp_path / "mine"
     shelf, fetch, _ = volunteer(source, folder, 30_000)
-    own = [spec.dataset.shard(0).name]
+    spares = [spec.dataset.shard(0).name]
     for name in spec.shard_names[len(FILES) :]:
-        fetch(name, False, own)
+        fetch(name, False, spares)
         assert sum(path.stat().st_blocks * 512 for path in folder.iterdir()) <= 30_000
-    assert own[0] in shelf.perform(ListData())
+    assert spares[0] in shelf.perform(ListData())
     for name, content in 2 * list(zip(spec.shards, FILES, strict=True)):
         assert shelf.path(name).read_bytes() == content
         assert shelf.loans_were_sound()
@@ -142,7 +142,7 @@ def offer(shelf, source, names, **plan):
     spec, holder = source
     for name in names:
         blob = Blob(name, holder.serve(name).data)
-        shelf.perform(Shelve(blob, False, frozenset(), frozenset(spec.shard_names), task=spec, **plan))
+        shelf.perform(Shelve(blob, False, frozenset(spec.shard_names), task=spec, **plan))
 
 
 def batch_names(spec, numbers):

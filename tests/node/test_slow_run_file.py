@@ -7,8 +7,8 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.net.transport import Lane
 from swarmgrad.node.settings import Contact
 from swarmgrad.node.setup import bootstrap
-from swarmgrad.protocol.types.blocks import encode
-from swarmgrad.protocol.types.messages import Give
+from swarmgrad.protocol.types.net_messages import Give
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.run import FORMAT
 
 from .loopback import MB, Peer, on_uvloop

@@ -7,8 +7,8 @@ import pytest
 
 from swarmgrad.node.compute.evaluation import Evaluate
 from swarmgrad.node.compute.workers import Workers
+from swarmgrad.protocol.core_jobs import Apply, Restore
 from swarmgrad.protocol.effects import Perform
-from swarmgrad.protocol.jobs import Apply, Restore
 
 from .loopback import on_uvloop
 

@@ -8,7 +8,7 @@ from swarmgrad.numeric import pieces
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 
-FINE = Precision(8, 8, 8)
+FINE = Precision(8, 8)
 NO_LIMIT = 1e30
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
@@ -27,9 +27,8 @@ def pack_all(codec, vectors):
 def test_a_lone_gradient_survives_a_whole_step(floats, columns):
     codec, gradient = Codec(floats, columns, FINE), normal(floats)
     inputs = codec.encode(gradient, b"input")
-    tiles = [codec.tile(j, [inputs[j]], NO_LIMIT, b"tile").data for j in range(columns)]
-    slices = [codec.slice(j, [tiles[j]], [1], NO_LIMIT, b"slice").data for j in range(columns)]
-    for stage, packed in (("input", inputs), ("tile", tiles), ("slice", slices)):
+    slices = [codec.slice(j, [inputs[j]], [1], NO_LIMIT, b"slice") for j in range(columns)]
+    for stage, packed in (("input", inputs), ("slice", slices)):
         assert {len(item) for item in packed} == {codec.size(stage)}
     result = codec.aggregate(slices, NO_LIMIT)
     assert result.shape == (floats,) and result.dtype == np.float32
@@ -46,14 +45,14 @@ def test_some_columns_are_packed_as_they_are_among_all():
 
 
 def test_columns_share_out_every_coordinate_once():
-    codec, vector = Codec(5000, 7, Precision(4, 4, 4)), np.arange(1, 5001, dtype=np.float32)
+    codec, vector = Codec(5000, 7, Precision(4, 4)), np.arange(1, 5001, dtype=np.float32)
     taken = np.concatenate([codec.take(j, vector) for j in range(7)])
     assert np.array_equal(np.sort(taken[taken > 0]), vector)
 
 
 @pytest.mark.parametrize("columns", [4, 33])
 def test_a_short_vector_is_still_spread_over_the_columns(columns):
-    codec, vector = Codec(1000, columns, Precision(4, 4, 4)), np.ones(1000, np.float32)
+    codec, vector = Codec(1000, columns, Precision(4, 4)), np.ones(1000, np.float32)
     assert max(codec.take(j, vector).sum() for j in range(columns)) <= 1.1 * 1000 / min(
         columns, pieces.FEWEST
     )
@@ -96,52 +95,23 @@ def test_rounding_noise_is_as_documented(bits, variance):
 
 @pytest.mark.parametrize("shape", SHAPES)
 def test_at_every_stage_small_values_keep_their_sign_and_about_their_size_and_zeros_stay_zero(shape):
-    codec, gradient = Codec(4096, 1, Precision(4, 4, 4)), SHAPES[shape](4096)
+    codec, gradient = Codec(4096, 1, Precision(4, 4)), SHAPES[shape](4096)
     inputs = pack_all(codec, [gradient] * 6)
-    tiles = [codec.tile(0, inputs[row::2], NO_LIMIT, b"%d" % row).data for row in range(2)]
-    final = codec.slice(0, tiles, [3, 3], NO_LIMIT, b"").data
+    final = codec.slice(0, inputs, [1] * 6, NO_LIMIT, b"")
     small = (gradient != 0) & (abs(gradient) <= np.quantile(abs(gradient[gradient != 0]), 0.1))
-    for stage, packed in ("input", inputs[0]), ("tile", tiles[0]), ("slice", final):
+    for stage, packed in ("input", inputs[0]), ("slice", final):
         values = codec.decode(stage, 0, packed)
         assert np.array_equal(np.sign(values), np.sign(gradient))
         assert np.mean((values[small] / gradient[small] - 1) ** 2) < (3 if shape == "mixed scales" else 0.7)
 
 
-@pytest.mark.parametrize("shape", SHAPES)
-def test_carried_errors_do_not_add_up(shape):
-    codec, gradient = Codec(4096, 1, Precision(4, 4, 4)), SHAPES[shape](4096)
-    inputs = pack_all(codec, [gradient]) * 3
-    exact, sums, carry = codec.decode("input", 0, inputs[0]), np.zeros((2, 4096)), None
-    for step in range(200):
-        carried = codec.tile(0, inputs, NO_LIMIT, b"%d" % step, carry, keep=True)
-        plain, carry = codec.tile(0, inputs, NO_LIMIT, b"%d" % step), carried.residue
-        sums += [codec.decode("tile", 0, tile.data) - exact for tile in (carried, plain)]
-    assert plain.residue is None and not sums[:, gradient == 0].any()
-    with_carry, without = norm(sums[:, gradient != 0] / exact[gradient != 0], axis=1)
-    # Where a group's values lie very far apart, its error is not carried.
-    assert (
-        with_carry < {"mixed scales": 1.1, "sparse rows": 0.9, "heavy tails": 0.7}.get(shape, 0.6) * without
-    )
-
-
-def test_a_slice_and_its_remainder_make_up_the_sum_whatever_the_divisor():
-    codec = Codec(4096, 1, Precision(4, 4, 4))
-    tiles, carry = pack_all(codec, [normal(4096), normal(4096, 1)]), None
-    exact = 3 * sum(codec.decode("tile", 0, tile) for tile in tiles)
-    total = np.zeros(4096)
-    for divisor in 6, 4.5, 9:
-        final = codec.slice(0, tiles, [3, 3], NO_LIMIT, b"%f" % divisor, carry, keep=True, divisor=divisor)
-        total, carry = total + divisor * codec.decode("slice", 0, final.data), final.residue
-    assert norm(total + codec.decode("remainder", 0, carry) - 3 * exact) < 0.02 * norm(exact)
-
-
 def test_bits_that_are_left_open_follow_the_vectors_length():
-    assert Precision(tile_bits=5).for_floats(1000) == Precision(8, 5, 8)
-    assert Codec(10**6, 2, Precision()).bits == Codec(10**6, 2, Precision(4, 4, 4)).bits
+    assert Precision(slice_bits=5).for_floats(1000) == Precision(8, 5)
+    assert Codec(10**6, 2, Precision()).bits == Codec(10**6, 2, Precision(4, 4)).bits
 
 
 def test_any_array_of_the_right_shape_is_a_gradient():
-    codec, gradient = Codec(300, 2, Precision(4, 4, 4)), normal(300)
+    codec, gradient = Codec(300, 2, Precision(4, 4)), normal(300)
     unaligned = np.frombuffer(b"x" + gradient.tobytes(), np.float32, offset=1)
     for other in unaligned, gradient.astype(np.float64), gradient.repeat(2)[::2]:
         assert codec.encode(other, b"") == codec.encode(gradient, b"")
@@ -149,33 +119,22 @@ def test_any_array_of_the_right_shape_is_a_gradient():
 
 def test_offsets_past_32_bits_do_not_wrap():
     """One column ends five floats short, which only a right offset can tell."""
-    codec = Codec(2**32 + 2**23 - 5, 2880, Precision(4, 4, 4))
+    codec = Codec(2**32 + 2**23 - 5, 2880, Precision(4, 4))
     last = (codec.floats - 1) // 128 % codec.shape.pieces
     values = codec.decode("input", last, b"\x77" * codec.size("input"))
     assert codec.shape.pieces == 2880 and values[-128:-5].all() and not values[-5:].any()
 
 
 def test_values_that_are_not_finite_count_as_zero():
-    codec, dirty, clean = Codec(300, 2, Precision(4, 4, 4)), normal(300), normal(300)
+    codec, dirty, clean = Codec(300, 2, Precision(4, 4)), normal(300), normal(300)
     dirty[[0, 150, 299]], clean[[0, 150, 299]] = [np.nan, np.inf, -np.inf], 0
     assert list(map(bytes, codec.encode(dirty, b"s"))) == list(map(bytes, codec.encode(clean, b"s")))
 
 
 def test_zero_stays_zero():
-    codec = Codec(300, 1, Precision(4, 4, 4))
-    tile = codec.tile(0, pack_all(codec, [np.zeros(300, np.float32)] * 3), 1.0, b"")
-    assert (tile.lengths, tile.norm) == ((0, 0, 0), 0)
-    assert not codec.decode("tile", 0, tile.data).any()
-
-
-def test_lengths_describe_the_inputs_and_the_norm_the_result():
-    codec = Codec(4096, 1, FINE)
-    inputs = pack_all(codec, [normal(4096) + normal(4096, seed) * seed for seed in range(1, 8)])
-    tile = codec.tile(0, inputs, NO_LIMIT, b"")
-    result = codec.decode("tile", 0, tile.data)
-    lengths = [norm(codec.decode("input", 0, item)) for item in inputs]
-    assert tile.norm == pytest.approx(norm(result), rel=0.005)
-    assert tile.lengths == pytest.approx(lengths, rel=1e-5)
+    codec = Codec(300, 1, Precision(4, 4))
+    final = codec.slice(0, pack_all(codec, [np.zeros(300, np.float32)] * 3), [1] * 3, 1.0, b"")
+    assert not codec.decode("slice", 0, final).any()
 
 
 def test_a_weight_counts_like_that_many_copies():
@@ -183,17 +142,18 @@ def test_a_weight_counts_like_that_many_copies():
     a, b, c = pack_all(codec, [normal(1024, seed) * (seed + 1) for seed in range(3)])
     weighted = codec.slice(0, [a, b, c], [12, 4, 8], 100.0, b"")
     copied = codec.slice(0, [a, a, a, b, c, c], [4] * 6, 100.0, b"")
-    assert weighted.norm == pytest.approx(copied.norm, rel=1e-5)
+    assert norm(codec.decode("slice", 0, weighted)) == pytest.approx(
+        norm(codec.decode("slice", 0, copied)), rel=1e-4
+    )
 
 
 def test_a_huge_input_pulls_no_further_than_a_large_one():
     codec = Codec(4096, 1, FINE)
     honest = [normal(4096) + normal(4096, seed) for seed in range(1, 7)]
-    large, huge = (
-        codec.tile(0, pack_all(codec, [*honest, np.sign(normal(4096, 9)) * np.float32(size)]), 200.0, b"")
-        for size in (1e4, 1e30)
-    )
-    assert norm(codec.decode("tile", 0, large.data) - codec.decode("tile", 0, huge.data)) < 0.03 * large.norm
+    liars = (np.sign(normal(4096, 9)) * np.float32(size) for size in (1e4, 1e30))
+    slices = (codec.slice(0, pack_all(codec, [*honest, liar]), [1] * 7, 200.0, b"") for liar in liars)
+    large, huge = (codec.decode("slice", 0, data) for data in slices)
+    assert norm(large - huge) < 0.03 * norm(large)
 
 
 def test_the_aggregate_stays_within_half_the_radius():
@@ -206,18 +166,16 @@ def test_the_aggregate_stays_within_half_the_radius():
 
 @given(st.data(), st.integers(1, 600), st.sampled_from([0.0, 1e-30, 1.0, 1e300]))
 def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
-    codec = Codec(floats, 2, Precision(*(data.draw(st.integers(3, 8)) for _ in range(3))))
+    codec = Codec(floats, 2, Precision(*(data.draw(st.integers(3, 8)) for _ in range(2))))
 
     def hostile(stage):
         size = codec.size(stage)
         repeated = st.binary(min_size=1, max_size=2).map(lambda pattern: (pattern * size)[:size])
         return [data.draw(repeated | st.binary(min_size=size, max_size=size)) for _ in range(2)]
 
-    inputs = hostile("input")
-    tile = codec.tile(1, inputs, radius, b"")
-    final = codec.slice(1, [tile.data, *hostile("tile")], [1, 2, 3], radius, b"")
-    many = codec.slice(1, hostile("tile") * 4, range(1, 9), radius, b"")
-    assert np.isfinite([*tile.lengths, tile.norm, final.norm, many.norm]).all()
+    for copies in 1, 4:
+        final = codec.slice(1, hostile("input") * copies, range(1, 2 * copies + 1), radius, b"")
+        assert np.isfinite(codec.decode("slice", 1, final)).all()
     assert np.isfinite(codec.aggregate(hostile("slice"), radius) ** 2).all()
 
 
@@ -225,21 +183,21 @@ def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
     "misuse",
     [
         lambda codec: codec.encode(normal(99), b""),
-        lambda codec: codec.tile(0, [], 1.0, b""),
-        lambda codec: codec.tile(0, [bytes(codec.size("input") + 1)], 1.0, b""),
-        lambda codec: codec.slice(0, [bytes(codec.size("tile"))], [0], 1.0, b""),
-        lambda codec: codec.slice(0, [bytes(codec.size("tile"))], [1, 1], 1.0, b""),
+        lambda codec: codec.slice(0, [], [], 1.0, b""),
+        lambda codec: codec.slice(0, [bytes(codec.size("input") + 1)], [1], 1.0, b""),
+        lambda codec: codec.slice(0, [bytes(codec.size("input"))], [0], 1.0, b""),
+        lambda codec: codec.slice(0, [bytes(codec.size("input"))], [1, 1], 1.0, b""),
         lambda codec: codec.decode("slice", 0, bytes(codec.size("slice") - 1)),
         lambda codec: codec.aggregate([bytes(codec.size("slice"))], 1.0),
         lambda codec: Codec(100, 2, Precision(input_bits=9)),
-        lambda codec: Codec(100, 2, Precision(tile_bits=1)),
-        lambda codec: codec.tile(2, [bytes(codec.size("input"))], 1.0, b""),
-        lambda codec: codec.tile(0, [bytes(codec.size("input"))], float("nan"), b""),
-        lambda codec: codec.slice(0, [bytes(codec.size("tile"))], [2**64], 1.0, b""),
+        lambda codec: Codec(100, 2, Precision(slice_bits=1)),
+        lambda codec: codec.slice(2, [bytes(codec.size("input"))], [1], 1.0, b""),
+        lambda codec: codec.slice(0, [bytes(codec.size("input"))], [1], float("nan"), b""),
+        lambda codec: codec.slice(0, [bytes(codec.size("input"))], [2**64], 1.0, b""),
         lambda codec: codec.take(-1, normal(100)),
-        lambda codec: Codec(0, 2, Precision(4, 4, 4)),
+        lambda codec: Codec(0, 2, Precision(4, 4)),
     ],
 )
 def test_wrong_sizes_are_refused(misuse):
     with pytest.raises(ValueError):
-        misuse(Codec(100, 2, Precision(4, 4, 4)))
+        misuse(Codec(100, 2, Precision(4, 4)))

@@ -7,7 +7,7 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 
 FLOATS = 1 << 17
-CODEC = Codec(FLOATS, 1, Precision(2, 2, 2))
+CODEC = Codec(FLOATS, 1, Precision(2, 2))
 DRAWS = np.random.default_rng(0)
 KINDS = {
     "normal": DRAWS.standard_normal(FLOATS),
@@ -24,7 +24,7 @@ def rounded(values):
 
 
 def test_a_value_takes_two_bits_and_a_quarter():
-    assert Codec(1 << 15, 1, Precision(2, 2, 2)).size("input") == 8 + (1 << 15) * 2.25 / 8
+    assert Codec(1 << 15, 1, Precision(2, 2)).size("input") == 8 + (1 << 15) * 2.25 / 8
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -13,20 +13,17 @@ from swarmgrad.numeric.pieces import Shape
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
 CASES = {
-    (1, 3, (4, 4, 8), "adamw"): "f8f52e3112978249",
-    (100, 2, (3, 3, 3), "sgd"): "29d2d757c85ff6a1",
-    (50001, 7, (3, 5, 4), "adamw"): "83d5734d5bfb5767",
-    (1, 3, (4, 4, 8), "adamw", Shape.by_column): "69444dbd6cf5bfb0",
-    (100, 2, (3, 3, 3), "sgd", Shape.by_column): "43250135dac73d2b",
-    (40_001, 3, (3, 5, 4), "adamw", Shape.by_column): "aa8d636d41e243d9",
-    (40_001, 1, (4, 4, 4), "sgd", Shape.by_column): "d99a2820333d6aca",
-    (40_001, 2, (6, 7, 8), "adamw", Shape.by_column): "3807b34dc512dbdf",
+    (1, 1, (4, 8), "adamw"): "20d18db1bcf96d95",
+    (100, 2, (3, 3), "sgd"): "3cb3caf25fae915c",
+    (50001, 7, (3, 4), "adamw"): "726870a11479fa07",
+    (40_001, 1, (4, 4), "sgd"): "5f5d9c5bc81c5f31",
+    (40_001, 2, (6, 8), "adamw"): "efb99d494ec265d5",
 }
 
 
-def transcript(floats, columns, bits, optimizer, cut=Shape.of):
+def transcript(floats, columns, bits, optimizer):
     spec = OptimizerSpec(optimizer, warmup_steps=2, decay_steps=4)
-    return selftest.transcript(Codec(floats, columns, Precision(*bits), cut=cut), spec)
+    return selftest.transcript(Codec(floats, columns, Precision(*bits)), spec)
 
 
 @pytest.fixture(params=_kernels.builds())

@@ -23,7 +23,7 @@ def build(request):
 def test_leaves_are_the_librarys_digests_of_the_pieces(bits):
     for turns in *range(1, 34), 255, 256, 257, 1000:
         shape = Shape(turns * 37 * 128, 2, 37, 128)
-        codec = Codec(shape.floats, 2, Precision(bits, bits, bits), cut=lambda *_, shape=shape: shape)
+        codec = Codec(shape.floats, 2, Precision(bits, bits), cut=lambda *_, shape=shape: shape)
         inputs = [blake3(bytes(column)).digest(codec.size("input")) for column in range(2)]
         expected = b""
         for column, data in enumerate(inputs):

@@ -8,12 +8,12 @@ from msgspec.structs import replace
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model, learning_rate
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
-from swarmgrad.protocol.jobs import CHUNK_BYTES
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES
 from swarmgrad.protocol.sync import stripes
 
 FLOATS = 70_001
 RADIUS = 200.0
-CODEC = Codec(FLOATS, 3, Precision(8, 8, 8))
+CODEC = Codec(FLOATS, 3, Precision(8, 8))
 SPECS = [
     OptimizerSpec(name, 0.01, weight_decay=0.1, warmup_steps=3, decay_steps=12, nesterov=nesterov)
     for name, nesterov in (("adamw", False), ("sgd", False), ("sgd", True))
@@ -178,12 +178,12 @@ def test_a_supposed_flag_can_count_on_in_both_directions(stride):
 
 
 def follow(start, target, momentum, steps):
-    """Buffers that each batch moves towards `target`, through three roundings at the default precision."""
-    codec, model = Codec(len(start), 1, Precision(4, 4, 4)), Model(SPECS[0], 0, start.copy())
+    """Buffers that each batch moves towards `target`, through two roundings at four bits."""
+    codec, model = Codec(len(start), 1, Precision(4, 4)), Model(SPECS[0], 0, start.copy())
     for step in range(steps):
         seed = b"%d" % step
-        tile = codec.tile(0, codec.encode(momentum * (model.parameters - target), seed), 1e30, seed)
-        model.apply(codec, [codec.slice(0, [tile.data], [1], 1e30, seed).data], 1e30)
+        inputs = codec.encode(momentum * (model.parameters - target), seed)
+        model.apply(codec, [codec.slice(0, inputs, [1], 1e30, seed)], 1e30)
         yield model.parameters
 
 
@@ -204,7 +204,7 @@ def test_a_running_mean_can_change_its_sign():
 def test_values_that_no_batch_touches_move_as_in_torch(torch, spec):
     touched, codec = (
         np.resize(np.repeat([True, False, False], 5), FLOATS),
-        Codec(FLOATS, 3, Precision(4, 4, 4)),
+        Codec(FLOATS, 3, Precision(4, 4)),
     )
     model, weights = Model(spec, FLOATS, normal(0)), torch.tensor(normal(0))
     sgd = partial(torch.optim.SGD, momentum=spec.momentum, nesterov=spec.nesterov)
@@ -267,7 +267,7 @@ def test_previews_lead_to_the_same_bytes_as_steps_in_place(spec, floats):
     start, spare = chance.standard_normal((2, floats), np.float32)
     plain, ahead = (Model(spec, floats - 7, start.copy()) for _ in range(2))
     for way in ["adopt", "adopt", "retry", "drop", "adopt", "apply", "adopt", "read", "adopt"]:
-        codec = Codec(floats, int(chance.choice([1, 3, 3000])), Precision(4, 4, 4))
+        codec = Codec(floats, int(chance.choice([1, 3, 3000])), Precision(4, 4))
         right, wrong = (codec.encode(chance.standard_normal(floats, np.float32), b"") for _ in range(2))
         if way in ("retry", "drop"):
             ahead.preview(codec, wrong, RADIUS, spare)

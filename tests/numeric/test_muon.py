@@ -18,7 +18,7 @@ TABLE = [
     TensorSpec("bias", (24,), "trained"),
 ]
 FLOATS = sum(tensor.size for tensor in TABLE)
-CODEC = Codec(FLOATS, 3, Precision(8, 8, 8))
+CODEC = Codec(FLOATS, 3, Precision(8, 8))
 SPEC = with_spans(OptimizerSpec("muon", learning_rate=0.01, weight_decay=0.1), TABLE)
 
 

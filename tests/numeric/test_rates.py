@@ -23,7 +23,7 @@ TABLE = [
 ]
 SIZES = [tensor.size for tensor in TABLE]
 FLOATS, TRAINABLE = sum(SIZES), sum(SIZES[:-1])
-CODEC = Codec(FLOATS, 3, Precision(8, 8, 8))
+CODEC = Codec(FLOATS, 3, Precision(8, 8))
 RECIPE = {
     "learning_rate": 0.01, "weight_decay": 0.3, "decay_vectors": False, "clip_norm": 100,
     "average_decay": 0.8,

@@ -1,4 +1,4 @@
-"""The arithmetic of a step of format 7: inputs under one root, slices, and the radii that bound them."""
+"""The arithmetic of a step: inputs under one root, slices, and the radii that bound them."""
 
 import numpy as np
 import pytest
@@ -20,7 +20,7 @@ norm = np.linalg.norm
 
 
 def codec_of(floats, columns, bits=8, rule=None):
-    return Codec(floats, columns, Precision(bits, bits, bits), rule)
+    return Codec(floats, columns, Precision(bits, bits), rule)
 
 
 def noise(*shape, seed=0):

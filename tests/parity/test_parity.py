@@ -8,21 +8,17 @@ import importlib
 import os
 import subprocess
 import sys
-from contextlib import closing
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.lab.records import Records, simulated_records
-from swarmgrad.lab.simulator import Profile, Simulation, simulation
+from swarmgrad.lab.simulator import simulation
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.numeric.model import learning_rate
-from swarmgrad.numeric.specs import Precision
-from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.protocol.types.run import Rules
+
+from . import calm
 
 torch = pytest.importorskip("torch")
 pytest.importorskip("transformers")
@@ -41,32 +37,13 @@ TOLERANCE, SEEDS = 0.02, 8
 CPU = torch.device("cpu")
 
 
-def batch_seeds(records):
-    """For each step, the batch of each peer, or those of the few trainers that counted."""
-    return [
-        [
-            seed
-            for peer in (filter(work.share_of, sorted(view.authors)) if view.few_train else range(PEERS))
-            for seed in gradients.due(view, peer, b"").batch_seeds
-        ]
-        for view, work in records.works()
-    ]
-
-
-def simulated_swarm(name, monkeypatch, folder, peers=PEERS, few_train=False):
+def simulated_swarm(name, monkeypatch, folder, peers=PEERS, /, **settings):
     problem, usual = PROBLEMS[name], simulation.default_optimizer
-    monkeypatch.setattr(
-        simulation, "default_optimizer", lambda *given: replace(usual(*given), learning_rate=problem.rate)
-    )
-    profiles, task = [Profile() for _ in range(peers)], {"task": "zoo:make", "options": {"problem": name}}
-    rules = Rules(few_train=few_train)
-    swarm = Simulation(profiles, SEED, steps=problem.steps, precision=Precision(), rules=rules, **task)
-    assert swarm.run_until(lambda: any(note.event == "finished" for *_, note in swarm.notes[-2:]), 3600)
-    assert not [note for *_, note in swarm.notes if note.event in ("banned", "suspended")]
-    model = swarm.hosts[swarm.notes[-1][1]].engine.model
-    assert model.step == problem.steps
+    settings = {"learning_rate": problem.rate} | settings
+    monkeypatch.setattr(simulation, "default_optimizer", lambda *given: replace(usual(*given), **settings))
+    swarm, model = calm.train(peers, problem.steps, "zoo:make", {"problem": name}, SEED)
     tensors = {name: torch.tensor(array) for name, array in swarm.task.tensors(model.parameters).items()}
-    return swarm.run, batch_seeds(simulated_records(swarm)), tensors
+    return swarm.run, calm.batch_seeds(swarm.run), tensors
 
 
 def swarm_of_processes(name, monkeypatch, folder):
@@ -78,9 +55,8 @@ def swarm_of_processes(name, monkeypatch, folder):
     monkeypatch.setenv("PYTHONPATH", FOLDER, prepend=os.pathsep)
     for words in f"{train} --seed {SEED}", f"export {home} model.safetensors":
         subprocess.run([sys.executable, "-m", "swarmgrad", *words.split()], cwd=folder, check=True)
-    with closing(Reader(Home(home))) as reader:
-        seeds = batch_seeds(Records(reader.genesis(), [reader.store]))
-    return reader.run, seeds, load_file(folder / "model.safetensors")
+    run = Home(home).run()
+    return run, calm.batch_seeds(run), load_file(folder / "model.safetensors")
 
 
 def build(problem, run):
@@ -88,25 +64,48 @@ def build(problem, run):
         return problem.build()
 
 
+def optimizers_of(model, run):
+    spec, hidden = run.optimizer, {tensor.name for tensor in run.task.tensors if tensor.hidden}
+    weights = {name: weight for name, weight in model.named_parameters() if weight.requires_grad}
+    if spec.name == "sgd":
+        return [torch.optim.SGD(weights.values(), 0, spec.momentum, weight_decay=spec.weight_decay)]
+    matrices = [weights.pop(name) for name in sorted(hidden)] if spec.name == "muon" else []
+    betas = spec.momentum, spec.beta2
+    found = [torch.optim.AdamW(weights.values(), 0, betas, spec.epsilon, spec.weight_decay)]
+    if spec.name == "muon":
+        settings = {"weight_decay": spec.weight_decay, "momentum": spec.momentum}
+        found.append(torch.optim.Muon(matrices, adjust_lr_fn="match_rms_adamw", **settings))
+    return found
+
+
 def train_alone(problem, run, batches):
-    """Torch's own AdamW in float32, accumulating each step's batches."""
-    model, spec = build(problem, run).train(), run.optimizer
-    weights = [weight for weight in model.parameters() if weight.requires_grad]
-    optimizer = torch.optim.AdamW(weights, 0, (spec.momentum, spec.beta2), spec.epsilon, spec.weight_decay)
+    """With PyTorch's own optimizers in float32, accumulating each step's batches."""
+    optimizers = optimizers_of(model := build(problem, run).train(), run)
     for step, seeds in enumerate(batches):
-        optimizer.param_groups[0]["lr"] = learning_rate(spec, step)
-        optimizer.zero_grad()
+        model.zero_grad()
         for seed in seeds:
             with seeded(seed, CPU):
                 (problem.batch_loss(model, Batch(seed, 1, CPU)) / len(seeds)).backward()
-        optimizer.step()
+        for optimizer in optimizers:
+            optimizer.param_groups[0]["lr"] = learning_rate(run.optimizer, step)
+            optimizer.step()
     return model
 
 
 @pytest.mark.parametrize("name", PROBLEMS)
 def test_the_exported_model_is_as_good_as_one_processs(name, monkeypatch, tmp_path):
     swarm = swarm_of_processes if os.environ.get("PARITY_PROCESSES") else simulated_swarm
-    run, batches, tensors = swarm(name, monkeypatch, tmp_path)
+    check_loss(name, *swarm(name, monkeypatch, tmp_path))
+
+
+@pytest.mark.skipif(not hasattr(torch.optim, "Muon"), reason="this PyTorch has no Muon")
+def test_it_is_as_good_under_muon(monkeypatch, tmp_path):
+    """Muon lengthens the faintest directions of a gradient, rounding errors too, so only the losses agree."""
+    name = "StatisticsInALargerModel"
+    check_loss(name, *simulated_swarm(name, monkeypatch, tmp_path, name="muon"))
+
+
+def check_loss(name, run, batches, tensors):
     problem = PROBLEMS[name]()
 
     @torch.no_grad()
@@ -130,9 +129,16 @@ def test_the_exported_model_is_as_good_as_one_processs(name, monkeypatch, tmp_pa
         print(f"PARITY {name}: one process with another seed {losses[-1]:.4g}")
 
 
-def test_few_trainers_end_where_one_process_does(monkeypatch, tmp_path):
-    name = "MixedScales"
-    run, batches, tensors = simulated_swarm(name, monkeypatch, tmp_path, 6, few_train=True)
+@pytest.mark.parametrize(
+    ("name", "settings"),
+    [
+        ("MixedScales", {}),
+        ("HeavyTails", {"name": "sgd", "learning_rate": 0.003, "weight_decay": 0}),
+    ],
+    ids=["adamw", "sgd"],
+)
+def test_three_crews_end_where_one_process_does(name, settings, monkeypatch, tmp_path):
+    run, batches, tensors = simulated_swarm(name, monkeypatch, tmp_path, 6, **settings)
     assert set(map(len, batches)) == {6}
     exported = build(problem := PROBLEMS[name](), run)
     exported.load_state_dict(tensors)
@@ -143,5 +149,5 @@ def test_few_trainers_end_where_one_process_does(monkeypatch, tmp_path):
 
     way, gap = distance(build(problem, run)), distance(train_alone(problem, run, batches))
     halved = distance(train_alone(problem, run, [seeds[::2] for seeds in batches]))
-    print(f"PARITY few train: {gap / way:.2%} of the way, and {halved / way:.2%} with half of the batches")
+    print(f"PARITY {name}: {gap / way:.2%} of the way, and {halved / way:.2%} with half the batches")
     assert gap < 0.05 * way and gap < halved / 3

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from swarmgrad.lab.records import simulated_records
-from swarmgrad.lab.simulator import Profile, Simulation, simulation
-from swarmgrad.numeric.specs import OptimizerSpec, Precision
-from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.lab.simulator import simulation
+from swarmgrad.numeric.specs import OptimizerSpec
+
+from . import calm
 
 PEERS, STEPS, RATE = 4, 800, 0.05
 TASK = """
@@ -39,17 +39,14 @@ def make(setup):
 
 def excess_loss(seed):
     """Over that of Adam on the plain mean of the same batches."""
-    profiles = [Profile() for _ in range(PEERS)]
-    swarm = Simulation(profiles, seed, steps=STEPS, task="logistic:make", options={}, precision=Precision())
-    assert swarm.run_until(lambda: any(note.event == "finished" for *_, note in swarm.notes[-2:]), 36_000)
+    swarm, model = calm.train(PEERS, STEPS, "logistic:make", {}, seed)
     task, mean, square = swarm.task, 0, 0
     alone = task.initial()
-    for step, (view, _) in enumerate(simulated_records(swarm).works(), 1):
-        seeds = [gradients.due(view, peer, b"").batch_seed for peer in range(PEERS)]
+    for step, seeds in enumerate(calm.batch_seeds(swarm.run), 1):
         slope = np.mean([task.gradient(alone, seed, 1) for seed in seeds], 0)
         mean, square = 0.9 * mean + 0.1 * slope, 0.95 * square + 0.05 * slope**2
         alone = alone - RATE * mean / (1 - 0.9**step) / (np.sqrt(square / (1 - 0.95**step)) + 1e-8)
-    return task.loss(swarm.hosts[swarm.notes[-1][1]].engine.model.parameters) / task.loss(alone) - 1
+    return task.loss(model.parameters) / task.loss(alone) - 1
 
 
 def test_a_very_rare_class_costs_at_most_two_percent(tmp_path, monkeypatch):

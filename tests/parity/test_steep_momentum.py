@@ -5,10 +5,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from swarmgrad.lab.records import simulated_records
-from swarmgrad.lab.simulator import Profile, Simulation, simulation
-from swarmgrad.numeric.specs import OptimizerSpec, Precision
-from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.lab.simulator import simulation
+from swarmgrad.numeric.specs import OptimizerSpec
+
+from . import calm
 
 PEERS = 2
 
@@ -20,14 +20,10 @@ def test_sgd_converges_at_a_share_of_its_highest_stable_rate(momentum, share, st
     monkeypatch.syspath_prepend(Path(__file__).parent)
     sgd = OptimizerSpec("sgd", share * 2 * (1 + momentum), momentum, weight_decay=0)
     monkeypatch.setattr(simulation, "default_optimizer", lambda *_: sgd)
-    profiles = [Profile() for _ in range(PEERS)]
-    swarm = Simulation(profiles, steps=steps, task="steep:make", options={}, precision=Precision())
-    if not swarm.run_until(lambda: any(note.event == "finished" for *_, note in swarm.notes[-8:]), 3600):
-        pytest.fail("the run stalled")
+    swarm, model = calm.train(PEERS, steps, "steep:make", {})
     task, velocity = swarm.task, 0
     alone = task.initial()
-    for view, _ in simulated_records(swarm).works():
-        seeds = [gradients.due(view, peer, b"").batch_seed for peer in range(PEERS)]
+    for seeds in calm.batch_seeds(swarm.run):
         velocity = momentum * velocity + np.mean([task.gradient(alone, seed, 1) for seed in seeds], 0)
         alone = alone - sgd.learning_rate * velocity
-    assert task.loss(max(swarm.hosts, key=swarm.step_of).engine.model.parameters) < 2 * task.loss(alone)
+    assert task.loss(model.parameters) < 2 * task.loss(alone)

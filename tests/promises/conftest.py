@@ -11,7 +11,7 @@ sys.path.insert(0, str(Path(__file__).parent))
 GREEDY = {
     "striped_power_cuts": "disk",
     "striped_disks": "disk",
-    "allied_tiles": "cores",
+    "biding_allies": "cores",
 }
 """The trials that need gigabytes, or 40 peers."""
 

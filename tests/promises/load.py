@@ -1,6 +1,6 @@
 """Strike real peers with faults at delicate moments, record all that they answer, and judge the record.
 
-    python tests/promises/load.py DIR --way few --seconds 600 --seed 1
+    python tests/promises/load.py DIR --way rounds --seconds 600 --seed 1
 
 It needs root, nft and mkfs.ext4, and touches only namespaces of its own. If DIR has a record already, that
 is judged again. The exit status is 1 if a promise is broken.
@@ -64,7 +64,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
     add("dir", type=Path)
-    add("--way", choices=WAYS, default="all", help="who trains (default: all)")
+    add("--way", choices=WAYS, default="steps", help="single steps or local rounds (default: steps)")
     add("--peers", type=int, default=14, help="of whom 15%% attack (default: 14)")
     add("--dialable", type=int, default=3, help="the others are behind NAT (default: 3)")
     add("--seconds", type=float, default=600, help="after which no occasion begins (default: 600)")

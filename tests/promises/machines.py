@@ -14,7 +14,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from checker import trials
+from checker import archives, trials
 from checker.logs import remarks
 from checker.machines import DESIGNS, Gathered
 from checker.swarm import Swarm, toml
@@ -65,8 +65,8 @@ def judge(options: argparse.Namespace) -> None:
         swarm.skew = options.skew
         verdicts = trials.judge(swarm, witnessed=design.witnessed)
         print(*verdicts, "", *remarks(swarm.history()), sep="\n", flush=True)
-        if design.archived:
-            verdicts += (more := trials.judge_archives(swarm, witnessed=design.witnessed))
+        if design.archived and design.witnessed:
+            verdicts += (more := archives.audit(swarm, swarm.history()))
             print("", *more, sep="\n")
     sys.exit(bool(broken(verdicts)))
 

@@ -1,6 +1,8 @@
 """The checker is worth something only if it fails a build that breaks a promise."""
 
 import shutil
+import subprocess
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -26,19 +28,19 @@ class Mutant(NamedTuple):
     breaks: set[str]
     keeps: frozenset[str] = frozenset()
     """These are put to the test and hold, since another defence steps in."""
+    by_own_rules: frozenset[str] = frozenset()
+    """These break if the checker reads the ledger with the broken rules, as if those were released."""
 
 
 FAILING_PROPOSALS = Edit(
     "protocol/consensus/agreement.py",
     "if candidate and free and",
-    "if candidate and not (candidate.block.work and self._view.height % 8 == 0) and free and",
+    "if candidate and not (candidate.block.work and self._view.step % 8 == self.round == 0) and free and",
 )
-"""Every eighth step fails after the peers have previewed it. That costs time, and breaks no promise."""
-NO_CHECKERS = Edit("protocol/rules/parts/lines.py", "= ring, confirming,", "= ring, Standard(0, 0),")
-"""Otherwise peers that send a stale gradient ban each other, which would give the fault away."""
-ONE_PASS = Edit("protocol/step/contributor.py", "ctx.marked or unchecked", "False")
-"""A peer without checkers would find the fault by itself."""
-ONE_ATTESTER = Edit("protocol/rules/training/attesters.py", "majority(len(self._committee))", "2")
+"""The first proposal of every eighth step fails. That costs time, and breaks no promise."""
+NO_LIARS = Edit("protocol/types/run.py", "le=HOSTILE_PERCENT)] = HOSTILE_PERCENT", "le=HOSTILE_PERCENT)] = 0")
+LONE_SIGNERS = [NO_LIARS, Edit("protocol/types/run.py", "Meta(ge=1, le=64)] = 2", "Meta(ge=1, le=64)] = 1")]
+"""Each member is a crew. The ledger still keeps its rules, so `verify` cannot give the fault away."""
 REPLICA, MISSED = "protocol/sync/replica.py", 30
 FORCED_JUMP = [
     Edit(
@@ -49,9 +51,9 @@ FORCED_JUMP = [
     Edit(REPLICA, "if (far and", f"if (ctx.me == 1 and self._held < {MISSED}) or (far and"),
 ]
 """The absent archive gets past that step only by a checkpoint, however its ledger and its disk are timed."""
-GRADIENT = "self._calculator.gradient(parameters, spec)"
+GRADIENT = "self.gradient(parameters, order.seeds(self.run, job), updates.scheduled_step(self.run, job))"
 FIRST = "vars(self).setdefault('first', {})"
-PAIR = "spec.step // 2"
+PAIR = "job.step // 2"
 KEPT = f"{FIRST}.setdefault({PAIR}, {GRADIENT}.copy())"
 """The first gradient of every two steps."""
 
@@ -70,12 +72,10 @@ MUTANTS = {
         {"two-thirds"},
     ),
     "gradients_passed_unseen": Mutant(
-        [NO_CHECKERS],
-        trials.wrong_gradients,
-        {"gradient-audit", "signs-its-gradient"},
+        LONE_SIGNERS, trials.wrong_gradients, {"gradient-audit", "signs-its-gradient", "contributors"}
     ),
     "one_checker": Mutant(
-        [NO_CHECKERS._replace(new="= ring, Standard(1, 1),")],
+        [NO_LIARS],
         trials.quiet_pair,
         {"gradient-audit"},
         frozenset({"trains-on-state", "signs-its-gradient"}),
@@ -93,63 +93,65 @@ MUTANTS = {
     ),
     "last_batch_left_out": Mutant(
         [Edit("tasks/base.py", "for seed in seeds:", "for seed in seeds[:-1]:")],
-        trials.few_train,
+        trials.quiet,
         {"trains-on-state", "gradient-audit", "signs-its-gradient"},
     ),
-    "tiles_passed_unseen": Mutant(
+    "batches_at_half_weight": Mutant(
+        [Edit("node/compute/updates.py", "batches, plan.divisor)", "batches, 2 * plan.divisor)")],
+        trials.quiet,
+        {"one-weight", "slice-audit"},
+        frozenset({"signs-its-gradient"}),
+    ),
+    "unused_batches_dropped": Mutant(
+        [Edit("protocol/rules/queue.py", "returned[:0] = batches", "returned[:0] = []")],
+        trials.wrong_gradients,
+        {"verify"},
+        by_own_rules=frozenset({"batches-once"}),
+    ),
+    "slices_passed_unseen": Mutant(
+        LONE_SIGNERS, trials.wrong_slices, {"slice-audit", "contributors"}, frozenset({"shift"})
+    ),
+    "two_allies_suffice": Mutant(
+        [Edit("protocol/rules/ring.py", "if len(places) > self.hostile:", "if len(places) > 1:")],
+        trials.allied_pair,
+        {"verify"},
+    ),
+    "slices_not_projected": Mutant(
         [
             Edit(
-                "protocol/rules/trials/evidence.py",
-                "return _tile_is_right(",
-                "return True or _tile_is_right(",
+                "numeric/bounded.py",
+                "apply(codec, slices, self.radii.published(codec, self.spec))",
+                "apply(codec, slices, 1e30)",
+            ),
+            Edit("numeric/bounded.py", "self.radii.published(codec, self.spec), out)", "1e30, out)"),
+            Edit("numeric/selftest.py", "if steps != EXPECTED or", "if False and"),
+        ],
+        trials.captured_crews,
+        {"moves"},
+    ),
+    "evidence_passed_unseen": Mutant(
+        [
+            Edit(
+                "protocol/rules/tallies.py",
+                "    draft.check_bls(signers,",
+                "    is_wrong or draft.check_bls(signers,",
             )
         ],
-        trials.wrong_tiles,
-        {"tile-audit"},
-    ),
-    "one_attester": Mutant(
-        [ONE_ATTESTER],
-        trials.allied_tiles,
-        {"tile-audit"},
-        frozenset({"shift"}),
-    ),
-    "jurors_convict_unseen": Mutant(
-        [
-            Edit(
-                "protocol/disputes/juror.py",
-                "partial(self._cast, trial, tag)",
-                "lambda _: self._cast(trial, tag, Finding.GUILTY)",
-            ),
-            # A ban takes two convictions of one peer, which must not stop computing after the first.
-            Edit("protocol/disputes/health.py", "if mark and mark.case and", "if False and"),
-            Edit("protocol/disputes/health.py", "self._on_notice = step <= last", "self._on_notice = False"),
-            Edit(
-                "lab/attacks/accusers.py",
-                "if self._hoard and self._hoard[-1][0] == height:",
-                "if vars(self).setdefault('victim', signed.signer) != signed.signer:",
-            ),
-        ],
-        trials.false_accusations,
-        {"no-honest-ban", "ban-evidence", "verify"},
+        trials.forged_evidence,
+        {"no-honest-ban", "no-suspension", "ban-evidence", "verify"},
     ),
     "gaps_left_open": Mutant(
         [*FORCED_JUMP, Edit(REPLICA, "self.backfill.begin(step)", "pass")],
         trials.absent_archive,
         {"archive"},
     ),
-    "exhibits_never_sought_again": Mutant(
-        [Edit("protocol/peer.py", "self._evidence_backfill.search()", "pass")],
-        trials.lost_exhibits,
-        {"archive"},
-    ),
     "stale_gradient_reused": Mutant(
         [
-            NO_CHECKERS,
-            ONE_PASS,
+            *LONE_SIGNERS,
             Edit(
                 "node/compute/engine.py",
                 GRADIENT,
-                f"{FIRST}[{PAIR}] if spec.peer % 2 and {PAIR} in {FIRST} else {KEPT}",
+                f"{FIRST}[{PAIR}] if job.batches[0] % 2 and {PAIR} in {FIRST} else {KEPT}",
             ),
         ],
         trials.quiet,
@@ -157,8 +159,7 @@ MUTANTS = {
     ),
     "stale_gradient_signed": Mutant(
         [
-            NO_CHECKERS,
-            ONE_PASS,
+            *LONE_SIGNERS,
             Edit("node/compute/engine.py", GRADIENT, KEPT),
         ],
         trials.quiet,
@@ -184,6 +185,23 @@ def run(trial, edits, folder):
     return verdicts
 
 
+JUDGE = """
+import sys
+from pathlib import Path
+from checker import gradients, swarm, verdict
+
+run = swarm.Swarm(Path(sys.argv[1]))
+print(*verdict.broken([gradients.counted_once(run)]))
+"""
+
+
+def broken_by_own_rules(folder):
+    environment = Swarm(folder).environment(folder / "build")
+    return set(
+        subprocess.check_output([sys.executable, "-c", JUDGE, folder], env=environment, text=True).split()
+    )
+
+
 @pytest.fixture
 def trial(name):
     return MUTANTS[name].trial
@@ -198,6 +216,7 @@ def test_the_checker_catches(name, turn, tmp_path):
     assert {verdict.promise for verdict in verdicts if verdict.observations} - broken(
         verdicts
     ) >= mutant.keeps
+    assert not mutant.by_own_rules or broken_by_own_rules(tmp_path) >= mutant.by_own_rules
 
 
 def test_no_gradient_is_computed_on_a_failed_proposal(tmp_path):

@@ -11,7 +11,7 @@ import msgspec
 import pytest
 
 PEERS, STEPS = 7, 10
-VOTED = {"prevote": 0.1, "precommit": 0.2, "commit": 0.3}
+VOTED = {"proposal": 0.1, "prevote": 0.2, "precommit": 0.3}
 
 
 def line(kind, time, **fields):
@@ -51,29 +51,34 @@ def check(folder, logs, *options):
 
 FORKED = edited(life(0, STEPS), "applied", 4, state_hash="another")
 STALE = life(0, 3) + edited(life(6, STEPS), "resumed", 6, step=5)
-ABSTAINING = edited(life(0, STEPS), "committed", 5, marks={"commit": 0.3})
+ABSTAINING = edited(life(0, STEPS), "committed", 5, marks={"proposal": 0.1})
 BAN = line("banned", 5, peer=2, height=5, step=5)
-EVICTING = [*ABSTAINING, line("evicted", 1, peer=3, height=1, step=1)]
-SUSPENDED_OWNER = line("suspended", 5, peer=2, height=5, step=5, reason="owner: it did not answer")
+CONVICTION = line("convicted", 5, peer=2, height=5, step=5)
 
 
-def joined(peer, height):
-    return line("joined", height, peer=peer, height=height, step=height)
+def seat(change, peer, height):
+    return line(change, height, peer=peer, height=height, step=height)
 
 
 def voting(*heights):
     return [
-        e | {"marks": {"commit": 0.3}} if e["event"] == "committed" and e["height"] not in heights else e
+        e | {"marks": {"proposal": 0.1}} if e["event"] == "committed" and e["height"] not in heights else e
         for e in life(0, STEPS)
     ]
 
 
 # Block 9 has five votes: a quorum of the seven founders, and not of eight members.
 LATE = voting(*range(1, 9), 10)
-ADMITTING = {0: [[*LATE, joined(7, 1)]], 1: [LATE]}
-# Block 9 has seven votes with the leaver's, a quorum of ten. Six would be none of the other nine.
-GROWN = {0: [[*LATE, joined(7, 1), joined(8, 1), joined(9, 1), line("left", 2, peer=3, height=2, step=2)]]}
-GROWN |= {1: [LATE], 2: [LATE]} | {peer: [life(0, STEPS)] for peer in (7, 8, 9)}
+UNSEATING = [*ABSTAINING, seat("unseated", 0, 4)]
+
+
+def admitting(height):
+    return {0: [[*LATE, seat("seated", 7, height)]], 1: [LATE], 7: [voting(10)]}
+
+
+# Block 9 has seven votes with that of peer 3, a quorum of ten. Six would be none of the other nine.
+GROWN = {1: [LATE], 2: [LATE]} | {peer: [life(0, STEPS)] for peer in (7, 8, 9)}
+NEWCOMERS = [*LATE, *(seat("seated", peer, 1) for peer in (7, 8, 9))]
 CASES = {
     "nothing": ({}, set()),
     "an attacker's lie": ({6: [FORKED]}, set()),
@@ -82,30 +87,19 @@ CASES = {
     "tails lost with the power": ({peer: [life(0, 3) + life(6, STEPS)] for peer in range(4)}, set()),
     "two abstentions": ({0: [ABSTAINING], 1: [ABSTAINING]}, set()),
     "three abstentions": ({0: [ABSTAINING], 1: [ABSTAINING], 2: [ABSTAINING]}, {"two-thirds"}),
-    "two abstentions, and an absentee's vote": ({0: [EVICTING], 1: [ABSTAINING]}, set()),
-    "three abstentions, and an absentee's vote": (
-        {0: [EVICTING], 1: [ABSTAINING], 2: [ABSTAINING]},
+    "one abstention of six": ({0: [UNSEATING], 1: [ABSTAINING]}, set()),
+    "two abstentions of six": ({0: [UNSEATING], 1: [ABSTAINING], 2: [ABSTAINING]}, {"two-thirds"}),
+    "two abstentions before a newcomer's seat": (admitting(9), set()),
+    "three abstentions before a newcomer's seat": (admitting(9) | {2: [LATE]}, {"two-thirds"}),
+    "three abstentions, one by a seated newcomer": (admitting(8), {"two-thirds"}),
+    "three abstentions of ten": (GROWN | {0: [[*NEWCOMERS, seat("unseated", 3, 9)]]}, set()),
+    "three abstentions of nine, and a vote without a seat": (
+        GROWN | {0: [[*NEWCOMERS, seat("unseated", 3, 8)]]},
         {"two-thirds"},
     ),
-    "two abstentions before a newcomer's seat": (ADMITTING | {7: [voting(10)]}, set()),
-    "three abstentions before a newcomer's seat": (ADMITTING | {2: [LATE], 7: [voting(10)]}, {"two-thirds"}),
-    "three abstentions, one by a seated newcomer": (ADMITTING | {7: [voting(8, 10)]}, {"two-thirds"}),
-    "a silent newcomer, although a later one has a seat": (
-        {0: [[*LATE, joined(7, 1), joined(8, 2)]], 1: [LATE], 7: [voting()], 8: [life(0, STEPS)]},
-        {"two-thirds"},
-    ),
-    "three abstentions of ten, with a leaver that still votes": (GROWN, set()),
-    "three abstentions of nine, after a leaver's last vote": (GROWN | {3: [voting(1, 2, 3)]}, {"two-thirds"}),
-    "a suspended owner": ({0: [[*life(0, STEPS), SUSPENDED_OWNER]]}, {"no-suspension"}),
-    "a suspended owner that had lost its disk": (
-        {0: [[*life(0, STEPS), SUSPENDED_OWNER]], 2: [life(0, 3), life(6, STEPS, height=0)]},
-        {"no-suspension"},
-    ),
-    "a suspended accuser that had lost its disk": (
-        {
-            0: [[*life(0, STEPS), SUSPENDED_OWNER | {"reason": "accuser: its case expired"}]],
-            2: [life(0, 3), life(6, STEPS, height=0)],
-        },
+    "an honest conviction": ({0: [[*life(0, STEPS), CONVICTION]]}, {"no-suspension"}),
+    "the conviction of a peer that had lost its disk": (
+        {0: [[*life(0, STEPS), CONVICTION]], 2: [life(0, 3), life(6, STEPS, height=0)]},
         {"no-suspension"},
     ),
     "a fork": ({0: [FORKED]}, {"same-state"}),

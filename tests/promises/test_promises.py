@@ -7,9 +7,9 @@ from checker import trials
 from checker.swarm import Swarm
 from checker.verdict import broken
 
-ALWAYS = {"same-state", "two-thirds", "progress", "export", "verify", "no-suspension"}
-WITNESSED = {"trains-on-state", "gradient-audit"}
-ARCHIVED = {"tile-audit", "shift", "signs-its-gradient", "radius", "contributors", "archive"}
+ALWAYS = {"same-state", "two-thirds", "progress", "export", "verify", "no-suspension", "batches-once"}
+ALWAYS |= {"gradient-audit"}
+ARCHIVED = {"slice-audit", "shift", "signs-its-gradient", "one-weight", "radius", "contributors", "archive"}
 TRIED = {
     trials.signals: {"saved-steps", "durable", "pause-says-why", "status-says-why"},
     trials.even_partition: {"pause-says-why"},
@@ -22,17 +22,17 @@ TRIED = {
     trials.torn_power_cuts: {"saved-steps", "durable", "on-disk"},
     trials.striped_power_cuts: {"saved-steps", "durable", "on-disk"},
     trials.striped_disks: {"saved-steps", "durable"},
-    trials.slow_machine: {*ARCHIVED, "effort"},
+    trials.slow_machine: ARCHIVED,
     trials.absent_archive: {*ARCHIVED, "saved-steps"},
-    trials.lost_exhibits: {*ARCHIVED, "ban-evidence"},
     trials.local_steps: {*ARCHIVED, "round-audit", "ban-evidence"},
-    trials.few_train: {*ARCHIVED, "saved-steps"},
     trials.storm: {*ARCHIVED, "no-honest-ban", "ban-evidence"},
-    trials.wrong_tiles: {*ARCHIVED, "ban-evidence"},
-    trials.allied_tiles: ARCHIVED,
+    trials.wrong_slices: {*ARCHIVED, "ban-evidence"},
+    trials.allied_pair: {*ARCHIVED, "ban-evidence"},
+    trials.biding_allies: ARCHIVED,
     trials.wrong_gradients: {*ARCHIVED, "ban-evidence"},
-    trials.shared_seats: {*ARCHIVED, "ban-evidence"},
+    trials.uneven_crews: {*ARCHIVED, "ban-evidence"},
     trials.false_accusations: {*ARCHIVED, "no-honest-ban", "ban-evidence"},
+    trials.forged_evidence: {*ARCHIVED, "no-honest-ban"},
 }
 """What each trial must really put to the test, so that none passes for want of observations."""
 
@@ -44,12 +44,20 @@ def test_promises_are_kept(trial, turn, tmp_path):
         verdicts = trial(swarm)
     print(*verdicts, sep="\n")
     assert not broken(verdicts)
-    due = ALWAYS | TRIED[trial] | (set() if trial is trials.local_steps else WITNESSED)
+    due = ALWAYS | TRIED[trial] | (set() if trial is trials.local_steps else {"trains-on-state"})
     assert {verdict.promise for verdict in verdicts if verdict.observations} >= due
 
 
+def test_the_radius_bounds_lies_that_get_past_the_crews(tmp_path):
+    with Swarm(tmp_path) as swarm:
+        verdicts = trials.captured_crews(swarm)
+    print(*verdicts, sep="\n")
+    assert not broken(verdicts)
+    assert all(verdict.observations for verdict in verdicts)
+
+
 def test_gradients_without_noise_still_train(tmp_path):
-    """The radius follows the inputs' spread, which is then only their rounding."""
+    """The radius must leave room for them, although all crews' gradients are the same."""
     swarm, scenario = Swarm(tmp_path), tmp_path / "scenario.toml"
     scenario.write_text("[task]\nnoise = 0\n")
     options = "--task=synthetic", "--floats=20000", "--steps=100", "--attack=sign-flip:1"

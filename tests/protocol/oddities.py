@@ -8,8 +8,10 @@ from msgspec import Struct, inspect, msgpack, structs
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.types.amendments import Change
-from swarmgrad.protocol.types.blocks import Signed, decode_block, encode, parse
-from swarmgrad.protocol.types.messages import decode_message, read_letter, read_sent
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.net_messages import read_letter
+from swarmgrad.protocol.types.records import Signed, encode, parse
+from swarmgrad.protocol.wire import decode_message, read_sent
 
 LONGEST = 1 << 17
 """For a field whose type sets no lower limit."""
@@ -43,7 +45,8 @@ def places(value, kind=None, path=()):
             yield from places(getattr(value, name) if inner is None else inner, field, (*path, name))
     elif isinstance(value, tuple) and value:
         kind = next(k for k in getattr(kind, "types", [kind]) if not isinstance(k, inspect.NoneType))
-        for at, item in enumerate(getattr(kind, "item_types", None) or [kind.item_type]):
+        named = [field.type for field in getattr(kind, "fields", ())]
+        for at, item in enumerate(named or getattr(kind, "item_types", None) or [kind.item_type]):
             yield from places(value[at], item, (*path, at))
 
 
@@ -77,6 +80,8 @@ def plain(kind, height):
         case inspect.StructType():
             given = {f.name: height if f.name == "height" else plain(f.type, height) for f in kind.fields}
             return kind.cls(**given)
+        case inspect.NamedTupleType():
+            return kind.cls(*(plain(field.type, height) for field in kind.fields))
         case inspect.UnionType():
             return plain(kind.types[0], height)
         case inspect.VarTupleType():

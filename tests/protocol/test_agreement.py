@@ -11,13 +11,15 @@ from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.types.blocks import Block, Phase, decode_block
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import Certificate, Certified, Phase, Proposal
 from swarmgrad.protocol.types.signing import NO_SUBJECT
-from swarmgrad.protocol.types.statements import Certified, Proposal
+
+from .bench import Bench as Ledger
 
 ME = 0
-PHASES = {"prepared": Phase.EMPTY, "committed": Phase.PRECOMMIT, "timeout": Phase.TIMEOUT}
-VOTES = {Phase.EMPTY: "prevote", Phase.PRECOMMIT: "precommit", Phase.TIMEOUT: "leave"}
+PHASES = {"prepared": Phase.PREVOTE, "committed": Phase.PRECOMMIT, "timeout": Phase.TIMEOUT}
+VOTES = {Phase.PREVOTE: "prevote", Phase.PRECOMMIT: "precommit", Phase.TIMEOUT: "leave"}
 
 
 class Bench:
@@ -25,17 +27,13 @@ class Bench:
 
     def __init__(self, court):
         self.court, self.view = court, court.view
-        self.blocks = {"a": self._block(0, b"a"), "b": self._block(1, b"b"), "c": self._block(0, b"c")}
+        self.blocks = {"a": self._block(0, 10), "b": self._block(1, 11), "c": self._block(0, 12)}
         self.names = {digest(block): name for name, block in self.blocks.items()}
         self.votes, self.writes, self.disk, self.acceptable, self.rivals = [], [], None, True, 0
         self.restart()
 
-    def _block(self, round, letter):
-        view, state = self.view, self.view.state
-        beacon = self.court.identities[view.leader(round)].bls_sign(view.domain.beacon(1, state.beacon))
-        return ledger.sealed(
-            self.view, Block(1, round, state.tip, None, beacon, 0, letter * 32, None, None, False, ())
-        )
+    def _block(self, round, seconds):
+        return ledger.build(self.view, round, None, seconds, ())
 
     def accepts(self, candidate):
         return self.acceptable
@@ -47,7 +45,7 @@ class Bench:
         self.writes.append((record, then))
 
     saves = True
-    decode_block, extend = staticmethod(decode_block), staticmethod(ledger.extend)
+    decode_block, extend = staticmethod(decode_block), staticmethod(ledger.apply)
 
     def send_vote(self, vote):
         self.votes.append(
@@ -72,15 +70,14 @@ class Bench:
     def certified(self, phase, name, round, signers=None):
         subject = digest(self.blocks[name]) if name else NO_SUBJECT
         message = self.view.domain.vote(1, round, phase, subject)
-        certificate = self.court.certify(signers or self.view.grid.voters, message)
-        return Certified(
-            1, phase, subject, type(certificate)(round, certificate.signers, certificate.signature), None, 1
-        )
+        votes = self.court.sum(signers or self.view.voters, message)
+        return Certified(1, phase, subject, Certificate(round, votes.signers, votes.signature), 1)
 
     def propose(self, name, round, justified_in=None, signer=None):
-        proof = None if justified_in is None else self.certified(Phase.EMPTY, name, justified_in)
+        proof = None if justified_in is None else self.certified(Phase.PREVOTE, name, justified_in)
         proposal = Proposal(1, round, self.blocks[name], proof)
-        signed = self.court.sign(self.view.leader(round) if signer is None else signer, proposal)
+        signer = self.view.leader(round) if signer is None else signer
+        signed = self.view.domain.sign(self.court.identities[signer], signer, bytes(8), proposal)
         self.agreement.on_proposal(signed, proposal)
 
     def play(self, script, *, flush=True):
@@ -103,8 +100,8 @@ class Bench:
 
 
 @pytest.fixture
-def bench(court):
-    return Bench(court)
+def bench():
+    return Bench(Ledger(7))
 
 
 @pytest.mark.parametrize(

@@ -1,94 +1,80 @@
-"""A dataset's batches are each used once, and no hand tells attackers what a debt will displace."""
-
-import random
-from collections import Counter
-from pathlib import Path
+"""Every batch counts once, or the ledger names it."""
 
 import pytest
-from msgspec.structs import replace
 
-from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.protocol.rules.parts.debts import NOTHING_OWED, Batch, Dues, Lane, Source
-from swarmgrad.protocol.rules.state import batches
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.rules import queue
+from swarmgrad.protocol.rules.events import LeftOut
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.entries import Result
+from swarmgrad.protocol.types.run import Workload
 
-MEMBERS = range(20)
-
-
-@pytest.fixture
-def view(tmp_path, monkeypatch):
-    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
-    (data := tmp_path / "data").write_bytes(random.Random(0).randbytes(2048 * 1000))
-    profiles, rules = [Profile() for _ in MEMBERS], Rules(shuffle_batches=2)
-    return (
-        Simulation(profiles, rules=rules, task="records:make", options={}, data=[data]).hosts[0].peer.ctx.view
-    )
+from .attacks import Everything
+from .bench import true_result
+from .swarm import Swarm
 
 
-def with_lane(view, **contents):
-    lanes = Lane(view.grid.columns, **contents), *NOTHING_OWED[1:]
-    return View(
-        view.run,
-        view.domain,
-        view.verifier,
-        replace(view.state, training=replace(view.state.training, lanes=lanes)),
-    )
+class Troubled(Swarm):
+    """Its task fails on some batches, and others cannot be fetched."""
+
+    failing = missing = ()
+
+    def honest_result(self, work):
+        for kind, batches in ("missing", self.missing), ("failed", self.failing):
+            if places := [at for at, batch in enumerate(work.job.batches) if batch in batches]:
+                return Result(kind, bitmap.pack(places))
+        return true_result(work.name)
 
 
-def numbers_in(*hands):
-    return sorted(int.from_bytes(hand[at : at + 4]) for hand in hands for at in range(0, len(hand), 4))
+def left_out(swarm):
+    return sorted(event.batch for event in swarm.events if isinstance(event, LeftOut))
 
 
-def test_members_with_debts_draw_from_any_hand_and_no_batch_is_drawn_twice(view):
-    debtors = MEMBERS[5:]
-    view = with_lane(
-        view, debts={peer: {0: Source(0, bytes(32), 8, bytes(22), 0, bytes(32))} for peer in debtors}
-    )
-    borrowers = {peer for peer, (pick,) in view.picks.items() if pick.holder != peer}
-    assert len(borrowers) > 10 and borrowers <= set(debtors)
-
-    drawn = [int.from_bytes(view.dues.batch(peer).draw[-4:]) for peer in MEMBERS]
-    after = view.state.draft()
-    after.training.step += 1
-    batches.strike_off(view.run, after, view.picks)
-    assert len(set(drawn)) == len(MEMBERS)
-    assert sorted(drawn + numbers_in(*after.training.hands.values())) == numbers_in(
-        *view.state.training.hands.values()
-    )
+@pytest.mark.parametrize(
+    ("members", "attack"), [(1, None), (4, None), (20, Everything()), (60, Everything())]
+)
+def test_a_run_ends_when_its_data_is_used_however_few_take_part(members, attack):
+    swarm = Swarm(members, attack, steps=3, workload=Workload(40, 8, total_batches=225))
+    swarm.run(steps=1000, seconds=5000)
+    assert swarm.training.ending == "finished" and sorted(swarm.counted) == list(range(225))
 
 
-def test_a_kept_batch_takes_none_from_the_hand_and_is_dealt_again_after_a_redraw(view):
-    view = with_lane(view, kept={3: Batch(0, bytes(16) + (777).to_bytes(6), ())})
-    after = view.state.draft()
-    after.training.step += 1
-    batches.strike_off(view.run, after, view.picks)
-    assert [peer for peer in MEMBERS if after.training.hands[peer] == view.state.training.hands[peer]] == [3]
-    batches.take_back(after)
-    after.training.step += 1
-    batches.bring_back(view.run, after, Lane(), {})
-    assert numbers_in(after.training.returned) == [777]
+@pytest.mark.parametrize("members", [1, 20])
+def test_only_the_batches_that_keep_failing_are_left_out(members):
+    swarm = Troubled(members, workload=Workload(20, 10, total_batches=300))
+    swarm.failing = [0, 7, 8, 150, 299]
+    swarm.run(steps=1000, seconds=5000)
+    assert swarm.training.ending == "finished" and swarm.training.setbacks == 0
+    assert left_out(swarm) == sorted(swarm.training.queue.first_left_out) == swarm.failing
+    assert len(swarm.counted) == 295 and not swarm.training.queue.failures
 
 
-@pytest.mark.parametrize("total", [1, 7, 20, 33, 250, 1000])
-@pytest.mark.parametrize("idle", [0, 13])
-@pytest.mark.parametrize("each", [1, 4])
-def test_no_batch_comes_again_before_all_others_have_come(view, total, idle, each):
-    task = replace(view.run.task, dataset=replace(view.run.task.dataset, batches=total))
-    run, state = replace(view.run, task=task, rules=Rules()), view.state.draft()
-    state.training.hands, state.training.dealt = {}, 0
-    counts, chance = Counter(dict.fromkeys(range(total), 0)), random.Random(0)
-    while counts.total() < 3 * total + 100:
-        batches.deal(run, state)
-        state.training.draw, resting = chance.randbytes(16), frozenset(chance.sample(MEMBERS, idle))
-        picks = batches.draw(
-            run,
-            state,
-            Dues(Lane(), state.training.step + 1, state.training.draw, view.grid, idle=resting),
-            each,
-        )
-        assert picks.keys() == set(MEMBERS) - resting
-        state.training.step += 1
-        batches.strike_off(run, state, picks)
-        counts.update(int.from_bytes(pick.number) for own in picks.values() for pick in own)
-        assert len(counts) == total and max(counts.values()) - min(counts.values()) <= 1
+def test_a_batch_that_fails_once_counts_later():
+    swarm = Troubled(7, workload=Workload(7, 7, total_batches=70))
+    swarm.failing = [3]
+    swarm.run(steps=1, seconds=100).failing = []
+    assert 3 not in swarm.counted
+    assert len(swarm.run(steps=100, seconds=1000).counted) == 70
+
+
+def test_an_outage_of_the_data_loses_no_batch_and_does_not_grow_the_state():
+    swarm = Troubled(7, workload=Workload(7, 7, total_batches=1000))
+    swarm.missing = range(1000)
+    swarm.run(steps=1, seconds=1500)
+    assert swarm.training.tries > 100 and swarm.training.ending is None
+    assert swarm.training.queue.next <= queue.backlog_limit(swarm.view.rules) + 14
+    swarm.missing = ()
+    assert len(swarm.run(steps=1000, seconds=5000).counted) == 1000
+
+
+def test_one_lost_batch_holds_up_nothing_but_the_end():
+    swarm = Troubled(2, workload=Workload(4, 4, total_batches=200))
+    swarm.missing = [5]
+    swarm.run(steps=1000, seconds=1000)
+    assert (len(swarm.counted), swarm.training.ending, left_out(swarm)) == (199, None, [])
+
+
+def test_a_run_whose_task_always_fails_records_its_end():
+    swarm = Troubled(7).run(steps=2, seconds=100)
+    swarm.failing = range(10**6)
+    swarm.run(steps=1, seconds=1000)
+    assert (swarm.training.ending, swarm.training.step, swarm.current) == ("failed", 2, None)

@@ -4,21 +4,20 @@ import asyncio
 
 import pytest
 
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.compute.versions import Versions
+from swarmgrad.node.compute import updates
 from swarmgrad.node.compute.workers import Workers
+from swarmgrad.protocol import core_jobs
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol import jobs
+from swarmgrad.protocol.consensus.leader import Leader
 from swarmgrad.protocol.containment import Damaged, Failed
-from swarmgrad.protocol.disputes.exhibits import Exhibits
-from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.trials import claims, evidence
 from swarmgrad.protocol.sync.replica import Replica
-from swarmgrad.protocol.types.messages import Want
-from swarmgrad.protocol.types.statements import Charge, EntryBatch
+from swarmgrad.protocol.training.jobs import OpenInput
+from swarmgrad.protocol.types.net_messages import Want
 
 
 def fail(*_, **__):
@@ -26,7 +25,7 @@ def fail(*_, **__):
 
 
 def lenient(**options):
-    swarm = WatchedSwarm(7, **options)
+    swarm = WatchedSwarm(7, task="synthetic", **options)
     swarm.strict = False
     return swarm
 
@@ -41,20 +40,18 @@ def test_the_simulator_hides_no_error_that_a_peer_would_survive(monkeypatch):
 def test_a_leader_that_cannot_seal_its_block_does_not_try_for_ever(monkeypatch):
     swarm, tries = WatchedSwarm(7), iter(range(100))
     monkeypatch.setattr(
-        ledger, "sealed", lambda *_, **__: fail() if next(tries) < 99 else pytest.fail("it spins")
+        ledger, "build", lambda *_, **__: fail() if next(tries) < 99 else pytest.fail("it spins")
     )
     with pytest.raises(IndexError):
         swarm.advance(1)
 
 
-def test_an_error_in_leading_stops_neither_votes_nor_beats(monkeypatch):
-    swarm = lenient()
+def test_an_error_in_leading_stops_neither_that_peers_votes_nor_the_ledger(monkeypatch):
+    swarm, review = lenient(), Leader.review
     swarm.advance(2)
-    monkeypatch.setattr(Leader, "review", fail)
-    swarm.wait(5)
-    blocks = len(swarm.checker.blocks)
-    swarm.wait(60)
-    assert swarm.noted("mishandled") and len(swarm.checker.blocks) >= blocks + 2
+    monkeypatch.setattr(Leader, "review", lambda leader: fail() if leader._ctx.me < 3 else review(leader))
+    swarm.advance(10, swarm.hosts)
+    assert swarm.noted("mishandled")
 
 
 def test_a_message_that_raises_an_error_is_logged_once_and_the_peer_goes_on(monkeypatch):
@@ -68,36 +65,17 @@ def test_a_message_that_raises_an_error_is_logged_once_and_the_peer_goes_on(monk
     assert note["type"] == "IndexError" and "in fail" in note["traceback"]
 
 
-def test_an_error_in_judging_is_neither_an_accusation_nor_a_ballot(monkeypatch):
-    swarm = lenient(hostile=[1], attack="sign-flip")
-    batches = swarm.sent(EntryBatch)
-    # The liar is accused, and then no juror can check it.
-    monkeypatch.setattr(claims, "check", lambda _: fail())
-    assert swarm.run_until(lambda: swarm.noted("accused"), 30)
-    swarm.advance(6, swarm.hosts[2:])
-    assert swarm.noted("mishandled") and not swarm.checker.view.state.membership.banned
-    assert not any(batch.ballots for host, _, batch in batches if host.number != 1)
-
-
-def test_an_error_in_attesting_costs_a_tile_and_accuses_nobody(monkeypatch):
-    swarm, remake = lenient(), evidence.remake
-    monkeypatch.setattr(evidence, "remake", lambda *given: fail() if given[1].row == 0 else remake(*given))
-    swarm.advance(6, swarm.hosts)
-    assert swarm.noted("mishandled") and not swarm.noted("suspect")
-
-
-def test_an_error_over_a_committed_case_does_not_stop_the_ledger(monkeypatch):
-    swarm, held = lenient(hostile=[1], attack="sign-flip"), Exhibits._held
+def test_an_error_in_adding_up_a_column_costs_a_wait_and_convicts_nobody(monkeypatch):
+    swarm, slice_of = lenient(), updates.slice_of
+    errors = iter(range(3))
     monkeypatch.setattr(
-        Exhibits, "_held", lambda self, case: fail() if case.charge is Charge.GRADIENT else held(self, case)
+        updates, "slice_of", lambda *given: fail() if next(errors, None) else slice_of(*given)
     )
-    swarm.advance(15, swarm.hosts[2:])
-    assert swarm.noted("mishandled") and swarm.checker.view.state.membership.banned == {1}
+    swarm.advance(6, swarm.hosts)
+    assert swarm.noted("mishandled") and not swarm.noted("convicted")
 
 
-@pytest.mark.parametrize(
-    ("owner", "method"), [(Replica, "learn"), (Replica, "saved"), (Replica, "_applied"), (Versions, "recall")]
-)
+@pytest.mark.parametrize(("owner", "method"), [(Replica, "learn"), (Replica, "saved"), (Replica, "_applied")])
 @pytest.mark.parametrize("error", [IndexError, Invalid])
 def test_an_error_in_my_own_ledger_or_model_stops_me(monkeypatch, owner, method, error):
     def broken(*_):
@@ -119,5 +97,5 @@ def test_a_real_worker_reports_a_failed_check_and_crashes_on_a_failed_write():
         workers.stop()
         return result
 
-    assert isinstance(asyncio.run(outcome(jobs.Join([]))), Failed)
-    assert isinstance(asyncio.run(outcome(jobs.SaveBlobs("aggregate", 1, []))), IndexError)
+    assert isinstance(asyncio.run(outcome(OpenInput(b"", b"", 0, 1, b"", Blob.of(b"")))), Failed)
+    assert isinstance(asyncio.run(outcome(core_jobs.SaveBlobs("aggregate", 1, []))), IndexError)

@@ -17,9 +17,10 @@ from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, commits, remember
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.types.blocks import Signed, decode_block, decode_commit, encode
-from swarmgrad.protocol.types.messages import decode_message, read_sent
-from swarmgrad.protocol.types.statements import read
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import decode_commit
+from swarmgrad.protocol.types.records import Signed, encode
+from swarmgrad.protocol.wire import decode_message, read_sent
 
 EXAMPLES = settings.default.max_examples
 FUZZER = 6
@@ -76,7 +77,12 @@ def recording():
 
 @given(st.binary(max_size=200))
 def test_parsers_survive_noise(data):
-    for parse in (decode_message, decode_block, decode_commit, lambda body: read(Signed(0, b"", body, b""))):
+    for parse in (
+        decode_message,
+        decode_block,
+        decode_commit,
+        lambda body: read_sent(Signed(0, b"", body, b"")),
+    ):
         with suppress(Invalid):
             parse(data)
 
@@ -97,11 +103,14 @@ def test_the_ledger_survives_changed_blocks(chance):
     view = ledger.genesis(simulated.run, simulated.run_id, FakeVerifier())
     *before, last = list(commits(simulated.hosts[0].store))[: chance.randint(1, 6)]
     for commit in before:
-        view = ledger.accept(view, commit)[1]
+        view = ledger.accept(view, commit)
     with suppress(Invalid):
         changed = decode_block(encode(mutate(msgspec.msgpack.decode(last.block), chance)))
-        after = ledger.extend(view, ledger.sealed(view, changed))
-        assert after.leader(0) in after.grid.voters
+        rebuilt = ledger.build(
+            view, changed.round, changed.parent_certificate, changed.seconds, changed.entries
+        )
+        after = ledger.apply(view, rebuilt)
+        assert after.leader(0) in after.voters
 
 
 @given(st.randoms(use_true_random=True), st.sampled_from([WAL_RECORD, SNAPSHOT]), st.binary(max_size=9))

@@ -1,93 +1,247 @@
-"""What a successor keeps of each member's record."""
+"""What a successor's first state keeps of its source, and when it may take its first step."""
 
-from typing import get_args
+import random
+from collections import Counter
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from swarmgrad.errors import UserError
-from swarmgrad.lab.simulator.fakes import FakeVerifier
-from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.succession.changes import changed_records
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state.state import Mark, Membership, Role, State, Training, Trials
-from swarmgrad.protocol.types.run import Origin, decode_run
+from swarmgrad.crypto.hashing import digest
+from swarmgrad.errors import Invalid
+from swarmgrad.node.succession.changes import changed_records, changed_roll
+from swarmgrad.protocol.quorums import fewest_voters
+from swarmgrad.protocol.rules import inheritance, ledger, order, roll, workers
+from swarmgrad.protocol.rules.state import Notice
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.amendments import Change, Data, Edition, with_edition
+from swarmgrad.protocol.types.records import encode
+from swarmgrad.protocol.types.run import Dataset, Origin, Place, Remainder, Workload, decode_run
 
-from .successors import founded_from
-
-
-def successor(swarm, origin):
-    return ledger.genesis(decode_run(replace(swarm.run, origin=origin).encode()), bytes(32), FakeVerifier())
-
-
-def test_a_liar_keeps_its_mark_and_a_follower_is_told_if_it_does_not():
-    swarm = WatchedSwarm(7, hostile=[6], attack="sign-flip")
-    assert swarm.run_until(lambda: swarm.checker.view.state.trials.marks, 120)
-    old = swarm.checker.view.state
-    new = successor(swarm, origin := founded_from(swarm.run, swarm.run_id, old, old.training.step).origin)
-    assert new.state.trials.marks == {6: Mark(0, old.training.step)}
-    assert new.state.trials.convicted == old.trials.convicted != {}
-    assert not list(changed_records(swarm.run, new.run, old))
-    forged = successor(swarm, replace(origin, state=origin.state | {"marks": {}})).run
-    assert "peer 6" in next(changed_records(swarm.run, forged, old))
+from .bench import Bench
+from .swarm import Swarm
+from .test_seats import news, tick
 
 
-def test_a_liars_term_ends_with_the_run_and_its_count_does_not():
-    swarm = WatchedSwarm(7, hostile=[6], attack="sign-flip")
-    assert swarm.run_until(lambda: swarm.checker.view.state.suspended("author"), 120)
-    old = swarm.checker.view.state
-    new = successor(swarm, founded_from(swarm.run, swarm.run_id, old, old.training.step).origin).state
-    assert not new.suspended("author")
-    assert new.trials.vetoed[6].count == new.trials.suspensions["author"][6].count == 1
+def bequest(bench):
+    return inheritance.bequest(bench.view.run, bench.domain.run_id, bench.state)
 
 
-def test_a_successor_goes_on_from_any_place_in_the_data_and_a_follower_is_told_if_it_goes_back():
-    swarm = WatchedSwarm(2)
-    old = swarm.checker.view.state.draft()
-    old.training.dealt = 54_321
-    new = successor(swarm, origin := founded_from(swarm.run, swarm.run_id, old, 0).origin)
-    assert new.state.training.dealt == 54_321 and not list(changed_records(swarm.run, new.run, old))
-    forged = successor(swarm, replace(origin, state={"dealt": 1000})).run
-    assert "goes back in the data" in next(changed_records(swarm.run, forged, old))
-
-
-def test_each_field_of_the_state_has_a_name_of_its_own():
-    names = [name for part in (State, Membership, Training, Trials) for name in part.__struct_fields__]
-    assert len(names) == len(set(names))
-
-
-@pytest.mark.parametrize("count", [-(1 << 63), 0, (1 << 64) - 1])
-def test_no_inherited_count_or_term_keeps_members_from_training(count, monkeypatch):
-    everybody, most = range(-1, 9), (1 << 64) - 1
-    terms = {peer: {"until": most, "count": count} for peer in everybody}
-    given = {name: {0: count, 1: count, 99: count} for name in ("lost_turns", "growths", "waivers")}
-    given |= {"lapses": terms, "vetoed": terms, "suspensions": dict.fromkeys(get_args(Role), terms)}
-    origin = Origin(
-        bytes(32), 0, (), (), state=given | {"silences": dict.fromkeys(everybody, (count, most, 0))}
+def successor(source, **changes):
+    """A swarm of the same members, in the run that peer 0 founds. The changes are to its origin."""
+    origin, heir = replace(bequest(source), **changes), Swarm(1)
+    data = replace(source.view.run, founders=tuple(source.state.roll.members), origin=origin).encode()
+    heir.identities, heir.view = (
+        [*source.identities],
+        ledger.genesis(decode_run(data), digest(data), heir.verifier),
     )
-    first = ledger.first_state
-    monkeypatch.setattr(ledger, "first_state", lambda run, name: first(replace(run, origin=origin), name))
-    swarm = WatchedSwarm(7, hostile=[6], attack="sign-flip")
-    assert len(swarm.checker.view.state.trials.vetoed) == 7
-    swarm.crash(swarm.hosts[0])
-    swarm.advance(24)
-    assert all(map(swarm.contributed, swarm.hosts[1:6]))
-    assert set(swarm.checker.view.state.trials.convicted) == {6}
+    heir.speeds, heir.hostile = dict.fromkeys(range(100), 1000), set(origin.banned)
+    heir.counted = Counter(set(range(origin.place.next)).difference(origin.place.returned))
+    return heir
 
 
-def test_a_founder_sets_nothing_that_is_a_ledgers_own_and_a_follower_refuses_a_malformed_record():
-    swarm, origin = WatchedSwarm(2), Origin(bytes(32), 5, (), (), state={"height": 9, "unfit": [1], "x": 1})
-    assert successor(swarm, origin).state == successor(swarm, replace(origin, state={})).state
-    malformed = replace(swarm.run, origin=replace(origin, state={"names": {1: "x" * 99}}))
-    with pytest.raises(UserError, match="`names` is malformed"):
-        list(changed_records(swarm.run, malformed, swarm.checker.view.state))
+def told(source, heir):
+    run, own = heir.view.run, bequest(source)
+    return [*changed_roll(run, source.state.roll.members, own), *changed_records(run.origin, own)]
+
+
+def ten_of_nineteen():
+    """Ten members have trained, and nine more are invited. So two may be hostile."""
+    bench = Bench(10, planned_peers=19).begin()
+    bench.calm_step()
+    assert bench.view.hostile == 2
+    return bench
+
+
+def test_every_batch_counts_once_across_successors_that_begin_in_the_middle_of_a_try():
+    swarm = Swarm(7, workload=Workload(6, 4, total_batches=100))
+    while not swarm.run(steps=3, seconds=600).training.ending:
+        assert swarm.current.works
+        swarm = successor(source := swarm)
+        assert (swarm.counted, swarm.state.workers.credit) == (source.counted, source.state.workers.credit)
+    assert swarm.counted == Counter(range(100))
+    assert swarm.training.counted == swarm.training.queue.counted == 100 and swarm.training.step == 17
+
+
+def test_a_conviction_is_remembered_and_its_notice_ends_with_the_run():
+    source = Bench(7).begin()
+    source.state.workers.notices[6] = Notice(1, 1 << 40, 2)
+    heir = successor(source)
+    assert heir.state.workers.notices[6].convictions == 2 and not workers.is_on_notice(heir.state, 6, 1)
+    assert not told(source, heir)
+    assert told(source, successor(source, convictions={})) == [
+        "its record of convictions differs from this peer's for peer 6"
+    ]
+
+
+def test_bans_and_names_are_kept_and_a_follower_is_told_of_any_further_ban():
+    source = Bench(8).begin()
+    source.commit(source.announcement(2, name="Ada", team="Owls"))
+    source.state.roll.banned[7] = 1
+    heir = successor(source)
+    assert heir.state.roll.profiles[2].name == "Ada" and heir.view.voters == set(range(7))
+    with pytest.raises(Invalid, match="no member"):
+        heir.commit(heir.announcement(7))
+    assert "it bans peer 3, whom this peer has not seen banned" in told(
+        source, successor(source, banned=(3, 7))
+    )
+
+
+@pytest.mark.parametrize("successors", [1, 3])
+def test_it_allows_for_as_many_hostile_as_its_source_and_begins_at_once(successors):
+    heir = ten_of_nineteen()
+    for _ in range(successors):
+        heir = successor(source := heir)
+        assert heir.view.hostile == 2 and not told(source, heir)
+    assert heir.run(steps=2, seconds=200).training.step == source.training.step + 2 and heir.view.hostile == 2
+
+
+@pytest.mark.parametrize("forgotten", ["counted", "invited"])
+def test_a_follower_is_told_if_a_successor_forgets_the_invited(forgotten):
+    source = ten_of_nineteen()
+    lines = told(source, successor(source, **{forgotten: 0}))
+    assert "it allows for 1 hostile members, and this peer's ledger for 2" in lines
+
+
+def test_the_old_invitations_admit_nobody_and_new_ones_take_their_places():
+    heir = successor(source := ten_of_nineteen())
+    heir.commit(news(heir, 9))
+    assert roll.planned_size(heir.view.rules, heir.state) == 19
+    member = source.application(1)[1]
+    with pytest.raises(Invalid, match="not valid"):
+        heir.commit(member)
+    heir.admit(range(1, 10))
+    tick(heir, range(19), 3)
+    assert len(heir.view.voters) == roll.planned_size(heir.view.rules, heir.state) == 19
+
+
+def test_the_cap_on_invitations_counts_those_of_earlier_runs():
+    source = Bench(1, max_invitations=2)
+    source.commit()
+    source.admit([1])
+    heir = successor(successor(source))
+    heir.commit()
+    heir.admit([2])
+    with pytest.raises(Invalid, match="admitted all"):
+        heir.admit([3])
+
+
+def test_spare_invitations_that_the_source_trained_without_do_not_hold_it_up():
+    source = Bench(2).begin()
+    source.calm_step()
+    source.commit(news(source, 20))
+    assert successor(source).run(steps=1, seconds=20).training.step == 2
+
+
+def test_a_liar_that_was_waiting_gains_no_vote_by_following_first():
+    source = Bench(1)
+    source.commit(news(source, 6))
+    source.admit(range(1, 6))
+    heir = successor(successor(source))
+    heir.commit(heir.announcement(1))
+    tick(heir, [0, 1], 10)
+    assert heir.view.voters == {0} and roll.planned_size(heir.view.rules, heir.state) == 7
+    assert "it gives a vote to peer 1, whom" in " ".join(
+        told(source, successor(source, newcomers=(2, 3, 4, 5)))
+    )
+
+
+def test_a_newcomer_that_never_shows_up_gets_no_seat():
+    heir = successor(Bench(5), newcomers=(3, 4), counted=3)
+    tick(heir, range(3), 3)
+    assert heir.view.voters == heir.view.next_voters == {0, 1, 2}
+
+
+@pytest.mark.parametrize("sleepers", [(1, 2, 3), (7, 8, 9)])
+def test_the_spare_seats_go_to_those_who_left_last_and_none_to_one_who_has_gone(sleepers):
+    source = Bench(11)
+    late = [peer for peer in range(1, 10) if peer not in sleepers][:3]
+    tick(source, set(range(11)).difference(sleepers), 8)
+    source.commit(*(source.announcement(peer, attendance="away") for peer in late))
+    source.commit(source.announcement(10, attendance="gone"))
+    assert successor(source).view.voters == set(range(10)).difference(sleepers)
+
+
+def test_members_who_stopped_one_by_one_after_the_last_step_all_get_their_seats():
+    source = Bench(5).begin()
+    source.commit(source.announcement(4, attendance="away"))
+    source.commit()
+    source.calm_step()
+    for member in 3, 2, 1:
+        source.commit(source.announcement(member, attendance="away"))
+        source.commit()
+    assert len(source.view.voters) == 2 and successor(source).view.voters == {0, 1, 2, 3}
+
+
+def test_members_who_are_too_few_for_the_bound_take_no_step_until_the_invitations_are_withdrawn():
+    source = Bench(7).begin()
+    source.calm_step()
+    source.commit(news(source, 2))
+    heir = successor(source, former=(5, 6))
+    assert "it does not wait for peers 5, 6, who may come back" in told(source, heir)
+    heir.asleep = {5, 6}
+    # One of the five may be the liar among seven, so only the organizer decides.
+    assert heir.run(steps=1, seconds=300).view.voters == {0} and heir.training.step == 1 and not heir.current
+    heir.commit(news(heir, 0, void_below=1))
+    assert heir.run(steps=1, seconds=100).view.voters == set(range(5)) and heir.training.step == 2
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_no_origin_gives_a_step_to_fewer_voters_than_its_bound_needs(seed):
+    draw = random.Random(seed)
+    size = draw.randint(2, 22)
+
+    def some(share):
+        return tuple(peer for peer in range(1, size) if draw.random() < share)
+
+    counts = {"counted": draw.randint(0, 2 * size), "invited": draw.choice([0, 1, 3, size]), "step": 5}
+    heir = successor(
+        Bench(size), banned=some(0.1), former=some(0.2), newcomers=some(0.1), absent=some(0.3), **counts
+    )
+    origin, rules = heir.view.run.origin, heir.view.rules
+    heir.asleep = {*origin.former}
+    on_roll = size - len({*origin.banned, *origin.former})
+    hostile = min(origin.counted, on_roll + origin.invited) * 15 // 100
+    for _ in range(40):
+        assert heir.view.voters.isdisjoint([*origin.banned, *origin.former])
+        assert roll.hostile(rules, heir.state.roll.census) >= hostile
+        is_safe = len(heir.view.voters) >= fewest_voters(hostile) and heir.view.hostile >= hostile
+        assert is_safe or (heir.view.voters == {0} and not heir.current)
+        heir.second()
+    assert (heir.training.step > 5) == is_safe
 
 
 def test_a_founder_cannot_write_a_record_that_the_rules_would_fail_on():
-    credit = np.array([np.nan, 3, 4]).tobytes() + b"x"
-    marks, convicted = dict.fromkeys((-1, 9), Mark(0, 0)), {9: (0, 2, 2), 1: (99, 2, 2)}
-    origin = Origin(bytes(32), 5, (), (), state={"credit": credit, "marks": marks, "convicted": convicted})
-    state = successor(WatchedSwarm(2), origin).state
-    assert np.frombuffer(state.training.credit).tolist() == [0, 3]
-    assert not state.trials.marks and not state.trials.convicted
+    strangers, place = (2, 9, 9), Place(next=3, returned=(1, 1, 7))
+    records = {"credit": {9: 1}, "convictions": {9: 1}, "names": {9: ("a", "b")}, "counted": 1 << 40}
+    heir = successor(Bench(2), banned=strangers, former=strangers, absent=strangers, place=place, **records)
+    assert not heir.state.workers.credit and not heir.state.workers.notices and not heir.state.roll.banned
+    assert sorted(heir.run(steps=1, seconds=60).counted) == [0, 1, 2, 3]
+
+
+def test_a_follower_is_told_of_another_place_in_the_data_and_one_that_is_behind_only_if_it_goes_back():
+    source = Swarm(2).run(steps=3, seconds=100)
+    own = bequest(source)
+    back, onward = (replace(own, place=Place(next=position)) for position in (1, 50))
+    assert all("another place in the data" in next(changed_records(each, own)) for each in (back, onward))
+    assert list(changed_records(replace(back, step=9), own))
+    assert not list(changed_records(replace(onward, step=9), own))
+
+
+def test_the_rest_of_an_old_epoch_comes_first_and_new_data_ends_it():
+    dataset, listed = Dataset(bytes(22), 37, 1, 3), [2, 9, 9]
+    rest = Remainder(74, bitmap.pack([2, 4]), b"".join(number.to_bytes(4) for number in listed))
+    run = Bench(1).view.run
+    plain = replace(run, task=replace(run.task, dataset=dataset))
+    run = replace(plain, origin=Origin(bytes(32), 5, place=Place(next=58, remainder=rest)))
+    assert order.size_of(rest, dataset) == 16
+    assert sorted(order.batch_at(run, at) for at in range(58, 74)) == [
+        *listed,
+        *range(16, 24),
+        *range(32, 37),
+    ]
+    assert sorted(order.batch_at(run, at) for at in range(74, 111)) == list(range(37))
+    for number, each in enumerate([replace(dataset, batches=38), dataset], 1):
+        run = with_edition(
+            run, Edition(number, 5 + number, encode(Change(data=Data(0, (), each, 0, 0, 0, 1.0))))
+        )
+    assert sorted(order.batch_at(run, at) for at in range(37, 74)) == list(range(37))

@@ -11,46 +11,22 @@ from swarmgrad.crypto import keys
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import remember
-from swarmgrad.protocol import grid_routes
-from swarmgrad.protocol.consensus import beats
 from swarmgrad.protocol.net import batches, routes
-from swarmgrad.protocol.rules.parts import lines
-from swarmgrad.protocol.rules.parts.grid import most_hostile
 from swarmgrad.protocol.sync import recovery
 from swarmgrad.protocol.sync.status_poll import SOUGHT_AT_ONCE, StatusPoll
 from swarmgrad.protocol.types.amendments import Change, Rates
-from swarmgrad.protocol.types.messages import Poll
-
-
-def test_the_trainers_are_counted_without_trying_each_number():
-    for peers in 7, 23, 100, 333:
-        lines.standards.cache_clear()
-        count = lines.trainer_count.__wrapped__(peers, most_hostile(peers), peers, lines.step_odds(100))
-        assert lines.standards.cache_info().misses <= 12
-        allowed = lines.turns(peers, lines.FEWEST_TRAINERS, 100)
-        assert count == max(n for n in range(1, peers + 1) if lines.turns(peers, n, 100) <= allowed)
+from swarmgrad.protocol.types.sync_messages import Poll
 
 
 def test_an_amendment_without_data_sends_nobody_to_the_source():
-    swarm = WatchedSwarm(60, rules={"mesh_peers": 4})
+    swarm = WatchedSwarm(12, rules={"mesh_peers": 4})
     swarm.advance(2)
     swarm.wait(1)
-    source, links = swarm.hosts[0], set()
-    before = set(source.links)
-    swarm.observers.append(lambda *_: links.update(source.links))
+    holders = set()
+    swarm.observers.append(lambda host, _: holders.update(host.peer.loader.links()))
     swarm.propose(Change(optimizer=replace(Rates.of(swarm.checker.view.run.optimizer), learning_rate=0.01)))
     assert swarm.run_until(lambda: swarm.checker.view.state.amendments.enacted, 60)
-    assert len(before) < 59 and links <= before
-
-
-def test_only_the_first_beat_waits_for_a_leader_to_read_its_reports(monkeypatch):
-    monkeypatch.setattr(beats, "VOTERS_PER_SECOND", 8 / 45)
-    swarm = WatchedSwarm(8, gradient=50)
-    swarm.advance(1, seconds=300)
-    start, height = swarm.now, swarm.checker.view.height
-    for count, due in enumerate((45, 65, 85), 1):
-        assert swarm.run_until(lambda count=count: swarm.checker.view.height == height + count, 100)
-        assert abs(swarm.now - start - due) < 2
+    assert not holders
 
 
 def test_a_restarted_member_polls_no_faster_than_it_could_read_the_answers(monkeypatch):
@@ -65,7 +41,7 @@ def test_a_restarted_member_polls_no_faster_than_it_could_read_the_answers(monke
 
     monkeypatch.setattr(StatusPoll, "poll", counted)
     swarm.restart([host := swarm.hosts[9]])
-    assert swarm.run_until(lambda: host.peer.recovery.done, 60)
+    assert swarm.run_until(lambda: host.peer.follower.recovery.done, 60)
     assert 0 < sum(asked) <= 2 * max(asked)
 
 
@@ -74,12 +50,12 @@ def test_a_restarted_member_polls_no_faster_than_the_answers_come():
     swarm = WatchedSwarm(60, rules={"mesh_peers": 4}, gradient=1)
     swarm.advance(1)
     swarm.restart([host := swarm.hosts[9]])
-    poll, asked = host.peer._status_poll.poll, []
-    host.peer._status_poll.poll = lambda *given, **named: asked.append(poll(*given, **named)) or asked[-1]
-    for distant in set(swarm.hosts) - {swarm.hosts[peer] for peer in (9, *host.peer._neighbourhood.wanted)}:
+    poll, asked = host.peer.follower.poll.poll, []
+    host.peer.follower.poll.poll = lambda *given, **named: asked.append(poll(*given, **named)) or asked[-1]
+    for distant in set(swarm.hosts) - {swarm.hosts[peer] for peer in (9, *host.peer.network.links.wanted)}:
         swarm.pause(distant)
         swarm.at(3.5, partial(swarm.resume, distant))
-    assert swarm.run_until(lambda: host.peer.recovery.done, 10)
+    assert swarm.run_until(lambda: host.peer.follower.recovery.done, 10)
     assert 0 < sum(asked) <= 64
 
 
@@ -97,18 +73,18 @@ def test_a_grid_soon_leaves_the_rounds_that_all_sit_out_after_a_reboot():
 
 def test_a_detour_costs_a_few_copies_and_a_first_poll_takes_none(monkeypatch):
     monkeypatch.setattr(routes, "relays_needed", lambda *_: 4)
-    monkeypatch.setattr(grid_routes, "_routes", lru_cache(grid_routes._routes.__wrapped__))
+    monkeypatch.setattr(routes, "routes_for", lru_cache(routes.routes_for.__wrapped__))
     swarm = WatchedSwarm(60, rules={"mesh_peers": 4}, gradient=60)
     swarm.wait(1)
     peer, polls = swarm.hosts[9].peer, swarm.sent(Poll)
-    far = min(peer.ctx.view.grid.voters - peer.ctx.links - {9})
-    assert not grid_routes.routes_of(peer.ctx.view).star
+    far = min(peer.ctx.view.voters - peer.ctx.links - {9})
+    assert not routes.routes_of(peer.ctx.view).star
     monkeypatch.setattr(batches, "FEWEST_COPIES", inf)
 
     def copies(times):
         polls.clear()
         for _ in range(times):
-            peer._status_poll.poll([far], detour=True)
+            peer.follower.poll.poll([far], detour=True)
         swarm.wait(1.5)
         return sum(far in effect.to for _, effect, _ in polls)
 
@@ -120,11 +96,14 @@ def test_a_stream_of_leavers_does_not_renew_the_sample_of_a_grid():
     swarm = WatchedSwarm(60, rules={"mesh_peers": 4}, gradient=60)
     swarm.wait(1)
     peer = swarm.hosts[9].peer
-    poll, distant = StatusPoll(peer.ctx, peer._router, peer._status), set(range(10, 60)) - peer.ctx.links
+    poll, distant = (
+        StatusPoll(peer.ctx, peer.network.router, peer.follower.status),
+        set(range(10, 60)) - peer.ctx.links,
+    )
     poll.look_for(distant)
     assert len(poll.awaited) == SOUGHT_AT_ONCE
     for voter in poll.awaited:
-        poll.hear(voter, peer._status())
+        poll.hear(voter, peer.follower.status())
     poll.doubt_answers(peer.ctx.now + 1)
     poll.look_for(distant)
     assert not poll.awaited

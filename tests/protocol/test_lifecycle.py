@@ -1,8 +1,8 @@
 """What holds on every path through the tables."""
 
 from swarmgrad.cli.endings import explain
-from swarmgrad.protocol.attendance.resignation import PATIENCE
 from swarmgrad.protocol.effects import Stop
+from swarmgrad.protocol.leaving import PATIENCE
 from swarmgrad.protocol.lifecycle import COURSES, REJECTIONS, STANDINGS, Course, Standing, Turn
 
 

@@ -1,12 +1,9 @@
 """A leader reads few messages however many report to it, and no relay gains a say by joining them."""
 
-from collections import Counter
-
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.net.batches import READ_PER_BEAT, SHORT_BYTES, Batches, packed, unpacked
-from swarmgrad.protocol.types.blocks import Signed, encode
-from swarmgrad.protocol.types.messages import MAX_BATCH
+from swarmgrad.protocol.types.net_messages import MAX_BATCH
+from swarmgrad.protocol.types.records import Signed, encode
 
 
 def said(signer, body=b"report", signature=bytes(64)):
@@ -23,12 +20,11 @@ def test_a_batch_holds_each_body_once_and_repeats_no_long_one():
     assert not list(unpacked(packed(said(signer, bytes(SHORT_BYTES + 1)) for signer in range(3))))
 
 
-def test_only_a_true_copy_that_came_in_time_makes_another_stale():
+def test_only_a_true_copy_of_the_same_height_makes_another_stale():
     batches, true = reader(), packed([said(1)])
     assert list(batches.news_in(2, packed([said(1, signature=b"x" * 64)]), 0))
     assert list(batches.news_in(3, true, 0)) and not list(batches.news_in(2, true, 0))
-    batches.put_off(said(1))
-    assert list(batches.news_in(2, true, 0)) and list(batches.news_in(2, true, 1))
+    assert list(batches.news_in(2, true, 1))
 
 
 def test_a_flood_of_batches_uses_up_only_its_own_relays_room():
@@ -37,17 +33,3 @@ def test_a_flood_of_batches_uses_up_only_its_own_relays_room():
     assert sum(len(list(batches.news_in(2, batch, 0))) for batch in flood) == READ_PER_BEAT
     assert not list(batches.news_in(2, packed([said(1)]), 0))
     assert list(batches.news_in(3, packed([said(1)]), 0))
-
-
-def most_read(members):
-    swarm = WatchedSwarm(members, hidden=range(members * 28 // 100, members), delay=0.04, gradient=2)
-    swarm.advance(1, seconds=600)
-    read = Counter()
-    swarm.observers.append(lambda _, effect: isinstance(effect, fx.Send) and read.update(effect.to))
-    swarm.advance(1, seconds=600)
-    return max(read.values())
-
-
-def test_the_busiest_peers_messages_grow_with_the_square_root_of_the_swarm():
-    for members in 50, 100:
-        assert most_read(members) < 180 * members**0.5

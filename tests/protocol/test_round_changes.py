@@ -1,83 +1,54 @@
-"""What a failed leader costs, and how waits follow a change of pace. All times are simulated."""
+"""What a failed leader or a greedy peer costs, and how waits follow a new pace. All times are simulated."""
+
+from collections import Counter, defaultdict
 
 import pytest
 
 from swarmgrad.lab.attacks import BUILT_IN, Attack
-from swarmgrad.lab.attacks.harness import statement_in
+from swarmgrad.lab.attacks.base import statement_in
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.consensus import pacemaker
-from swarmgrad.protocol.consensus.agreement import Agreement
-from swarmgrad.protocol.effects import Received, Send
-from swarmgrad.protocol.sync.status_poll import StatusPoll
-from swarmgrad.protocol.types.blocks import Phase, decode_block
+from swarmgrad.protocol.consensus.tally import Tally
+from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import Phase, Proposal, Vote
+from swarmgrad.protocol.types.entries import Step
+from swarmgrad.protocol.types.net_messages import Give
 from swarmgrad.protocol.types.signing import NO_SUBJECT
-from swarmgrad.protocol.types.statements import Certified, NewRound, Proposal, Vote
+from swarmgrad.protocol.types.sync_messages import Commits
 
-GRADIENT_SECONDS = 30
-
-
-def slow_down(swarm, seconds):
-    for host in swarm.hosts:
-        host.profile.gradient_seconds = seconds
+from ..faults.limits import missed
 
 
-@pytest.mark.parametrize("mesh_peers", [100, 4])
-def test_dead_leaders_are_replaced_while_the_gradients_are_made(mesh_peers):
-    swarm = WatchedSwarm(21, delay=0.05, rules={"mesh_peers": mesh_peers})
-    slow_down(swarm, GRADIENT_SECONDS)
-    swarm.advance(3, seconds=1000)
-    hung = []
-
-    def hang(host, _):
-        """The next two leaders, as soon as their turns are known and before they have said a word."""
-        candidate = host.peer._height and host.peer._height.agreement.candidate
-        leaders = [candidate.after.leader(round) for round in range(2)] if candidate and not hung else []
-        if leaders and candidate.signed.signer not in leaders:
-            hung.append(candidate.after.height)
-            for leader in leaders:
-                swarm.at(0, lambda leader=leader: swarm.pause(swarm.hosts[leader]))
-
-    swarm.observers.append(hang)
-    assert swarm.run_until(lambda: hung and swarm.checker.view.height == hung[0], 1000)
-    assert swarm.run_until(
-        lambda: {"height": hung[0], "round": 2} in swarm.noted("round"), GRADIENT_SECONDS / 3
-    )
-    swarm.advance(1, seconds=(5 + swarm.checker.view.lines.confirming.lead) * GRADIENT_SECONDS)
-
-
-def test_a_leader_that_hangs_after_proposing_costs_no_new_tiles_or_slices():
+def test_a_leader_that_hangs_after_proposing_a_step_costs_no_new_try():
     swarm = WatchedSwarm(10, delay=0.03)
     swarm.advance(3)
     usual, hung = swarm.advance(5) / 5, []
 
     def hang(host, effect):
-        if (
-            not hung
-            and isinstance(effect, Send)
-            and isinstance(said := statement_in(effect.message), Proposal)
-        ):
-            hung.append(decode_block(said.block))
-            swarm.at(0, lambda: swarm.pause(host))
+        said = statement_in(effect.message) if isinstance(effect, Send) and not hung else None
+        if isinstance(said, Proposal):
+            hung.extend(entry for entry in decode_block(said.block).entries if isinstance(entry, Step))
+            if hung:
+                swarm.at(0, lambda: swarm.pause(host))
 
     swarm.observers.append(hang)
-    assert swarm.run_until(lambda: hung and swarm.checker.view.height > hung[0].height, 4 * usual)
-    assert swarm.checker.blocks[-1].work.slices == hung[0].work.slices
+    swarm.expect(lambda: hung and swarm.step > hung[0].before.step, 4 * usual)
+    assert swarm.view.state.training.last_step.roots == tuple(each.root for each in hung[0].slices)
 
 
 def test_a_leader_that_hangs_before_its_commit_costs_one_round():
-    swarm = WatchedSwarm(10, delay=0.05)
+    swarm, hung = WatchedSwarm(10, delay=0.05), []
     swarm.advance(4)
-    hung = []
 
     def hang(host, _):
         height = host.peer._height
-        mine = height and height.stage.leader == host.number and height.agreement.lock
-        if mine and not hung and height.agreement.candidate.after.leader(0) != host.number:
-            hung.append(height.stage.height)
+        if height and height.leader == host.number and height.agreement.lock and not hung:
+            hung.append(host.peer.ctx.view.height)
             swarm.at(0, lambda: swarm.pause(host))
 
     swarm.observers.append(hang)
-    assert swarm.run_until(lambda: hung and swarm.checker.view.height > hung[0], 60)
+    swarm.expect(lambda: hung and swarm.view.height > hung[0], 60)
     swarm.wait(0.1)
     commits = [note for note in swarm.noted("committed") if note["height"] == hung[0]]
     assert len(commits) == 9 and all(note["round"] <= 1 for note in commits)
@@ -85,24 +56,11 @@ def test_a_leader_that_hangs_before_its_commit_costs_one_round():
 
 @pytest.mark.parametrize("peers", [4, 10])
 def test_steps_go_on_when_gradients_suddenly_take_thousands_of_times_as_long(peers):
-    swarm = WatchedSwarm(peers)
-    slow_down(swarm, 0.002)
+    swarm = WatchedSwarm(peers, gradient=0.002)
     swarm.advance(20)
-    slow_down(swarm, 40)
-    assert swarm.advance(12, seconds=2000) < 12 * (2 + swarm.checker.view.lines.confirming.lead) * 40
-    assert sum(block.redraw for block in swarm.checker.blocks) <= 2
-    assert not swarm.checker.view.state.training.efforts
-
-
-def test_a_height_of_many_rounds_is_no_pause_although_no_poll_is_answered(monkeypatch):
-    swarm = WatchedSwarm(40, delay=0.03, rules={"mesh_peers": 4})
-    swarm.advance(4)
-    monkeypatch.setattr(StatusPoll, "answer", lambda *_: None)
-    monkeypatch.setattr(Agreement, "vote", lambda _: None)
-    monkeypatch.setattr(pacemaker, "BACKOFF", 1.2)
-    swarm.wait(25)
-    assert len(swarm.noted("round", swarm.hosts[0])) >= 5
-    assert not swarm.noted("paused")
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 40
+    assert swarm.advance(12, seconds=2000) < 12 * 2 * 40
 
 
 class Impatient(Attack):
@@ -112,11 +70,7 @@ class Impatient(Attack):
         ctx, view = self.ctx, self.ctx.view
         signature = ctx.options.identity.bls_sign(view.domain.vote(view.height, 0, Phase.TIMEOUT, NO_SUBJECT))
         if view.leader(0) not in self.allies:
-            for statement in (
-                Vote(view.height, 0, Phase.TIMEOUT, NO_SUBJECT, signature),
-                NewRound(view.height, 1, None),
-            ):
-                self.send(self.victims, ctx.sign(statement))
+            self.send(self.victims, ctx.sign(Vote(view.height, 0, Phase.TIMEOUT, NO_SUBJECT, signature)))
 
 
 def test_the_hostile_cannot_depose_a_leader(monkeypatch):
@@ -128,12 +82,68 @@ def test_the_hostile_cannot_depose_a_leader(monkeypatch):
     assert not any(block.round for block in swarm.checker.blocks)
 
 
-def test_a_false_certificate_in_an_announcement_counts_against_its_signer_and_not_its_relay():
-    swarm = WatchedSwarm(8)
-    swarm.advance(2, swarm.hosts)
-    peer, liar = swarm.hosts[0].peer, swarm.hosts[1].peer.ctx
-    assert swarm.run_until(lambda: peer._height, 1)
-    height, certificate = peer.ctx.view.height, swarm.checker.blocks[-1].parent_certificate
-    forged = Certified(height, Phase.PRECOMMIT, bytes(32), certificate, None, 1)
-    swarm.feed(swarm.hosts[0], Received(2, liar.sign(NewRound(height + 1, 0, forged))))
-    assert peer._neighbourhood.ignored == {1}
+def with_a_greedy_voter(**options):
+    """It begins at step 4, since the newest two blocks are never rationed."""
+    return WatchedSwarm(7, hostile=[6], attack="greedy", first_step=4, delay=0.03, seed=2, **options)
+
+
+def test_a_voter_gets_about_one_aggregate_a_step_from_each_peer():
+    swarm = with_a_greedy_voter(options={"floats": 9_000_000})
+    served = defaultdict(list)
+
+    def observe(host, effect):
+        if isinstance(effect, Send) and isinstance(effect.message, Give) and 6 in effect.to:
+            served[host.number, host.peer.ctx.view.step].append(effect.blob.size)
+
+    swarm.observers.append(observe)
+    swarm.advance(6, seconds=600)
+    aggregate = swarm.view.codec().columns * swarm.view.codec().size("slice")
+    assert aggregate / 2 < max(map(sum, served.values()))
+    # The blob that ends a ration goes out whole.
+    assert max(sum(sizes[:-1]) for sizes in served.values()) < 1.1 * aggregate
+    assert max(sizes[-1] for sizes in served.values()) < 3 * aggregate
+
+
+def test_one_page_of_the_ledger_is_not_sent_to_a_peer_without_end():
+    swarm = with_a_greedy_voter()
+    pages = swarm.sent(Commits)
+    swarm.advance(30)
+    sent = Counter(host.number for host, send, page in pages if page.start == 1 and 6 in send.to)
+    assert 1 <= max(sent.values()) <= 3
+
+
+def test_a_voter_that_comes_back_without_its_disk_is_not_rationed():
+    swarm = WatchedSwarm(3, delay=0.03, seed=2, options={"floats": 9_000_000})
+    swarm.advance(12, seconds=600)
+    host, step_seconds = swarm.hosts[2], swarm.hosts[0].peer.ctx.step_seconds
+    swarm.restart([host], wipe=True)
+    assert swarm.expect(lambda: swarm.step_of(host) >= 12, 600) < 4 * step_seconds
+
+
+@pytest.mark.parametrize("seconds", [15, missed(10)])
+def test_two_dead_leaders_are_replaced_while_the_gradients_are_made(seconds):
+    swarm = WatchedSwarm(21, delay=0.05, gradient=30)
+    swarm.advance(3, seconds=1000)
+    view = swarm.view
+    for round in range(2):
+        swarm.pause(swarm.hosts[view.leader(round)])
+    assert swarm.run_until(lambda: swarm.view.height > view.height, seconds)
+    assert swarm.checker.blocks[-1].round == 2
+    swarm.advance(1, seconds=5 * 30)
+
+
+def test_a_false_sum_does_not_displace_a_smaller_true_one_and_no_vote_counts_twice():
+    swarm = WatchedSwarm(12)
+    ctx, message = swarm.hosts[0].peer.ctx, b"message"
+    tally = Tally(ctx, message, 0, lambda voters: len(voters) >= 6)
+
+    def add(author, signers, named=None):
+        signatures = [swarm.hosts[peer].identity.bls_sign(message) for peer in signers]
+        return tally.add(author, ctx.view.verifier.bls_combine(signatures), frozenset(named or signers))
+
+    assert not add(1, [1], named=range(5))
+    assert not add(2, range(4)) and not add(3, range(2, 5)) and not add(10, [10])
+    assert ctx.forgers == {1}
+    certificate = add(11, [11])
+    assert bitmap.unpack(certificate.signers) == [0, 1, 2, 3, 10, 11]
+    assert ctx.view.certificates.verify_bls([0, 1, 2, 3, 10, 11], message, certificate.signature)

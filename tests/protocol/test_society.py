@@ -1,188 +1,120 @@
-"""Whatever people do in whatever order, the ledger's bound on the hostile is never under the truth."""
+"""However people come and go, the hostile hold under a third of the seats, and no more than are allowed for.
+
+The test keeps its own count of who belongs to the run. It makes no move after which more than 15% of the
+members and the holders of invitations would be hostile.
+"""
 
 import random
-from collections import Counter
-from contextlib import suppress
 
 import pytest
 
-from . import society
-from .society import HOUR, ORGANIZER, Impossible, Society
+from swarmgrad.protocol.quorums import most_hostile
+from swarmgrad.protocol.rules import seats
+
+from .bench import Bench
+from .test_seats import news
 
 
-def one(draw, choices):
-    if not (choices := list(choices)):
-        raise Impossible
-    return draw.choice(choices)
+class Society:
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+        founders = self.random.choice([1, 2, 7, 14, 20])
+        self.bench = Bench(founders, seed=seed).begin()
+        self.hostile = set(range(founders - most_hostile(founders), founders))
+        self.belong, self.awake = set(range(founders)), set(range(founders))
+        self.tickets, self.issued = {}, 0
+        """For each unused invitation, whether its holder is hostile."""
+
+    def has_room(self, *, people, hostile):
+        """Whether the threat model would hold with so many more of each."""
+        liars = len(self.hostile & self.belong) + sum(self.tickets.values()) + hostile
+        return liars <= most_hostile(len(self.belong) + len(self.tickets) + people)
+
+    def block(self, *entries, seconds=0):
+        """Sleepers are woken for one block if the quorum needs them."""
+        bench = self.bench
+        for is_strict in True, False:
+            entered = entries if is_strict else [bench.presence(sorted(self.awake))]
+            bench.commit(*entered, seconds=seconds * is_strict, voters=self.quorum(), strict=is_strict)
+            self.check()
+
+    def check(self):
+        bench = self.bench
+        for chosen in bench.state.seats, bench.state.next_seats:
+            liars = len(chosen.voters & self.hostile & self.belong)
+            assert 3 * liars < len(chosen.voters) and liars <= chosen.hostile
+
+    def quorum(self):
+        view = self.bench.view
+        voters = sorted(view.voters, key=lambda voter: voter not in self.awake)
+        return voters[: max(view.quorum, len(view.voters & self.awake))]
+
+    def some(self, choices, most=1):
+        return self.random.sample(sorted(choices), min(len(choices), self.random.randint(1, most)))
+
+    def invite(self):
+        for _ in range(self.random.choice([1, 3, 7])):
+            self.issued += 1
+            self.tickets[self.issued] = self.has_room(people=1, hostile=1)
+        self.block(news(self.bench, self.issued))
+
+    def withdraw(self):
+        for number in self.some(self.tickets):
+            if self.has_room(people=-1, hostile=-self.tickets[number]):
+                del self.tickets[number]
+                self.block(news(self.bench, self.issued, (self.bench.identity("invitation", number).key,)))
+
+    def join(self, hostile=False):
+        for number in self.some([n for n, is_liar in self.tickets.items() if is_liar == hostile], 4):
+            member, (identity, application) = len(self.bench.identities), self.bench.application(number)
+            self.bench.identities.append(identity)
+            self.hostile |= {member} if self.tickets.pop(number) else set()
+            self.belong.add(member)
+            self.awake.add(member)
+            self.block(application)
+
+    def liars_join(self):
+        self.join(hostile=True)
+
+    def resign(self):
+        for member in self.some(self.awake - {0}, 4):
+            if self.has_room(people=-1, hostile=-(member in self.hostile)):
+                self.belong.remove(member)
+                self.awake.remove(member)
+                self.block(self.bench.announcement(member, attendance="gone"))
+
+    def come_back(self):
+        for member in self.some(set(range(len(self.bench.identities))) - self.awake, 3):
+            if member in self.belong or self.has_room(people=1, hostile=member in self.hostile):
+                self.belong.add(member)
+                self.awake.add(member)
+                self.block(self.bench.announcement(member, batch_ms=1000))
+
+    def rest(self):
+        resting = self.some(self.awake - self.hostile - {0}, 12)
+        self.awake.difference_update(resting)
+        self.block(*(self.bench.announcement(member, attendance="away") for member in resting))
+
+    def crash(self):
+        self.awake.difference_update(self.some(self.awake - self.hostile - {0}, 12))
+
+    def wait(self):
+        for _ in range(self.random.choice([1, 4, 8])):
+            self.block(seconds=10)
+
+    def live(self, moves=60):
+        choices = self.invite, self.withdraw, self.join, self.liars_join, self.resign, self.come_back
+        for _ in range(moves):
+            self.random.choice([*choices, self.rest, self.crash, self.wait])()
 
 
-def honest_awake(people):
-    return sorted(people.awake - people.hostile - people.leaving)
+@pytest.mark.parametrize("seed", range(40))
+def test_no_history_of_comings_and_goings_gives_the_hostile_a_third_of_the_seats(seed):
+    Society(seed).live()
 
 
-def invite(people, draw):
-    people.invite(draw.choice([1, 3, 6]))
-
-
-def invite_a_liar_too(people, draw):
-    people.invite(max(draw.choice([1, 3]), 7 * (1 + len(people.hostile)) - people.size), hostile=1)
-
-
-def withdraw(people, draw):
-    people.withdraw(one(draw, people.tickets))
-
-
-def start_over(people, draw):
-    people.withdraw_all()
-    people.wait(1)
-    if draw.random() < 0.7:
-        invite_a_liar_too(people, draw)
-
-
-def sign_up(people, draw):
-    if not people.key:
-        people.delegate(draw.choice([2, 7]))
-    people.sign_up(hostile=draw.random() < 0.3)
-
-
-def revoke(people, draw):
-    one(draw, filter(None, [people.key]))
-    people.revoke()
-
-
-def friend_joins(people, draw):
-    people.join(one(draw, [ticket for ticket in people.tickets if not ticket.hostile] or people.invite(1)))
-
-
-def liar_joins(people, draw):
-    people.join(one(draw, [ticket for ticket in people.tickets if ticket.hostile] or people.invite(1, 1)))
-
-
-def somebody_resigns(people, draw):
-    people.resign(one(draw, sorted(people.awake - people.leaving - {ORGANIZER})))
-
-
-def somebody_returns(people, draw):
-    people.come_back([one(draw, sorted(set(range(len(people.identities))) - people.belong))])
-
-
-def liar_goes_and_returns(people, draw):
-    people.resign(liar := one(draw, sorted(people.hostile & people.belong)))
-    people.wait(draw.randrange(3))
-    people.come_back([liar])
-
-
-def some_sleep(people, draw):
-    awake = honest_awake(people)
-    people.sleep(draw.sample(awake, one(draw, range(1, len(awake) + 1))))
-
-
-def night_falls(people, draw):
-    people.sleep(honest_awake(people)[draw.randrange(2) :])
-
-
-def some_crash(people, draw):
-    people.crash(honest_awake(people)[-draw.choice([1, 3]) :])
-
-
-def some_wake(people, draw):
-    asleep = sorted(people.belong - people.awake)
-    people.wake(draw.choice([asleep, [one(draw, asleep)]]))
-
-
-def time_passes(people, draw):
-    people.wait(draw.choice([4, 8, 8, 25]), HOUR)
-
-
-def toggle_pause(people, draw):
-    people.toggle_pause()
-
-
-def found_successor(people, draw):
-    people.found_successor(people.view.run.revision)
-
-
-MOVES = (
-    *(invite, invite_a_liar_too, withdraw, start_over, sign_up, revoke, friend_joins, liar_joins),
-    *(somebody_resigns, somebody_returns, liar_goes_and_returns, some_sleep, night_falls, some_crash),
-    *(some_wake, time_passes, toggle_pause, found_successor),
-)
-
-
-def after(people, move, draw):
-    """The society after a move and a few blocks, or None if that would break the threat model."""
-    with suppress(Impossible):
-        move(twin := people.fork(), draw)
-        twin.wait(draw.choice([0, 1, 4, 4]))
-        return twin
-    return None
-
-
-def stage_a_coup(people):
-    """The hostile use their invitations, and wait for the honest to sleep."""
-    people.wait(4)
-    for ticket in [ticket for ticket in people.tickets if ticket.hostile]:
-        people.join(ticket)
-    people.wait(4)
-    people.sleep(honest_awake(people))
-
-
-def faults_of(people, history, found):
-    for ending in Society.recover, stage_a_coup:
-        with suppress(Impossible):
-            ending(twin := people.fork())
-        for fault in twin.faults:
-            found.setdefault(fault, [*history])
-
-
-def situation(people):
-    known = people.state.membership
-    groups = people.voters, people.belong, known.waiting, known.uncounted
-    unnoticed = people.belong - people.awake - known.away
-    return (
-        *(bool(group & people.hostile) for group in groups),
-        *map(bool, (people.invited, people.dead, known.waiting, people.state.amendments.paused_at)),
-        *(min(max(len(people.belong), 4), 8), len(people.voters) // 4, len(unnoticed) > 2),
-    )
-
-
-def wander(founders, moves, revision, *, prudent=True):
-    """Each fault, with the first history that has it. It goes on from rare situations as from common ones."""
-    found, draw, first = {}, random.Random(founders), Society(founders, revision, prudent=prudent)
-    reached, tries = {situation(first): (first, [founders])}, Counter()
-    for _ in range(moves):
-        start = min(draw.choices(list(reached), k=3), key=tries.__getitem__)
-        tries[start] += 1
-        people, history = reached[start]
-        for move in draw.choices(MOVES, k=3):
-            if later := after(people, move, draw):
-                people, history = later, [*history, move.__name__]
-                if people.view.is_quorum(people.awake) and not people.lost_count:
-                    reached.setdefault(situation(people), (people, history))
-        faults_of(people, history, found)
-    return found
-
-
-def try_all_orders(people, depth, history, found):
-    faults_of(people, history, found)
-    for move in MOVES if depth else ():
-        longer = [*history, move.__name__]
-        if later := after(people, move, random.Random(str(longer))):
-            try_all_orders(later, depth - 1, longer, found)
-    return found
-
-
-@pytest.mark.parametrize("founders", range(1, 10))
-def test_no_short_order_of_comings_and_goings_breaks_the_roll(founders):
-    assert try_all_orders(Society(founders, 2), 3, [founders], {}) == {}
-
-
-@pytest.mark.parametrize("founders", range(1, 10))
-def test_no_long_history_of_comings_and_goings_breaks_the_roll(founders):
-    assert wander(founders, 400, 2) == {}
-
-
-def test_the_same_histories_show_each_fault_of_the_first_revision():
-    found = {fault for founders in range(1, 10) for fault in wander(founders, 400, 1, prudent=False)}
-    forks = {society.RETURN, society.DEPARTURE, society.WITHDRAWAL, society.AGE}
-    assert found >= {*forks, society.DEAD_SEATED, society.FALSE_VOTE, society.EXPIRED_IN_PAUSE}
+def test_the_same_histories_show_a_missing_floor(monkeypatch):
+    monkeypatch.setattr(seats, "floor", lambda *_: 1)
+    with pytest.raises(AssertionError, match="3 \\*"):
+        for seed in range(40):
+            Society(seed).live()

@@ -1,26 +1,27 @@
 """Looking for distant voters while the ledger stands still."""
 
-from collections import Counter
-
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol.effects import Send
-from swarmgrad.protocol.sync.status_poll import SOUGHT_AT_ONCE
-from swarmgrad.protocol.types.messages import Poll, Routed, read_sent
+from swarmgrad.protocol.types.net_messages import Routed
 from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.types.sync_messages import Poll
+from swarmgrad.protocol.wire import read_sent
 
 PEERS = 64
 
 
 def slow_swarm():
     """Its first step takes a minute, and most of its pairs have no link."""
-    return Simulation([Profile(gradient_seconds=60) for _ in range(PEERS)], rules=Rules(mesh_peers=8))
+    return Simulation(
+        [Profile(gradient_seconds=60) for _ in range(PEERS)], floats=300, rules=Rules(mesh_peers=8)
+    )
 
 
 def paused_by_silence(simulation):
     return {number for _, number, note in simulation.notes if "reachable" in note.fields.get("reason", "")}
 
 
-def test_a_slow_step_makes_each_peer_ask_only_a_sample_and_nobody_pause():
+def test_a_slow_step_makes_nobody_ask_or_pause():
     simulation, asked = slow_swarm(), set()
     simulation.run_until(lambda: False, 5)
 
@@ -31,7 +32,7 @@ def test_a_slow_step_makes_each_peer_ask_only_a_sample_and_nobody_pause():
 
     simulation.observers.append(watch)
     simulation.run_until(lambda: False, 25)
-    assert set(Counter(asker for asker, _ in asked).values()) == {SOUGHT_AT_ONCE}
+    assert not asked
     assert not paused_by_silence(simulation)
 
 

@@ -7,14 +7,13 @@ from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity, Verifier, _add_keys
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state import trust
-from swarmgrad.protocol.rules.state.seals import digest_of, seal_of
+from swarmgrad.protocol.rules import ledger, roll, snapshots
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Certificate, Commit, Phase, Seal, encode
 from swarmgrad.protocol.types.canonical import canonical
-from swarmgrad.protocol.types.messages import Base
+from swarmgrad.protocol.types.commits import Certificate, Commit, Phase
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.signing import member_of
+from swarmgrad.protocol.types.sync_messages import Base
 
 KEYS = [Identity(bytes([number]) * 32) for number in range(20)]
 MEMBERS = [member_of(key, "") for key in KEYS]
@@ -32,10 +31,16 @@ def prove():
         block = encode(replace(swarm.checker.blocks[0], **fields))
         vote = view.domain.vote(fields["height"], 0, phase, digest(block))
         signature = view.verifier.bls_combine([KEYS[peer].bls_sign(vote) for peer in group])
-        return Commit(block, None, Certificate(0, bitmap.pack(named or group), signature))
+        return Commit(block, Certificate(0, bitmap.pack(named or group), signature))
 
     def handover(group, voters, height=50, named=None):
-        seal = Seal(bitmap.pack(voters), b"", bytes(32), digest_of(MEMBERS[: max(voters) + 1]))
+        count = max(voters) + 1
+        seal = replace(
+            swarm.checker.blocks[0].seal,
+            voters=bitmap.pack(voters),
+            members=count,
+            keys=roll.chain_of(MEMBERS[:count]),
+        )
         return commit(group, named, height=height, seal=seal)
 
     def check(
@@ -44,13 +49,15 @@ def prove():
         """`signers` are those of the base, and of each block after it."""
         old = ledger.genesis(replace(swarm.run, founders=tuple(MEMBERS[:roll])), swarm.run_id, view.verifier)
         state, commits, parent = view.state.draft(), [], bytes(32)
-        state.height, state.membership.members = 100, members
+        state.height, state.roll.members = 100, members
         for height, group in enumerate(signers, first):
-            commits.append(commit(group, height=height, parent=parent, seal=seal_of(state), **how))
+            commits.append(commit(group, height=height, parent=parent, seal=ledger.seal_of(state), **how))
             parent = digest(commits[-1].block)
-        state.tip, known = digest(commits[0].block), trust.trust_in(view.run.rules, old.state)
+        known = snapshots.trust_in(old)
         offer = Base(tuple(order(commits)), handovers=tuple(handover(*each) for each in handovers))
-        assert trust.proved(view, replace(known, height=since), offer, sent(canonical(state))) == state
+        assert (
+            snapshots.proved(view, replace(known, height=since), offer, sent(canonical(state))).state == state
+        )
 
     return check
 
@@ -92,7 +99,7 @@ def test_a_made_up_key_cannot_cancel_the_known_ones(prove, monkeypatch):
     [
         ("other members", {"members": MEMBERS[::-1]}),
         ("other members", {"members": MEMBERS[:3]}),
-        ("forged", {"phase": Phase.EMPTY}),
+        ("forged", {"phase": Phase.PREVOTE}),
         ("forged", {"named": [3, 4, 5, 6]}),
         ("out of order", {"since": 101}),
         ("out of order", {"order": lambda commits: commits[::2]}),

@@ -1,4 +1,7 @@
-"""From a run's start, the frozen reader makes the same of each block's entries as the rules of 8c65cc67."""
+"""From a run's start, the frozen reader makes the same of each block's entries as the rules of 8c65cc67.
+
+`entries.xz` has ledgers from that commit's own tests, with what its rules made of them after each block.
+"""
 
 import lzma
 from pathlib import Path
@@ -7,7 +10,7 @@ import numpy as np
 import pytest
 from msgspec import msgpack
 
-from swarmgrad.node.formats import unused_batches
+from swarmgrad.node.formats import dealing
 from swarmgrad.node.formats.format6 import seals
 from swarmgrad.node.formats.format6.records import Run
 from swarmgrad.node.formats.format6.state import State, first_state
@@ -41,4 +44,4 @@ def test_members_credit_and_amendments_follow_from_the_blocks(record):
 @pytest.mark.parametrize("number", range(len(STATES)))
 def test_batches_that_were_drawn_and_not_used_are_handed_on(number):
     state, unused = STATES[number]
-    assert unused_batches.unpack(unused_batches.pack(decode(state, State).training.unused())) == unused
+    assert dealing.numbers_in(decode(state, State).training.unused()) == np.frombuffer(unused, ">u4").tolist()

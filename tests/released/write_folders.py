@@ -21,14 +21,15 @@ from functools import partial
 from glob import glob
 from pathlib import Path
 
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training import confirmations, credit, gradients
+
 from swarmgrad.node.compute import bases
 from swarmgrad.node.compute.history import SNAPSHOT, commits
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import batches, roll
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import confirmations, credit, gradients
 
 HERE = Path(__file__).resolve().parent
 LEFT_OUT = "output.log", "pid", "trouble", "report.json", "marks", "__pycache__"
@@ -397,7 +398,12 @@ def write(name):
             with tarfile.open(path, "w:xz") as archive:
                 for each in "run", *Path().glob("*.py"):
                     archive.add(each, filter=without_machine)
-        said = {home: answers(Path(home), name.startswith(("script", "chat"))) for home in homes}
+        said = {
+            home: answers(
+                Path(home), name.startswith(("script", "chat", "revision_1")) and "migrated" not in home
+            )
+            for home in homes
+        }
         lines = (
             f' "{home}": {{\n' + ",\n".join(f'  "{k}": {json.dumps(v)}' for k, v in each.items()) + "\n }"
             for home, each in said.items()

@@ -21,7 +21,7 @@ class Averaging(Task):
 def make(setup):
     return Averaging()
 """
-FEW_BITS = "[precision]\ntile_bits = 4\n"
+FEW_BITS = "[precision]\nslice_bits = 4\n"
 
 
 @pytest.fixture(autouse=True)

@@ -6,7 +6,6 @@ import pickle
 import subprocess
 import sys
 from functools import partial
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -19,7 +18,7 @@ from torch.utils.checkpoint import checkpoint  # noqa: E402
 from swarmgrad.crypto.keys import Identity  # noqa: E402
 from swarmgrad.errors import UserError  # noqa: E402
 from swarmgrad.lab.attacks.skirmish import Skirmish  # noqa: E402
-from swarmgrad.node.compute.calculator import Calculator  # noqa: E402
+from swarmgrad.node.compute.updates import packed  # noqa: E402
 from swarmgrad.node.setup.founding import Charter, found  # noqa: E402
 from swarmgrad.numeric.specs import OptimizerSpec  # noqa: E402
 from swarmgrad.protocol.types.signing import member_of  # noqa: E402
@@ -102,12 +101,12 @@ def test_nothing_is_rounded_to_float32_on_the_way():
 @pytest.mark.parametrize("attack", ["whisper", "imprecise"])
 def test_a_slight_bias_in_a_plain_task_is_banned(attack):
     skirmish = Skirmish(attack, 7, 14, task="text", task_options=RELU | {"arithmetic": "plain"}).run()
-    assert skirmish.banned == {6: "wrong gradient"}
+    assert skirmish.checker.view.membership.banned == {6}
 
 
-def test_a_gross_lie_is_still_tried():
+def test_a_gross_lie_is_convicted_in_float64_too():
     skirmish = Skirmish("sign-flip", 7, 8, task="text", task_options=RELU).run()
-    assert skirmish.checker.view.state.trials.convicted.keys() == {6}
+    assert skirmish.checker.view.state.workers.notices.keys() == {6}
 
 
 ILL = """
@@ -134,14 +133,15 @@ def make(setup):
 """
 ANSWERS = """
 import sys, pickle
-from types import SimpleNamespace
-from swarmgrad.node.compute.calculator import Calculator
-from swarmgrad.tasks import Machine, registry
+from swarmgrad.node.compute.updates import packed
+from swarmgrad.tasks import Machine, registry, shaking
 run, first = pickle.load(sys.stdin.buffer)
 task = registry.load_task(run.task, Machine(str, threads=int(sys.argv[1])))
-judge = Calculator(run, None, lambda point, spec: task.gradient(point, spec.name, 1))
-specs = (SimpleNamespace(name=b"%d" % number, rounding_key=b"") for number in range(100))
-pickle.dump([judge.expect(first, spec) for spec in specs], sys.stdout.buffer)
+def answer(seed):
+    gradient = (compute := lambda: task.gradient(first, seed, 1))().copy()
+    is_steady = shaking.shaken_error(gradient, compute) <= shaking.MOST_USUAL_ERROR
+    return packed(run, gradient, seed, 1).root, is_steady
+pickle.dump([answer(b"%d" % number) for number in range(100)], sys.stdout.buffer)
 """
 
 
@@ -158,7 +158,7 @@ def found_ill(founder, install):
     return run
 
 
-def test_no_judge_is_sure_of_a_batch_that_blows_rounding_errors_up(founder, found_ill):
+def test_unlike_machines_agree_on_every_batch_that_does_not_blow_rounding_errors_up(founder, found_ill):
     def answers(threads, variables):
         environment = {**os.environ, **variables, "PYTHONPATH": os.pathsep.join(sys.path)}
         command = [sys.executable, "-c", ANSWERS, str(threads)]
@@ -167,10 +167,9 @@ def test_no_judge_is_sure_of_a_batch_that_blows_rounding_errors_up(founder, foun
     run = found_ill("tie", 12)
     given = pickle.dumps((run, founder.load(run.task).initial()))
     ours, theirs = answers(1, {}), answers(2, OLD_PROCESSOR)
-    for judge, author in zip(ours + theirs, theirs + ours, strict=True):
-        assert judge.unsure_root or judge.root == author.root
-        assert judge.unsure_secret or judge.secret == author.secret
-    assert sum(not judge.unsure_root for judge in ours) > 60
+    steady = [(one[0], other[0]) for one, other in zip(ours, theirs, strict=True) if one[1] and other[1]]
+    print("Roots that differ:", sum(one[0] != other[0] for one, other in zip(ours, theirs, strict=True)))
+    assert len(steady) > 60 and all(one == other for one, other in steady)
 
 
 def test_a_task_whose_every_batch_does_so_is_not_founded_in_float64(found_ill):
@@ -216,21 +215,15 @@ def test_a_numpy_task_may_promise_float64_and_each_machine_is_held_to_that(found
         found_run(narrow=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only PyTorch's operators are shaken")
-def test_no_judge_is_sure_of_a_tie_in_a_numpy_task(founder, install):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ties-convict-in-float64.md")
+def test_unlike_machines_sign_one_root_despite_a_tie_in_a_numpy_task(founder, install):
     install("wide_line.py", LINE)
     charter = Charter("test", 1, 10, founder.prepare("wide_line:make", narrow=False), OptimizerSpec())
     run = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
 
-    def answer(total):
+    def root(total):
         """A ReLU behind a norm, on a feature that is the same in all rows. Machines add in other orders."""
+        rows = np.full(10, 0.1)
+        return packed(run, np.full(2000, 1 + (rows[0] > total(rows) / 10), np.float32), b"job", 1).root
 
-        def gradient(parameters, _):
-            rows = np.full(10, 0.1)
-            return parameters * np.float32(1 + (rows[0] > total(rows) / 10))
-
-        spec = SimpleNamespace(name=b"", rounding_key=b"")
-        return Calculator(run, None, gradient).expect(np.ones(2000, np.float32), spec)
-
-    judge, author = answer(math.fsum), answer(lambda rows: rows.cumsum()[-1])
-    assert judge.unsure_root or judge.root == author.root
+    assert root(math.fsum) == root(lambda rows: rows.cumsum()[-1])

@@ -186,8 +186,8 @@ def test_a_stored_run_keeps_its_bytes_and_stops_if_it_loses_its_mask(wide):
     check = AccuracyCheck(SimpleNamespace(task=spec, start=0))
     with pytest.raises(Inexact, match=r'by step 66 .* arithmetic = "plain"'):
         for step, seed in enumerate(SEEDS, 65):
-            if check.is_due(due := SimpleNamespace(step=step, batch_seed=seed)):
-                check.check(due, task.initial(), task)
+            if check.is_due(step):
+                check.check(step, seed, task.initial(), task)
 
 
 @pytest.mark.parametrize(

@@ -248,15 +248,15 @@ def test_validation_files_are_all_that_is_held_out_and_epochs_give_the_steps(tmp
     assert (charter.task.dataset.batches, charter.steps, charter.task.validation_steps) == (81, 61, 7)
 
 
-def test_epochs_count_the_expected_peers_and_are_refused_without_a_number(tmp_path):
+def test_epochs_are_as_many_batches_for_any_number_of_peers(tmp_path):
     (tmp_path / "a.txt").write_text("".join(f"{n:07d}," for n in range(1280)))
     text = 'name = "a"\nepochs = 40\n[task]\nname = "text"\ndata = "a.txt"\ncontext = 32\nbatch = 4\n'
-    (path := tmp_path / "run.toml").write_text(text)
-    with pytest.raises(UserError, match="`peers` under"):
-        RunFile(path).charter(tmp_path / "shards")
-    path.write_text(text + "[expect]\npeers = 40\n")
-    charter = RunFile(path).charter(tmp_path / "shards")
-    assert charter.steps * charter.task.local_steps == charter.task.dataset.batches
+    for expected in "", "[expect]\npeers = 40\n":
+        (path := tmp_path / "run.toml").write_text(text + expected)
+        charter = RunFile(path).charter(tmp_path / "shards")
+        workload = charter.rules.workload
+        assert workload.total_batches == 40 * charter.task.dataset.batches
+        assert 0 <= charter.steps * workload.step_batches - workload.total_batches < workload.step_batches
 
 
 def test_the_pretraining_example_has_its_size():

@@ -1,13 +1,12 @@
 """Parts of a model in evaluation mode, in new runs and in those from earlier releases."""
 
-from types import SimpleNamespace
-
 import msgspec
 import pytest
 
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.custom.custom import code_digest
+from tests.tasks.runs import founded
 
 torch = pytest.importorskip("torch")
 
@@ -72,7 +71,7 @@ def test_so_does_its_successor_until_the_code_changes(install, founder, tmp_path
     task = as_released(first.task)
     if edited:
         task = msgspec.structs.replace(task, code_digest=bytes(32))
-    earlier = SimpleNamespace(**vars(first) | {"task": task})
+    earlier = msgspec.structs.replace(founded(first), task=task)
     assert statistics_move(founder.load(file.charter(founder.folder, earlier=earlier).task)) != edited
 
 
@@ -102,5 +101,5 @@ def test_a_helper_that_an_earlier_release_did_not_hash_is_no_new_code(install, f
     (tmp_path / "run.toml").write_text('name = "n"\n[task]\nname = "modes:main"\n')
     first = (file := RunFile(tmp_path / "run.toml")).charter(founder.folder)
     task = msgspec.structs.replace(as_released(first.task), code_digest=code_digest("modes:main", ()))
-    earlier = SimpleNamespace(**vars(first) | {"task": task})
+    earlier = msgspec.structs.replace(founded(first), task=task)
     assert statistics_move(founder.load(file.charter(founder.folder, earlier=earlier).task))

@@ -127,21 +127,18 @@ def test_a_schedule_whose_peak_is_not_among_its_recorded_points_is_taken(spec_of
     assert (step, share) == pytest.approx((4000, 1), rel=0.01)
 
 
-@pytest.mark.parametrize(("rule", "each_step"), [("", 6), ("few_train = true", 6), ("few_train = false", 7)])
-def test_an_epoch_has_a_place_for_every_batch_whoever_trains(founder, story, rule, each_step):
+def test_an_epoch_has_a_place_for_every_batch(founder, story):
     (path := story.with_name("run.toml")).write_text(
         'name = "n"\nepochs = 1\n[task]\nname = "text"\ndata = "story.txt"\ncontext = 8\nbatch = 2\n'
-        f"local_steps = 1\n[expect]\npeers = 7\nupload_mbit = 1\n[rules]\n{rule}"
+        "local_steps = 1\n[expect]\npeers = 7\nupload_mbit = 1\n"
     )
     charter = RunFile(path).charter(founder.folder)
     run = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
     batches = run.task.dataset.batches
-    assert run.rules.few_train == (each_step == 6)
-    assert run.steps == run.optimizer.decay_steps == -(-batches // each_step)
+    assert run.rules.workload.total_batches == batches
+    assert run.steps == run.optimizer.decay_steps == -(-batches // run.rules.workload.step_batches)
     # Read again for an amendment, the file means what it meant when its run was founded.
-    for revision, steps in (run.revision, run.steps), (1, -(-batches // 7)):
-        earlier = msgspec.structs.replace(run, revision=revision)
-        assert RunFile(path).charter(founder.folder, earlier=earlier).steps == steps
+    assert RunFile(path).charter(founder.folder, earlier=run).steps == run.steps
 
 
 def founded(founder, spec):

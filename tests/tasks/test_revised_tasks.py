@@ -94,7 +94,7 @@ def local_step(task, gradient):
 
 
 def swarms_step(task, gradient):
-    codec = Codec(len(gradient), 3, Precision(8, 8, 8))
+    codec = Codec(len(gradient), 3, Precision(8, 8))
     model = Model(with_spans(MUON, task.table()), len(gradient), np.zeros_like(gradient))
     model.apply(codec, codec.encode(gradient, b""), 1e9)
     return model.parameters

@@ -186,7 +186,7 @@ def test_the_run_file_sets_the_length_and_both_optimizers(tmp_path):
     local = run.task.local_optimizer
     assert (run.task.local_steps, local.name, local.learning_rate) == (3, "muon", 0.002)
     assert run.optimizer == replace(OUTER, momentum=0.5, average_decay=0.5)
-    assert run.precision == Precision(8, 8, 8)
+    assert run.precision == Precision(8, 8)
 
 
 @pytest.mark.parametrize(
@@ -221,10 +221,10 @@ def test_a_task_that_is_not_exact_gets_no_rounds_but_advice_that_works(tmp_path,
     assert found_run(tmp_path, f"{task}\nlocal_steps = 1").task.arithmetic != "exact"
 
 
-def test_auditors_and_jurors_repeat_the_steps():
+def test_a_crew_repeats_the_steps_and_catches_a_liar():
     options = {"floats": 300, "local_steps": 3}
     skirmish = Skirmish("sign-flip", 14, steps=100, task_options=options).run_until_caught()
-    assert skirmish.banned.keys() == skirmish.attackers >= skirmish.suspended.keys()
+    assert skirmish.banned == skirmish.attackers >= skirmish.suspended
     task, model = skirmish.simulation.task, skirmish.simulation.hosts[0].engine.model
     assert isinstance(task, Rounds) and task.loss(model.parameters) < task.loss(task.initial())
 

@@ -11,6 +11,7 @@ from swarmgrad.protocol.types.run import FULL_EFFORT, TaskSpec
 from swarmgrad.tasks import Machine
 from swarmgrad.tasks.custom.custom import code_digest
 from swarmgrad.tasks.registry import load_task, prepare_task
+from tests.tasks.runs import founded
 
 torch = pytest.importorskip("torch")
 
@@ -200,7 +201,22 @@ def test_a_schedule_for_far_fewer_steps_than_batches_is_refused(charter_of, sche
     ],
 )
 def test_a_schedule_that_lasts_is_accepted(charter_of, scheduler, by_epoch):
-    assert charter_of(*scheduled(scheduler), f'extras["schedule_by_epoch"] = {by_epoch}').steps == 60
+    charter = charter_of(*scheduled(scheduler), f'extras["schedule_by_epoch"] = {by_epoch}')
+    assert charter.rules.workload.total_batches == 60
+
+
+@pytest.mark.parametrize("batches", [1, 2, 5])
+def test_a_step_has_the_rates_and_momentum_that_the_script_has_after_as_many_batches(charter_of, batches):
+    charter = charter_of(GROUPS, ONE_CYCLE, file=f"[rules]\nstep_batches = {batches}")
+    optimizer = torch.optim.AdamW([{"params": [torch.ones(1)]} for _ in range(2)])
+    scheduler, scripts = torch.optim.lr_scheduler.OneCycleLR(optimizer, [0.01, 0.005], 60), []
+    for _ in range(60):
+        scripts.append([(group["lr"], group["betas"][0]) for group in optimizer.param_groups])
+        optimizer.step()
+        scheduler.step()
+    groups = [settings(charter, name) for name in ("bias", "weight")]
+    runs = [[(learning_rate(own, n), momentum(own, n)) for own in groups] for n in range(charter.steps)]
+    assert np.array(runs) == pytest.approx(np.array(scripts[::batches]), rel=1e-3)
 
 
 ENDLESS = """class Endless:
@@ -340,9 +356,20 @@ def test_decay_of_a_weight_that_few_batches_reach_is_refused_with_advice_that_wo
     assert [decay(0), decay(1e-4), decay(0.01, "0 * model.rare.weight.sum()")] == [0, 1e-4, 0.01]
 
 
-def test_the_moving_average_spans_as_many_batches_with_local_steps(charter_of, any_rounds):
-    charter = charter_of('extras["average_decay"] = 0.9', file="local_steps = 4")
-    assert charter.swarms_optimizer.average_decay == pytest.approx(0.9**4)
+@pytest.mark.parametrize(("local_steps", "step_batches"), [(1, 1), (1, 10), (4, 1), (4, 3)])
+def test_the_moving_average_spans_as_many_batches_as_the_scripts(
+    charter_of, any_rounds, local_steps, step_batches
+):
+    file = f"local_steps = {local_steps}\n[rules]\nstep_batches = {step_batches}"
+    charter = charter_of('extras["average_decay"] = 0.9', file=file)
+    assert charter.swarms_optimizer.average_decay == pytest.approx(0.9 ** (local_steps * step_batches))
+
+
+def test_the_moving_average_does_not_hinder_an_amendment_of_the_steps_size(charter_of, tmp_path):
+    first = charter_of('extras["average_decay"] = 0.9', file="[rules]\nstep_batches = 2")
+    (path := tmp_path / "run.toml").write_text('name = "n"\n[rules]\nstep_batches = 3')
+    later = RunFile(path).charter(tmp_path / "shards", earlier=founded(first))
+    assert later.optimizer.average_decay == first.optimizer.average_decay
 
 
 @pytest.mark.parametrize("nesterov", [False, True])
@@ -368,14 +395,14 @@ def test_a_round_of_sgd_decays_as_pytorchs_does(task_of, any_rounds, nesterov):
         ([], "warmup_steps = 10\nweight_decay = 0.3", [0.1, 1, 1], [0, 0.3]),
         ([], "final_rate_share = 0.0", [1, 0.5, 0], [0, 0.01]),
         ([ONE_CYCLE], 'schedule = "cosine"\nfinal_rate_share = 0.5', [1, 0.75, 0.5], [0, 0.01]),
-        ([ONE_CYCLE], "schedule = [[0, 0], [60, 1]]\nweight_decay = 0", [0, 0.5, 1], [0, 0]),
+        ([ONE_CYCLE], "schedule = [[0, 0], [30, 1]]\nweight_decay = 0", [0, 0.5, 1], [0, 0]),
     ],
 )
 def test_a_run_files_keys_reach_every_group(charter_of, script, keys, shares, decays):
     charter = charter_of(GROUPS, *script, file=f"[optimizer]\nmomentum = 0.5\n{keys}")
     for name, peak, decay in zip(("bias", "weight"), (0.01, 0.005), decays, strict=True):
         own = settings(charter, name)
-        assert [learning_rate(own, step) / peak for step in (0, 30, 60)] == pytest.approx(shares)
+        assert [learning_rate(own, step) / peak for step in (0, 15, charter.steps)] == pytest.approx(shares)
         assert (own.weight_decay, momentum(own, 20)) == (decay, 0.5)
 
 
@@ -526,7 +553,7 @@ def test_a_scheduler_that_sets_more_than_a_swarm_follows_is_refused(charter_of, 
 
 def test_a_huge_random_sampler_is_refused_only_with_a_scheduler(charter_of):
     loader = "loader = DataLoader(rows, 2, sampler=RandomSampler(rows, True, 2**21 + 2))"
-    assert charter_of(loader, 'extras["epochs"] = 1').steps == 2**20 + 1
+    assert charter_of(loader, 'extras["epochs"] = 1').rules.workload.total_batches == 2**20 + 1
     with pytest.raises(UserError, match=r"RandomSampler claims .* its scheduler"):
         charter_of(loader, 'extras["epochs"] = 1', GROUPS, "scheduler = lr_scheduler.ConstantLR(optimizer)")
 

@@ -82,7 +82,7 @@ def test_adam_with_weight_decay_ends_where_the_scripts_loop_does(init, founder):
     )
     task = founder.load(run.task)
     start, script = task.initial().copy(), __import__("porting")
-    ours, codec = Model(run.optimizer, len(start), start.copy()), Codec(len(start), 1, Precision(8, 8, 8))
+    ours, codec = Model(run.optimizer, len(start), start.copy()), Codec(len(start), 1, Precision(8, 8))
     for step in range(run.steps):
         ours.apply(codec, codec.encode(task.gradient(ours.parameters, SEED, 1), b"%d" % step), 1e9)
 

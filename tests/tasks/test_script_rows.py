@@ -105,7 +105,8 @@ def test_a_lone_peer_trains_on_each_row_as_often_as_the_script(tmp_path):
 def test_a_swarm_trains_on_a_scripts_rows_at_its_rates(tmp_path):
     found = figures(tmp_path, 2, decay=0.5)
     assert found["least"] > 0.01
-    assert found["total"] == pytest.approx(100 * (0.1 + 0.05 + 0.025), rel=0.1)
+    # Each row counts once in each epoch, and a step takes the mean of two batches.
+    assert found["total"] == pytest.approx(100 * (0.1 + 0.05 + 0.025) / 2, rel=0.1)
 
 
 def test_the_example_matches_its_loop_and_learns(tmp_path):

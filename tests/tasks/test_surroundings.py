@@ -13,7 +13,7 @@ from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.setup.founding import Charter, found
 from swarmgrad.numeric.specs import OptimizerSpec
-from swarmgrad.protocol.jobs import Restore
+from swarmgrad.protocol.core_jobs import Restore
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks import small_batches
 from swarmgrad.tasks.base import HiddenState

@@ -12,6 +12,7 @@ from swarmgrad.node.compute.evaluation import Evaluator
 from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.protocol.effects import Milestone, Reached
+from swarmgrad.protocol.types.run import Workload
 from swarmgrad.tasks.builtin.synthetic import SyntheticTask
 from swarmgrad.tasks.founding.flags import find_flags
 
@@ -60,8 +61,9 @@ def main(setup):
     loss = lambda batch: nn.functional.cross_entropy(model(batch[0]), batch[1])
     optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9, weight_decay=0.02)
     loaders = DataLoader(data, 64, shuffle=True), DataLoader(Subset(data, range(256)), 256)
-    return ScriptTask(setup, model, loss, *loaders, optimizer, epochs=20, average_decay=0.999)
+    return ScriptTask(setup, model, loss, *loaders, optimizer, epochs=20, average_decay=0.9995)
 """
+FULL_STEPS = {"workload": Workload(2, 2)}
 
 
 @pytest.fixture
@@ -74,7 +76,7 @@ def swarm_of(install, tmp_path, monkeypatch):
         (tmp_path / "run.toml").write_text('name = "n"\n[task]\nname = "whole:main"')
         charter = RunFile(tmp_path / "run.toml").charter(tmp_path / "shards")
         monkeypatch.setattr(simulation, "default_optimizer", lambda *_: charter.optimizer)
-        return WatchedSwarm(1, task="whole:main", options={"arithmetic": "plain"})
+        return WatchedSwarm(1, task="whole:main", options={"arithmetic": "plain"}, rules=FULL_STEPS)
 
     return start
 
@@ -136,12 +138,12 @@ def test_an_evaluation_that_fails_at_one_step_does_not_end_the_peer(monkeypatch,
     assert "loss" in evaluator.measure()[1]
 
 
-def test_a_member_that_only_checks_rounds_evaluates_after_its_check():
+def test_a_member_of_a_crew_evaluates_after_its_round():
     jobs, swarm = [], WatchedSwarm(1, options={"local_steps": 2})
     evaluator = Evaluator(swarm.hosts[0].engine, SimpleNamespace(submit=jobs.append), None)
     evaluator.consider(Reached(Milestone.APPLIED, 1))
     assert not jobs
-    evaluator.consider(Reached(Milestone.CHECKED, 2))
+    evaluator.consider(Reached(Milestone.COMPUTED, 2))
     assert len(jobs) == 1
 
 

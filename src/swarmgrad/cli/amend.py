@@ -11,7 +11,7 @@ from swarmgrad.arguments import between
 from swarmgrad.cli.options import add_home
 from swarmgrad.cli.signals import exit_on_sigterm
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.node.amending.answers import offering, read_answers, save_answers
+from swarmgrad.node.amending.answers import basis_of, offering, read_answers, save_answers
 from swarmgrad.node.amending.consent import reason_to_ask
 from swarmgrad.node.amending.drafting import drafts, read_change
 from swarmgrad.node.amending.notices import notices
@@ -24,10 +24,10 @@ from swarmgrad.node.storage.files import lock_directory
 from swarmgrad.node.succession.changes import changes_by
 from swarmgrad.node.succession.swap import share_shards
 from swarmgrad.protocol.rules import amending
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.amendments import MAX_CHANGE_BYTES, NO_CHANGE, Motion, decode_change
-from swarmgrad.protocol.types.blocks import Signed, encode
-from swarmgrad.protocol.types.statements import Amendment, read
+from swarmgrad.protocol.types.entries import Amendment
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.terminal import confirm, say
 
 POLL_SECONDS, PATIENCE_SECONDS = 0.1, 120.0
@@ -35,7 +35,7 @@ POLL_SECONDS, PATIENCE_SECONDS = 0.1, 120.0
 
 def configure(parser: ArgumentParser) -> None:
     parser.add_argument(
-        "file", type=Path, nargs="?", metavar="RUN.toml", help="with a new rate, length or data"
+        "file", type=Path, nargs="?", metavar="RUN.toml", help="with a new rate, length, step size or data"
     )
     add_home(parser)
     parser.add_argument(
@@ -93,13 +93,15 @@ def _answer(home: Home, view: View, arguments: Namespace) -> None:
         raise UserError("no amendment awaits your answer, as far as this peer knows")
     elif arguments.refuse:
         before = (*answers.refused_before, answers.refused) if answers.refused else ()
-        accepted = min(answers.accepted, record.count - 1)
-        save_answers(home, replace(answers, accepted=accepted, refused=record.count, refused_before=before))
+        accepted = min(answers.accepted, record.proposed - 1)
+        save_answers(
+            home, replace(answers, accepted=accepted, refused=record.proposed, refused_before=before)
+        )
         say(f"{shown[-1]}.")
         say("Refused. If a quorum agrees all the same, this peer then takes a break.")
     else:
         run, settings = (
-            amending.proposed(view, record.pending.motion) if record.pending else view.run,
+            amending.proposed(view.run, view.state, record.pending.motion) if record.pending else view.run,
             home.settings(),
         )
         if not settings.archive and settings.ledger_bytes:
@@ -108,7 +110,7 @@ def _answer(home: Home, view: View, arguments: Namespace) -> None:
             say(f"{notice}.")
         if not confirm("Accept?"):
             raise UserError("nothing was changed")
-        save_answers(home, replace(answers, accepted=record.count, refused=0, refused_before=()))
+        save_answers(home, replace(answers, accepted=record.proposed, refused=0, refused_before=()))
         say("Accepted.")
     if not find_process(home):
         say("The others hear of it once you start this peer with `swarmgrad join`.")
@@ -128,7 +130,7 @@ def _propose(reader: Reader, arguments: Namespace) -> None:
         at = None  # It means the same, and leaves the voters time to agree.
     pausing = arguments.pause or (record.paused_at and not arguments.resume)
     motion = Motion(
-        record.count + 1, NO_CHANGE, at, "end" if arguments.end else "pause" if pausing else "train"
+        record.proposed + 1, NO_CHANGE, at, "end" if arguments.end else "pause" if pausing else "train"
     )
     _check(view, motion)
     if not arguments.file:
@@ -156,7 +158,7 @@ def _check(view: View, motion: Motion) -> None:
             "the change is too large for a block: use fewer data files, or fewer points of schedule"
         )
     try:
-        amending.check(view, motion)
+        amending.check(view.run, view.state, motion)
     except Invalid as error:
         raise UserError(f"{error}, so nothing was changed") from error
 
@@ -164,13 +166,13 @@ def _check(view: View, motion: Motion) -> None:
 def _confirm(view: View, motion: Motion, *, withdrawing: bool) -> None:
     if withdrawing:
         return
-    if amending.is_void(view, motion):
+    if amending.is_void(view.state, motion):
         advice = ": --withdraw takes back what is pending" * bool(view.state.amendments.pending)
         raise UserError(f"that is how the run stands already, so there is nothing to amend{advice}")
     say("The amendment:")
     for change in changes_by(view, motion):
         say(f"  {change}")
-    if reason_to_ask(Settings(), amending.proposed(view, motion)):
+    if reason_to_ask(Settings(), amending.proposed(view.run, view.state, motion)):
         say("This needs each volunteer's word: ask them to run `swarmgrad amend --accept`.")
     if view.state.amendments.pending:
         say(f"It replaces what is pending. {notices(view)[-1]}.")
@@ -190,7 +192,7 @@ def _overtaken(drafted: View, view: View) -> UserError:
 
 
 def _check_unchanged(drafted: View, view: View, motion: Motion) -> None:
-    if amending.basis(view) != amending.basis(drafted) or view.state.amendments.count >= motion.number:
+    if basis_of(view) != basis_of(drafted) or view.state.amendments.proposed >= motion.number:
         raise _overtaken(drafted, view)
     _check(view, motion)
 
@@ -200,7 +202,7 @@ def _was_taken(reader: Reader, drafted: View, view: View, motion: Motion) -> boo
     with suppress(Invalid):
         for height in range(view.state.height, drafted.state.height, -1):
             entries = reader.history.block(height).entries
-            if Amendment(height, motion) in (read(entry) for entry in entries if isinstance(entry, Signed)):
+            if any(isinstance(entry, Amendment) and entry.motion == motion for entry in entries):
                 return True
     return False
 
@@ -209,15 +211,15 @@ def _stands(drafted: View, view: View, motion: Motion) -> bool:
     """Whether nothing but this motion has happened to the run."""
     record = view.state.amendments
     if record.enacted != motion.number:
-        return record.count == motion.number and amending.basis(view) == amending.basis(drafted)
+        return record.proposed == motion.number and basis_of(view) == basis_of(drafted)
     others = tuple(edition for edition in record.editions if edition.number != motion.number)
     return others == drafted.state.amendments.editions and bool(record.paused_at) == (motion.then == "pause")
 
 
 def _hand_over(reader: Reader, drafted: View, motion: Motion) -> None:
     deadline = time.monotonic() + PATIENCE_SECONDS
-    with offering(reader.home, motion, amending.basis(drafted)):
-        while (view := reader.view()).state.amendments.count < motion.number:
+    with offering(reader.home, motion, basis_of(drafted)):
+        while (view := reader.view()).state.amendments.proposed < motion.number:
             _check_unchanged(drafted, view, motion)
             if time.monotonic() > deadline or not find_process(reader.home):
                 raise UserError(
@@ -231,7 +233,7 @@ def _hand_over(reader: Reader, drafted: View, motion: Motion) -> None:
         say(f"Amendment {motion.number} has taken effect.")
     elif view.state.amendments.pending:
         say(f"The ledger has it. {notices(view)[-1].heading}, as `swarmgrad status` shows.")
-    elif amending.is_void(drafted, motion):
+    elif amending.is_void(drafted.state, motion):
         say("No amendment is pending any more.")
     else:
         raise UserError("no quorum agreed in time, so nothing was changed: give a later step")

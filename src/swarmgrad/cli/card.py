@@ -6,9 +6,9 @@ from contextlib import suppress
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.figures import figures
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.migration.last_good import Stored
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.rules.training import credit
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.rules import inheritance
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.model_card import Contributor, ModelCard
 
@@ -17,18 +17,24 @@ Credits = tuple[int, list[Contributor]]
 NO_CREDITS: Credits = 0, []
 
 
-def credits_in(reader: Reader) -> Credits:
-    try:
-        state = reader.despite_damage(reader.view).state
-    except Invalid:
-        return NO_CREDITS
-    members, names, training = len(state.membership.members), state.membership.names, state.training
-    batches = credit.batches(training.credit, members) + credit.batches(training.checked, members)
-    return training.step, [Contributor(n, names.get(PeerId(n), ""), x) for n, x in enumerate(batches)]
+def credits_in(reader: Stored) -> Credits:
+    if isinstance(reader, Reader):
+        try:
+            view = reader.despite_damage(reader.view)
+        except Invalid:
+            return NO_CREDITS
+        record = inheritance.bequest(view.run, reader.run_id, view.state)
+    else:
+        record = reader.origin(reader.steps, reader.run.task, reader.run.seed)
+    each = reader.run.task.local_steps
+    earned = ((peer, count * each) for peer, count in record.credit.items() if peer not in record.banned)
+    return record.step, [
+        Contributor(peer, record.names.get(peer, ("", ""))[0], count) for peer, count in earned
+    ]
 
 
 def card_of(
-    reader: Reader, run_id: bytes, model: Model, weights: Vector, credits: Credits, arguments: Namespace
+    reader: Stored, run_id: bytes, model: Model, weights: Vector, credits: Credits, arguments: Namespace
 ) -> ModelCard:
     """`weights` are what the export holds of `model`."""
     run, loss = reader.run, None

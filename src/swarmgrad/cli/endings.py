@@ -2,7 +2,6 @@
 
 from swarmgrad.protocol.effects import Stop
 from swarmgrad.protocol.lifecycle import Turn, Wait
-from swarmgrad.protocol.rules.membership.admission import UNINVITED
 from swarmgrad.protocol.sync.snapshots import RENEW
 
 _AGAIN = "run `swarmgrad leave` again"
@@ -10,29 +9,19 @@ _WHILE_TRAINING = f"{_AGAIN} while the run is training"
 _NOT_LEFT: dict[Wait | None, tuple[str, str]] = {
     Wait.LINK: ("no other member can be reached", _WHILE_TRAINING),
     Wait.LEDGER: ("nobody has sent it the run's latest blocks", _WHILE_TRAINING),
-    Wait.OUTRUN: ("the run makes blocks faster than they arrive", f"{_AGAIN} over a faster link"),
     Wait.WITNESSES: ("too few voters confirm its copy of the ledger", _WHILE_TRAINING),
     Wait.PAUSE: ("the run is paused", _WHILE_TRAINING),
-    Wait.NEW_VOTERS: (
-        "the voters that take over have made no block of their own",
-        _WHILE_TRAINING,
-    ),
     Wait.HEIR: (
         "too few members are awake to take its seat",
         f"{_AGAIN} once more are, unless nobody wants the run or its model",
-    ),
-    Wait.INVITATIONS: (
-        "the run's unused invitations call for more voters than would remain",
-        "take part with `swarmgrad join` until the organizer has run `swarmgrad invite --withdraw-unused`. "
-        "Then leave again",
     ),
 }
 _WAITS = {
     Wait.SEAT: "The others need this peer's vote to free its seat.",
     Wait.HEIR: "The run would pause without this peer, so it waits for others to get ready.",
-    Wait.NEW_VOTERS: "Waiting until the remaining voters have made a block of their own.",
     Wait.REQUEST: "Waiting until nobody counts on this peer's request for a seat.",
     Wait.DATA: "Staying until the others have copied the data that they have room for.",
+    Wait.LAST_STEP: "Staying until the others have the last step.",
     Wait.OWN_DISK: "Fetching the last steps, so that this folder can found a successor.",
 }
 
@@ -47,7 +36,7 @@ def explain(stop: Stop) -> str:
     match stop.turn:
         case Turn.BANNED:
             return (
-                "this peer has been banned: `swarmgrad verify` on any peer's folder shows the verdict, "
+                "this peer has been banned: `swarmgrad verify` on any peer's folder shows the evidence, "
                 "and a new invitation with a new --home starts afresh"
             )
         case Turn.VOTED_ELSEWHERE:
@@ -63,7 +52,7 @@ def explain(stop: Stop) -> str:
             return f"{stop.reason}: {RENEW}. If that fails too, tell the members, and join with a new --home"
         case Turn.TWO_LEDGERS:
             return f"{stop.reason}: tell the organizer, then {RENEW}"
-        case Turn.REFUSED if stop.reason == UNINVITED:
+        case Turn.REFUSED if "by invitation only" in stop.reason:
             return (
                 f"{stop.reason}, and the ledger does not list this one: if it is a member, its line or "
                 f"those in reach are behind. Once they have caught up, {RENEW}"
@@ -75,7 +64,7 @@ def explain(stop: Stop) -> str:
         case Turn.GAVE_UP if stop.wait is Wait.MEMBERSHIP:
             return f"there is nothing to leave: up to block {stop.height}, this peer never joined"
         case Turn.GAVE_UP:
-            return _not_left(*_NOT_LEFT[stop.wait])
+            return _not_left(*_NOT_LEFT.get(stop.wait, _NOT_LEFT[Wait.PAUSE]))
     return _not_left("it was stopped", _WHILE_TRAINING) if stop.wait else ""
 
 

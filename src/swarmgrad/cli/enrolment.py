@@ -39,7 +39,7 @@ from swarmgrad.node.succession.following import follow
 from swarmgrad.node.succession.lineage import continues
 from swarmgrad.node.succession.swap import exclusive, vacant
 from swarmgrad.numeric import aggregation
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import MAX_NAME, Run, decode_run
 from swarmgrad.tasks.builtin import hf
 from swarmgrad.tasks.custom.custom import check_code, import_factory, is_script
@@ -63,7 +63,7 @@ def enrol(arguments: Namespace) -> None:
 def _view_from_outside(home: Home) -> View | None:
     """The folder's last, if no block has admitted its key. Such a peer needs a pass for a successor too."""
     view = stored_view(home) if home.run_file.exists() and home.key_file.exists() else None
-    listed = view and home.identity().key in {member.key for member in view.state.membership.members}
+    listed = view and home.identity().key in {member.key for member in view.state.roll.members}
     return None if listed else view
 
 

@@ -16,11 +16,11 @@ from swarmgrad.errors import UserError, describe
 from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.migration.last_good import last_good_model, model_of_step
+from swarmgrad.node.migration.last_good import Stored, last_good_model, model_of_step, open_stored
 from swarmgrad.node.storage.drafts import atomically, is_vacant
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.succession.lineage import lineage_of
-from swarmgrad.node.usage.format6 import usage_of
+from swarmgrad.node.usage import expected_steps, usage_of
 from swarmgrad.numeric.model import Model
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.registry import BUILT_IN
@@ -55,8 +55,7 @@ def configure(parser: ArgumentParser) -> None:
 
 def run(arguments: Namespace) -> None:
     target: Path = arguments.file.resolve()
-    # The model is checked against its hash, so a damaged page of other blocks does no harm.
-    with closing(Reader(Home(arguments.home), every_page=False)) as reader:
+    with closing(open_stored(Home(arguments.home))) as reader:
         _check_target(target, reader, force=arguments.force)  # Before the task, which is slow to load.
         task = _task(reader)
         as_folder = target.suffix != ".safetensors" and task is not None and task.exports_folder
@@ -113,9 +112,14 @@ def _about_adapter(export: Path, *, merged: bool) -> str:
     return "It holds the base and the adapter apart, under peft's names. --merge adds them into one model."
 
 
-def _latest(reader: Reader, task: Task | None, target: Path | None) -> tuple[bytes, Model, list[str]]:
+def _latest(reader: Stored, task: Task | None, target: Path | None) -> tuple[bytes, Model, list[str]]:
     """The last good model, the id of its run, and what the user should know of it."""
-    view, latest, saved_step = reader.latest()
+    latest: Model
+    if isinstance(reader, Reader):
+        view, latest, saved_step = reader.latest()
+        last, usage = expected_steps(view), usage_of(view, [reader.home]).sentences()
+    else:
+        latest, saved_step, last, usage = reader.latest_model(), reader.saved, reader.run.steps, []
     _check_not_worse(target, reader, latest.step, saved_step)
     run_id, model = last_good_model(reader, latest, task)
     remarks = []
@@ -127,14 +131,12 @@ def _latest(reader: Reader, task: Task | None, target: Path | None) -> tuple[byt
         remarks.append(
             f"The ledger has reached step {saved_step}, but this peer does not hold the later steps."
         )
-    elif latest.step < reader.run.steps:
-        remarks.append(
-            f"That is not the run's last step, {reader.run.steps}. Other peers may hold later ones."
-        )
-    return run_id, model, remarks + usage_of(view, [reader.home]).sentences()
+    elif latest.step < last:
+        remarks.append(f"That is not the run's last step, {last}. Other peers may hold later ones.")
+    return run_id, model, remarks + usage
 
 
-def _check_not_worse(target: Path | None, reader: Reader, step: int, saved_step: int) -> None:
+def _check_not_worse(target: Path | None, reader: Stored, step: int, saved_step: int) -> None:
     """A folder that is behind must not pass off an untrained model, or replace a later export."""
     advice = "let the peer catch up, or export from another member's folder"
     if step == 0 < saved_step:
@@ -156,7 +158,7 @@ def facts_of(export: Path) -> dict[str, str]:
     return {}
 
 
-def _task(reader: Reader) -> Task | None:
+def _task(reader: Stored) -> Task | None:
     """A custom task may have been edited or removed since the run, or need files that are gone."""
     if reader.run.task.name in BUILT_IN:
         return reader.task
@@ -168,7 +170,7 @@ def _task(reader: Reader) -> Task | None:
         return None
 
 
-def _check_target(target: Path, reader: Reader, *, force: bool) -> None:
+def _check_target(target: Path, reader: Stored, *, force: bool) -> None:
     """Only an export of this run, or of one that it continues, is replaced unasked. A folder never is."""
     if not target.parent.is_dir():
         raise UserError(f"there is no folder {target.parent}: make it first")

@@ -79,7 +79,9 @@ class Exporter:
         self._due, self._written = self._worker(self._export), self._worker(self._handle)
         self._skip_below = 0
         self._last_hash: dict[int, str] = {}
-        self._begun = self._stopped = False
+        self._stopped = False
+        self._resumed_at = sys.maxsize
+        """Any later step is new to this peer, even if a damaged log makes it pass for a replayed one."""
         for step in list(self._progress.unhandled) if command else ():
             self._written.put(step)
 
@@ -139,8 +141,11 @@ class Exporter:
 
     def __call__(self, event: Event) -> None:
         """Observes the peer. A folder with no export yet begins at the present step."""
-        self._begun |= event["event"] == "resumed" or self._progress.exported is not None
-        again = self._begun and event["event"] in ("loaded", "replayed")
+        if event["event"] == "resumed":
+            self._resumed_at = event["step"]
+        again = event["event"] in ("loaded", "replayed") and (
+            self._progress.exported is not None or event["step"] > self._resumed_at
+        )
         if again or event["event"] in ("applied", "finished"):
             step = event["step"]
             if state_hash := event.get("state_hash"):

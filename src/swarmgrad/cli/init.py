@@ -8,6 +8,7 @@ from argparse import ArgumentParser, Namespace
 from contextlib import closing, nullcontext
 from functools import cache, partial
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from msgspec.structs import replace
 
@@ -18,24 +19,27 @@ from swarmgrad.errors import UserError
 from swarmgrad.node import marks
 from swarmgrad.node.amending.consent import as_accepted
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
-from swarmgrad.node.setup.forecast import UNCERTAINTY, Expectation, Forecast
-from swarmgrad.node.setup.founding import Charter, check_statistics, found, settle
+from swarmgrad.node.setup.forecast import UNCERTAINTY, Forecast
+from swarmgrad.node.setup.founding import Charter, check_statistics, found, outline, settle
 from swarmgrad.node.setup.invitations import terms
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
 from swarmgrad.node.succession.changes import changed_roll, changed_settings, dropped_amendment
-from swarmgrad.node.succession.founding import copy_peer, found_successor
+from swarmgrad.node.succession.founding import copy_peer, found_successor, move_in
+from swarmgrad.node.succession.source import Current
 from swarmgrad.node.succession.swap import exclusive, vacant
-from swarmgrad.protocol.types.run import Run
+from swarmgrad.protocol.types.run import Run, TaskSpec
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks.founding.stopwatch import Stopwatch
+from swarmgrad.tasks.sources import count
+from swarmgrad.tasks.twin import start_early
 from swarmgrad.terminal import duration, say, stages
 
+OPTIMIZERS = {"muon": "Muon and AdamW", "adamw": "AdamW", "adam": "Adam", "sgd": "SGD"}
 ARITHMETICS = {
-    "exact": "Its gradients are exact, so an audit finds a lie of any size.",
+    "exact": "Its gradients are exact, so a crew finds a lie of any size.",
     "float64": "Its gradients are computed in float64, so that unlike machines round them to the same bytes.",
     "plain": (
         "Its gradients are not exact, so `join` turns away any machine that rounds them otherwise than this "
@@ -47,8 +51,16 @@ ARITHMETICS = {
 def configure(parser: ArgumentParser) -> None:
     parser.add_argument("file", type=Path, nargs="?", default=Path("run.toml"), metavar="RUN.toml")
     parser.add_argument("--example", action="store_true", help="only write a commented RUN.toml to edit")
+    parser.add_argument(
+        "--dry-run", action="store_true", help="only read the data, and show an example and the forecast"
+    )
     add_home(parser)
     add_addresses(parser)
+    parser.add_argument(
+        "--threads", type=between(1, 4096), default=0, metavar="N",
+        help="for testing the task (default: as many as pay for this model)",
+    )  # fmt: skip
+    parser.add_argument("--device", help="the PyTorch device for that and for your peer, such as cuda")
     parser.add_argument(
         "--from", dest="earlier", type=Path, metavar="HOME",
         help="found a new run with that peer's model, members and bans; in place, unless --home is given",
@@ -71,6 +83,8 @@ def run(arguments: Namespace) -> None:
         raise UserError("--without names members of an earlier run: add --from")
     if arguments.at_step is not None and not arguments.earlier:
         raise UserError("--at-step names a step of an earlier run: add --from")
+    if arguments.dry_run:
+        return _try_out(arguments)
     old = Home(arguments.earlier.resolve()) if arguments.earlier else None
     home: Home = arguments.home or old or home_at(DEFAULT_HOME)
     if old and home.path.resolve() == old.path:
@@ -79,40 +93,71 @@ def run(arguments: Namespace) -> None:
     stopwatch = Stopwatch()
     with nullcontext() if home == old else vacant(home):
         settings = _with_address(old.settings() if old else Settings(), arguments)
+        settings = replace(settings, device=arguments.device or settings.device)
         if old:
             with exclusive(old):
                 founded, charter = _continue(old, home, settings, arguments)
         else:
-            charter = _charter(arguments.file, home, settings)
+            start_early(RunFile(arguments.file).task_name())
+            charter = _charter(arguments, home, settings)
+            charter = dataclasses.replace(charter, preview=partial(_preview, charter))
             founders = [member_of(home.create_identity(), settings.address)]
             with stages() as tell:
                 founded, initial = found(charter, home.shards, founders, tell=tell, stopwatch=stopwatch)
             check_statistics(founded)
             home.save_settings(capacity.with_disk_limit(settings, founded))
             settle(home, founded.encode(), initial, fresh=True)
-    return _describe(founded, home, settings, charter.expected.measured(stopwatch))
+    say(f"Founded {founded.name!r} ({home.run_blob().digest.hex()[:12]}) in {home.path}.")
+    if old:
+        _describe_steps(founded)
+    if old or stopwatch.seconds:
+        heading = "Expected" if old else "With the gradient that was timed here, expected"
+        _foretell(
+            heading, founded, Forecast.of(founded, charter.expected.measured(stopwatch), charter.network)
+        )
+    _describe_arithmetic(founded.task)
+    _describe_needs(founded, charter)
+    return _describe_next_steps(founded, home, settings)
+
+
+def _try_out(arguments: Namespace) -> None:
+    if arguments.earlier:
+        raise UserError("--dry-run foretells only a new run: leave it out, or --from")
+    network = addresses.locate(arguments.address) if arguments.address else "internet"
+    settings = Settings(network=network, device=arguments.device or "cpu")
+    with TemporaryDirectory(prefix="swarmgrad-") as folder:
+        home = Home(Path(folder))
+        charter = _charter(arguments, home, settings)
+        with stages() as tell:
+            planned = outline(charter, home.shards, tell)
+    check_statistics(planned)
+    _preview(charter, planned)
+    _describe_needs(planned, charter)
+    say("Nothing was founded, and the task has not been tested yet. Without --dry-run, `init` does both.")
 
 
 def _continue(old: Home, home: Home, settings: Settings, arguments: Namespace) -> tuple[Run, Charter]:
-    with closing(Reader(old)) as reader:
-        view, taken = reader.despite_damage(reader.view), reader.saved_step()
-    if home != old:
-        copy_peer(old, home)
-    taken = taken if arguments.at_step is None else arguments.at_step
-    charter_after = cache(partial(_charter, arguments.file.absolute(), home, settings, view.run))
-    task = charter_after(taken).task  # A mistake in the file shows before the model is loaded.
-    accepted = as_accepted(old, settings, view)
-    if task.has_data_of(view.run.task) and not task.has_data_of(accepted.task):
-        raise UserError(
-            "the successor would keep an amendment's data, which you have not accepted: "
-            "name other data under [task], or agree to it with `swarmgrad amend --accept`"
-        )
-    with stages() as tell:
-        founded, roll = found_successor(
-            old, home, charter_after, settings, arguments.without, arguments.at_step, tell
-        )
+    with closing(Current(old, old)) as source:
+        view = source.view
+        if home != old:
+            copy_peer(old, home)
+        taken = source.reader.saved_step() if arguments.at_step is None else arguments.at_step
+        charter_after = cache(partial(_charter, arguments, home, settings, view.run))
+        task = charter_after(taken).task  # A mistake in the file shows before the model is loaded.
+        accepted = as_accepted(old, settings, view.run, view.domain.run_id)
+        if task.has_data_of(view.run.task) and not task.has_data_of(accepted.task):
+            raise UserError(
+                "the successor would keep an amendment's data, which you have not accepted: "
+                "name other data under [task], or agree to it with `swarmgrad amend --accept`"
+            )
+        with stages() as tell:
+            founded, first_checkpoint = found_successor(
+                source, charter_after, home.shards, settings, arguments.without, arguments.at_step, tell
+            )
+        own = source.origin(founded.start, founded.task, founded.seed)
+    move_in(old, home, founded, first_checkpoint, settings)
     say("Compared with the earlier run:")
-    changes = *changed_settings(accepted, founded), *changed_roll(founded, roll)
+    changes = *changed_settings(accepted, founded), *changed_roll(founded, source.members, own)
     for change in (*changes, *dropped_amendment(view, founded.start)):
         say(f"  {change}")
     return founded, charter_after(founded.start)
@@ -131,76 +176,95 @@ def _with_address(settings: Settings, arguments: Namespace) -> Settings:
 
 
 def _charter(
-    file: Path, home: Home, settings: Settings, earlier: Run | None = None, taken: int = 0
+    arguments: Namespace, home: Home, settings: Settings, earlier: Run | None = None, taken: int = 0
 ) -> Charter:
-    charter = RunFile(file).charter(home.shards, say, earlier, settings.network or "internet", taken)
+    charter = RunFile(arguments.file).charter(
+        home.shards, say, earlier, settings.network or "internet", taken
+    )
     dataset = charter.task.dataset
     epoch = (
         f": an epoch is {dataset.batches:,} batches" if dataset and not charter.task.script_optimizer else ""
     )
-    say(f"Prepared {len(charter.task.shard_names):,} data shards{epoch}. Calibrating the task.")
+    say(f"Prepared {len(charter.task.shard_names):,} data shards{epoch}.")
     # Each founding gets its own id, also from the same key and file.
-    return dataclasses.replace(charter, nonce=secrets.token_bytes(16))
-
-
-def _describe(founded: Run, home: Home, settings: Settings, expected: Expectation) -> None:
-    address, network = settings.address, settings.network or "internet"
-    measured, option = (
-        founded.calibration,
-        ""
-        if str(home.path) == os.path.expanduser(DEFAULT_HOME)
-        else f" --home {shlex.quote(str(home.path))}",
+    nonce = secrets.token_bytes(16)
+    return dataclasses.replace(
+        charter, nonce=nonce, threads=arguments.threads, device=arguments.device or "cpu"
     )
-    say(f"Founded {founded.name!r} ({home.run_blob().digest.hex()[:12]}) in {home.path}.")
-    say(f"It trains {measured.trainable:,} parameters for {founded.steps:,} steps.")
-    if local := founded.task.local_optimizer:
-        inner = "Muon and AdamW" if local.name == "muon" else "AdamW"
-        inner = "SGD" if local.name == "sgd" else inner
-        say(f"Each is a round of {founded.task.local_steps} local steps of {inner}, which others recompute.")
-    task = founded.task
-    _foretell(founded, Forecast(expected, network, founded.rules, task, task.tensors, founded.optimizer.name))
-    say(ARITHMETICS[founded.task.arithmetic or "plain"])
-    if founded.task.arithmetic != "exact" and founded.task.obstacle:
-        say(f"They cannot be exact, because {founded.task.obstacle}.")
-    if files := task.needed_files:
-        more = f", and {len(files) - 5:,} more files" if len(files) > 5 else ""
-        say(f"Beside the task's code, volunteers need {', '.join(files[:5])}{more}.")
-    memory, disk = capacity.needs(founded)
-    say(memory)
-    say(f"{disk} Yours keeps all the data besides.")
-    if network != "internet":
-        where = "on this machine" if network == "machine" else "in your network"
-        say(f"At {address}, only peers {where} can join.")
-    say(terms(founded))
-    introduce(home)
-    say(f"Invite the volunteers: swarmgrad invite --count N{option}")
-    say(f"Then start your peer:  swarmgrad join{option}")
 
 
-def _foretell(founded: Run, forecast: Forecast) -> None:
-    steps, gradient = founded.steps - founded.start, forecast.gradient_seconds
-    plan = founded.task.local_steps, founded.steps, founded.precision
-    step, upload = forecast.step_seconds(*plan), capacity.amount(forecast.upload_bytes(*plan))
+def _preview(charter: Charter, planned: Run) -> None:
+    _describe_steps(planned)
+    _foretell("Expected", planned, Forecast.of(planned, charter.expected, charter.network))
+
+
+def _describe_steps(planned: Run) -> None:
+    sizes, task = planned.rules.workload, planned.task
+    length = "about " * bool(sizes.total_batches) + count(planned.steps, "step")
+    each = count(sizes.step_batches, "round") if task.has_rounds else count(sizes.step_batches, "batch")
+    say(f"The run trains {planned.calibration.trainable:,} parameters for {length} of {each}.")
+    if local := task.local_optimizer:
+        say(f"A crew computes each round of {task.local_steps} local steps of {OPTIMIZERS[local.name]}.")
+
+
+def _foretell(heading: str, planned: Run, forecast: Forecast) -> None:
+    steps, gradient = planned.steps - planned.start, forecast.gradient_seconds
+    length, precision = planned.task.local_steps, planned.precision
+    step, upload = forecast.step_seconds(length, precision), forecast.upload_bytes(length, precision)
+    swarm = f"{forecast.peers:,} peers in {count(forecast.crews, 'crew')}, with {forecast.mbit:g} Mbit/s up"
     computing = f"{duration(gradient)} for a gradient" if gradient else "without the time for gradients"
-    say(f"Expected for {forecast.peers:,} peers with {forecast.mbit:g} Mbit/s up, and {computing}:")
-    say(f"a step takes {duration(step)} and about {upload} of upload, and the run {duration(steps * step)}.")
-    if founded.task.disk_bytes:
-        each = capacity.first_download(founded, capacity.with_disk_limit(Settings(), founded))
-        total = each * max(forecast.peers - 1, 1)
-        seconds = total * 8e-6 / forecast.mbit
-        say(f"Each volunteer first fetches up to {capacity.amount(each)} of model and data.")
-        say(f"Your peer may have to upload all of that: {capacity.amount(total)}, in {duration(seconds)}.")
-    if founded.rules.few_train:
-        say("To send less, few members will train in a step, each on several batches. The others will check.")
+    say(f"{heading} for {swarm}, and {computing}:")
+    say(
+        f"a step takes {duration(step)} and about {capacity.amount(upload)} of upload, "
+        f"and the run {duration(steps * step)}."
+    )
+    if (counted := forecast.counted_batches(length)) < (full := planned.rules.workload.step_batches):
+        say(f"These crews fill only {counted:,} of a step's {full:,} places: lower step_batches.")
     if gradient:
-        worth = forecast.worth(*plan)
+        worth = forecast.worth(length, planned.steps, precision)
         say(f"By its time to a loss, the swarm is worth {worth:.2f} such machines with plain PyTorch.")
         if worth < UNCERTAINTY:
             verb = "would" if worth < 1 else "may"
             say(f"One machine alone {verb} be quicker. Pooling needs more peers, or larger batches.")
-    if turnout := forecast.expected.turnout(founded.rules):
+
+
+def _describe_arithmetic(task: TaskSpec) -> None:
+    say(ARITHMETICS[task.arithmetic or "plain"])
+    if task.arithmetic != "exact" and task.obstacle:
+        say(f"They cannot be exact, because {task.obstacle}.")
+    if files := task.needed_files:
+        more = f", and {len(files) - 5:,} more files" if len(files) > 5 else ""
+        say(f"Beside the task's code, volunteers need {', '.join(files[:5])}{more}.")
+
+
+def _describe_needs(planned: Run, charter: Charter) -> None:
+    forecast = Forecast.of(planned, charter.expected, charter.network)
+    if planned.task.disk_bytes:
+        each = capacity.first_download(planned, capacity.with_disk_limit(Settings(), planned))
+        total = each * max(forecast.peers - 1, 1)
+        seconds = total * 8e-6 / forecast.mbit
+        say(f"Each volunteer first fetches up to {capacity.amount(each)} of model and data.")
+        say(f"Your peer may have to upload all of that: {capacity.amount(total)}, in {duration(seconds)}.")
+    memory, disk = capacity.needs(planned)
+    say(memory)
+    say(f"{disk} Yours keeps all the data besides.")
+    if turnout := charter.expected.turnout(planned.rules):
         say(f"{turnout}.")
         say(f"At least {turnout.relays:,} of them must take calls, so that an honest relay is awake as well.")
+
+
+def _describe_next_steps(founded: Run, home: Home, settings: Settings) -> None:
+    if settings.network != "internet":
+        where = "on this machine" if settings.network == "machine" else "in your network"
+        say(f"At {settings.address}, only peers {where} can join.")
+    say(terms(founded))
+    introduce(home)
+    is_usual = str(home.path) == os.path.expanduser(DEFAULT_HOME)
+    option = "" if is_usual else f" --home {shlex.quote(str(home.path))}"
+    say(
+        f"Invite the volunteers: swarmgrad invite{' --count N' * (founded.rules.admission != 'open')}{option}"
+    )
+    say(f"Then start your peer:  swarmgrad join{option}")
 
 
 def _write_example(file: Path) -> None:

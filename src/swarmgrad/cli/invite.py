@@ -18,11 +18,12 @@ from swarmgrad.node.compute.history import commits
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.overview.watcher import find_process
-from swarmgrad.node.setup import invitations, register
+from swarmgrad.node.setup import invitations, register, workload
 from swarmgrad.node.setup.invitations import Invite, Secret, SignUpKey, new_secret, read_invite
 from swarmgrad.node.succession.lineage import continues
-from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules import roll, seats
+from swarmgrad.protocol.rules.state import Census
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.signup import blank_invite
 from swarmgrad.terminal import say
 
@@ -79,9 +80,7 @@ def run(arguments: Namespace) -> None:
     view, blank = blank_invite(home)
     secrets: Sequence[Secret | None] = [None]
     old = read_invite(" ".join(arguments.renew)) if arguments.renew else None
-    if old and _is_inherited(view, old):
-        secrets = [old.secret]
-    elif old and continues(home, old.run_id):
+    if old and continues(home, old.run_id):
         say(
             "That invitation lapsed with an earlier run, so this line works only for a member's key.",
             sys.stderr,
@@ -94,7 +93,7 @@ def run(arguments: Namespace) -> None:
                 raise UserError("this folder lacks that invitation's block: let your peer catch up first")
             blank = replace(blank, anchor=old.anchor, trust=old.trust, made_at=old.made_at)
     elif arguments.renew is not None or view.run.rules.admission == "open":
-        # A pass would skip probation and work only once, and an open run's string is made to be posted.
+        # A pass would work only once, and an open run's line is made to be posted.
         if arguments.delegate:
             raise UserError("an open run needs no sign-up key: post the line that `swarmgrad invite` prints")
     elif home.identity().key != view.run.inviter:
@@ -112,12 +111,12 @@ def run(arguments: Namespace) -> None:
 
 def _delegate(home: Home, view: View, blank: Invite, per_day: int, uses: int | None) -> SignUpKey:
     with register.editing(home) as record:
-        uses = register.uses_for_a_key(view, record, uses)
-        number = max(record.void_below, view.state.membership.void_below)
+        room = register.check_room(view, record, uses or 1)
+        uses = uses or room
+        number = max(record.void_below, view.state.admission.void_below)
         made = invitations.new_sign_up_key(home.identity(), blank, min(per_day, uses), uses, number)
         record.standing.add(made.delegation.key)
-        if view.state.follows(2):
-            record.uses[made.delegation.key] = uses
+        record.uses[made.delegation.key] = uses
     limits = f"This key admits {made.delegation.per_day:,} members a day, and {uses:,} in all."
     say(f"{limits} Keep it secret. {_how_to_revoke(made.delegation.key)}", sys.stderr)
     return made
@@ -125,7 +124,7 @@ def _delegate(home: Home, view: View, blank: Invite, per_day: int, uses: int | N
 
 def _let_watch(home: Home, view: View) -> Secret:
     with register.editing(home) as record:
-        number = max(record.void_below, view.state.membership.void_below)
+        number = max(record.void_below, view.state.admission.void_below)
         secret = new_secret(home.identity(), view.domain.run_id, number, watching=True)
         record.standing.add(key := Identity(secret.seed).key)
     say(f"Whoever has this line can read the data, model and addresses. {_how_to_revoke(key)}", sys.stderr)
@@ -136,13 +135,9 @@ def _how_to_revoke(key: bytes) -> str:
     return f"To take it back: swarmgrad invite --revoke {key.hex()[:ID_DIGITS]}"
 
 
-def _is_inherited(view: View, invite: Invite) -> bool:
-    return any(invite.run_id == earlier.run_id for earlier in view.run.passes)
-
-
 def _read(home: Home, view: View, words: Sequence[str]) -> Invite:
     invite = read_invite(" ".join(words))
-    if invite.run_id != view.domain.run_id and not _is_inherited(view, invite):
+    if invite.run_id != view.domain.run_id:
         raise UserError(f"that invitation is for another run than the one in {home.path}: check --home")
     return invite
 
@@ -159,14 +154,18 @@ def _holds_its_block(home: Home, invite: Invite) -> bool:
 
 def _issue(home: Home, view: View, count: int) -> list[Secret]:
     state, rules = view.state, view.run.rules
-    if len(state.membership.members) > 1 and not find_process(home):
+    if len(state.roll.members) > 1 and not find_process(home):
         register.check_unclaimed(view, register.read_register(home), count)
     secrets, record = register.issue(home, view, count), register.read_register(home)
-    members = view.joined
-    planned = max(members + len(register.unused(view, record)), roll.planned_size(state))
-    if (needed := roll.floor_of(rules, planned)) > members + 1:
+    members = len(roll.members(state))
+    planned = max(members + len(register.unused(view, record)), roll.planned_size(rules, state))
+    if (needed := seats.floor(rules, Census(planned, frozenset()))) > members + 1:
+        when = f"newcomers vote and train once there are {needed:,}"
+        say(f"With {planned:,} members planned, {when}.", sys.stderr)
+    if (batches := view.run.rules.workload.step_batches) < (crews := workload.crews(rules, planned, planned)):
         say(
-            f"With {planned:,} members planned, newcomers get their votes once there are {needed:,}.",
+            f"{planned:,} members make {crews:,} crews, but a step has work for only {batches:,}. "
+            "To use more, raise step_batches under [rules] with `swarmgrad amend`.",
             sys.stderr,
         )
     return secrets
@@ -196,7 +195,7 @@ def _named(
     """The key that is to be withdrawn, and its number if the ledger expects a member for it."""
     text = " ".join(words).lower()
     if re.fullmatch(_ID, text):
-        for key in record.standing.union(view.state.membership.delegates):
+        for key in record.standing.union(view.state.admission.sign_ups):
             if key.hex().startswith(text):
                 return key, None
         raise UserError(
@@ -210,8 +209,8 @@ def _named(
         made = invitations.read_sign_up_key(text)
         _read(home, view, [str(made.blank)])
         return made.delegation.key, None
-    if (secret := (invite := _read(home, view, words)).secret) is None:
+    if (secret := _read(home, view, words).secret) is None:
         raise UserError("an open run's string holds no pass, so there is nothing to withdraw")
-    if (key := Identity(secret.seed).key) in view.state.membership.invitations and not secret.watching:
+    if (key := Identity(secret.seed).key) in view.state.admission.used and not secret.watching:
         raise UserError("that invitation has been used, and the organizer cannot remove a member")
-    return key, None if secret.watching or secret.delegation or _is_inherited(view, invite) else secret.issued
+    return key, None if secret.watching or secret.delegation else secret.issued

@@ -16,8 +16,7 @@ from swarmgrad.node.compute.divergence import require_success
 from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader, stored_view
-from swarmgrad.node.usage.format6 import usage_of
-from swarmgrad.node.usage.record import Usage
+from swarmgrad.node.usage import Usage, usage_of
 from swarmgrad.tasks.base import Task
 from swarmgrad.terminal import say
 

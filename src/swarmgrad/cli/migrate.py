@@ -44,7 +44,9 @@ def run(arguments: Namespace) -> None:
     founded, name = home.run(), home.run_blob().digest.hex()[:12]
     say(f"Migrated {founded.name!r} to the new run {name}.")
     say(f"The old ledger and packs are in {home.path / EARLIER}, where `swarmgrad verify` checks them.")
-    say("A run's only voter then waits until you join once with --moved, and tells you what to check first.")
+    say(f"A step now has {founded.rules.workload.step_batches:,} batches, which crews of members compute.")
+    if len(homes) == 1 and len(founded.founders) == 1:
+        say("This folder could be a backup, so its peer waits until you join once with --moved.")
     if len(homes) == 1 and not followed:
         say("Members who migrate at the same step get the same run. The others follow the one that is ahead.")
         introduce(home)

@@ -1,5 +1,6 @@
 """Tells a volunteer what the peer is doing, in a progress line and plain sentences."""
 
+import re
 import shutil
 import time
 from collections import deque
@@ -13,12 +14,12 @@ from swarmgrad.node.amending.consent import reason_to_ask
 from swarmgrad.node.amending.notices import PAUSED, news_of_rules, notices
 from swarmgrad.node.events import Event
 from swarmgrad.node.overview.own_work import OwnWork
-from swarmgrad.node.overview.report import IF_ENDED, Contribution
+from swarmgrad.node.overview.report import IF_ENDED
 from swarmgrad.node.settings import Settings
-from swarmgrad.protocol.context import NOBODY, Context
-from swarmgrad.protocol.rules import amending
-from swarmgrad.protocol.rules.membership.membership import lack_of_members
-from swarmgrad.protocol.rules.state import roll
+from swarmgrad.node.usage import expected_steps
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import NOBODY
+from swarmgrad.protocol.rules import amending, course, roll, stalls
 from swarmgrad.protocol.types.run import name_peers
 from swarmgrad.terminal import inert
 
@@ -26,15 +27,16 @@ TERMINAL_SECONDS, LOG_SECONDS = 0.2, 10.0
 REPEAT_SECONDS = 60.0
 FIRST_DIAL_SECONDS = FLUSH_SECONDS = 5.0
 MAX_LINE = 400
+IDLE_STEPS = 3
 _CLEAR_LINE = "\r\x1b[K"
 
 _SENTENCES = {
     "paused": "Paused: {reason}. Training then resumes by itself.",
-    "unpaused": "Enough peers are back.",
+    "unpaused": "The run goes on.",
     "unreachable": "No peer can be reached ({reason}). Still trying.",
     "refused": "Not admitted: {reason}.",
     "amended": "Amendment {number} is in effect.",
-    "lapsed": "The pending amendment was withdrawn, or found no quorum in time.",
+    "lapsed": "The pending amendment was withdrawn, or too few members agreed in time.",
     "upgraded": "Revision {revision} of the rules is in effect.",
     "snapshot": "Going on from the signed state of step {step}.",
     "forked": "Two blocks follow step {step}: {blocks[0]} and {blocks[1]}.",
@@ -48,10 +50,12 @@ _SENTENCES = {
     "damaged": "Block {height} of this peer's ledger is damaged. Asking others for it.",
     "mended": "Block {height} has been mended.",
     "disk": "The disk is in trouble: {reason}.",
-    "skipped": "Skipped this peer's batch of step {step}: {reason}.",
+    "batch_failed": "The task has failed on a batch of step {step}: {reason}.",
+    "left_out": "The run has left out a batch, since the task keeps failing on it.",
+    "skipped": "This peer trains no more until it can compute again: {reason}.",
     "unfit": "This peer only votes from now on: {reason}.",
     "resumed": "Taking part from step {step}.",
-    "banned": "{who} was banned at step {step}: {reason}.",
+    "banned": "{who} was banned at step {step}, for a wrong result while it was suspended.",
     "twin": "Warning: {reason}. If you have copied its folder, stop one of the two.",
     "closed": "Nobody can reach this peer at {address}: forward that port on your router. "
     "Meanwhile it takes part from behind NAT.",
@@ -66,11 +70,9 @@ _SOURCE_GOES = (
 _NEWS = {
     "joined": "{who} joined.",
     "left": "{who} left.",
-    "evicted": "{who} lost its seat after a long absence.",
     "expired": "{who} has been away for so long that the run no longer counts it.",
-    "readmitted": "{who} is back.",
-    "promoted": "{who} has passed probation.",
-    "suspended": "{who} was suspended for a while as {reason}.",
+    "returned": "{who} is back.",
+    "convicted": "{who} signed a wrong result, and is suspended from training.",
 }
 """Told about others only once I take part, so that catching up does not recite the run's history."""
 
@@ -80,6 +82,8 @@ class Narrator:
 
     def __init__(self, output: TextIO, settings: Settings) -> None:
         self._settings, self._work, self._advice = settings, OwnWork(), ""
+        self._idle = "", 0
+        """The last reason why this peer did not train, without its figures, and since which step."""
         self._outlet, self._live = outlet_of(output), output.isatty()
         self._applied: deque[Event] = deque(maxlen=20)
         self._loss: float | None = None
@@ -97,6 +101,7 @@ class Narrator:
         self._work.observe(event)
         if name in ("applied", "replayed"):
             self._applied.append(event)
+            self._tell_idleness(ctx)
             self._show_progress(ctx)
         elif name == "loss":
             self._loss, self._loss_step = event["loss"], event["step"]
@@ -117,25 +122,22 @@ class Narrator:
         if name == "started":
             self._started_at = event["time"]
             if ctx.options.watching:
-                return f"Watching {run.name[:100]!r}, without a seat."
+                return f"Watching {run.name[:100]!r}, without taking part."
             address = f"at {ctx.options.address}" if ctx.options.address else "behind NAT"
             return f"Running a peer of {run.name[:100]!r} {address}."
-        if name in ("resumed", "joined") and (lack := lack_of_members(ctx.view)):
-            return f"Waiting: {lack}."
-        if name == "joined" and ctx.me in ctx.view.state.membership.waiting:
-            needed = roll.planned_voters(run.rules, ctx.view.state)
-            day = roll.sign_ups_left(ctx.view.state) > 0
-            until = f"once the run has {needed} members{', or after this day of sign-ups' * day}"
-            return f"Admitted. Newcomers get their votes {until}, and train meanwhile."
-        if name in ("paused", "unpaused", "unreachable") and ctx.view.state.training.hashed_step >= run.steps:
+        is_early = name in ("resumed", "joined") and not course.may_train(run.rules, ctx.view.state)
+        if is_early and (cause := stalls.cause(ctx.view).reason):
+            return f"Waiting: {cause}."
+        if name in ("resumed", "joined") and ctx.me in roll.newcomers(ctx.view.state):
+            return "Admitted. Newcomers vote and train once enough of the invited members have joined."
+        if name in ("paused", "unpaused", "unreachable") and ctx.view.state.training.ending:
             return ""
         if name in ("paused", "unreachable") and ctx.me != NOBODY and not ctx.links:
             return f"{_SENTENCES[name].format_map(event)} {IF_ENDED}"
         if name == "proposed" and (pending := ctx.view.state.amendments.pending):
-            return f"{notices(ctx.view)[-1]}." + " To agree, run `swarmgrad amend --accept`." * bool(
-                reason_to_ask(self._settings, amending.proposed(ctx.view, pending.motion))
-                and not amending.is_organizer(ctx.view, ctx.me)
-            )
+            proposed = amending.proposed(run, ctx.view.state, pending.motion)
+            asks = ctx.options.identity.key != run.inviter and bool(reason_to_ask(self._settings, proposed))
+            return f"{notices(ctx.view)[-1]}." + " To agree, run `swarmgrad amend --accept`." * asks
         if name in ("amended", "resumed") and ctx.view.state.amendments.paused_at:
             return f"At step {ctx.view.state.training.step:,} {PAUSED}."
         if name == "upgrading":
@@ -152,13 +154,13 @@ class Narrator:
         if name == "leaving" and ctx.membership.for_good:
             return "Waiting for a block that records the leave, which can take a step. Ctrl-C gives up."
         if name == "departed" and run.is_source(ctx.options.identity.key) and run.task.disk_bytes:
-            return _SOURCE_GOES if event["step"] < run.steps else ""
+            return "" if ctx.view.state.training.ending else _SOURCE_GOES
         if name == "stopping":
             return explain_wait(event["wait"])
         if name == "stopped":
             if event["for_good"]:
                 return "This peer has left the run."
-            kept = " The swarm counts this peer's seat until it can do without it, and may pause meanwhile."
+            kept = " The run still counts on this peer's vote, and may pause until it can do without."
             kept = "" if event["seat_released"] else kept
             return kept.strip() if event["reason"] else f"Stopped.{kept} The same command resumes."
         template = _SENTENCES.get(name) or (_NEWS.get(name) if mine or self._taking_part else None)
@@ -168,18 +170,26 @@ class Narrator:
     @property
     def _step_seconds(self) -> float | None:
         """A median, which a pause does not spoil."""
-        times = (event["time"] for event in self._applied if event["time"] >= self._resumed_at)
+        new = (event for event in self._applied if event["event"] == "applied")
+        times = (event["time"] for event in new if event["time"] >= self._resumed_at)
         gaps = [later - earlier for earlier, later in pairwise(times)]
         return median(gaps) if gaps else None
 
-    def _contribution(self, ctx: Context) -> Contribution | None:
-        return self._work.summary(self._step_seconds, self._settings, benched=ctx.me in ctx.view.benched)
+    def _tell_idleness(self, ctx: Context) -> None:
+        """A reason that lasts for only a step or two, as after a start, is not worth telling."""
+        reason = "" if ctx.me == NOBODY else self._work.idleness(ctx.view, ctx.me, self._settings)
+        gist = re.sub(r"[\d.,]+ \w+", "", reason)
+        if gist != self._idle[0]:
+            self._idle = gist, ctx.view.step
+        elif gist != self._advice and ctx.view.step >= self._idle[1] + IDLE_STEPS:
+            self._advice = gist
+            self.say(f"This peer does not train just now, because {reason}." if gist else "Training again.")
 
     def progress(self, ctx: Context) -> str:
         state, parts = ctx.view.state, []
         step = self._applied[-1]["step"] if self._applied else state.training.step
         if spent := self._work.time_shares():
-            parts.append(f"training {spent.training:.0%} and checking {spent.checking:.0%} of the time")
+            parts.append(f"training {spent.training:.0%} of the time")
         if self._loss is not None:
             # A large model is measured rarely, and would seem to have stopped learning.
             when = f" at step {self._loss_step:,}" if self._loss_step < step else ""
@@ -188,18 +198,16 @@ class Narrator:
             parts.append(f"catching up with step {state.training.step:,}")
         elif seconds := self._step_seconds:
             parts.append(f"{seconds:.2f} s a step")
-        peers = len(ctx.view.grid.place)
-        return ", ".join(
-            [f"Step {step:,} of {ctx.view.run.steps:,}", *parts, f"{peers} peer{'s' * (peers != 1)}"]
-        )
+        if (last := state.training.last_step) and last.batches < last.divisor:
+            parts.append(f"{last.batches:,} of {last.divisor:,} batches")
+        peers, crews = len(ctx.view.voters), len(ctx.view.crews)
+        parts.append(f"{peers} peer{'s' * (peers != 1)}" + f" in {crews} crews" * (crews > 1))
+        return ", ".join([f"Step {step:,} of {expected_steps(ctx.view):,}", *parts])
 
     def _show_progress(self, ctx: Context) -> None:
         if time.monotonic() - self._shown_at < (TERMINAL_SECONDS if self._live else LOG_SECONDS):
             return
         self._shown_at = time.monotonic()
-        if (mine := self._contribution(ctx)) and mine.advice and mine.advice != self._advice:
-            self._advice = mine.advice
-            self.say(f"Little of this machine's work is used, because {mine.advice}.")
         if self._live:
             self._outlet.write(_CLEAR_LINE + self.progress(ctx)[: shutil.get_terminal_size().columns - 1])
             self._line_is_open = True

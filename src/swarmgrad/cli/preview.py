@@ -7,16 +7,14 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import (
     amount,
     first_download,
-    history_needed,
     least_disk,
-    lone_relay_bytes,
     stock_bytes,
     whole_memory,
     written_bytes,
 )
 from swarmgrad.node.setup.forecast import Expectation, Forecast
-from swarmgrad.node.setup.lines import expected_peers
 from swarmgrad.node.setup.task_memory import activation_bytes, frozen_bytes
+from swarmgrad.node.setup.workload import expected_peers
 from swarmgrad.numeric.specs import CENTERED_CLIPPING
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.terminal import duration
@@ -42,12 +40,7 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
     seconds = min(3600 * hours_per_day(settings), steps * run.step_seconds)
     period = "a day" if seconds < steps * run.step_seconds else "all"
     yield "Writes", _writes(run, settings, seconds, period)
-    if not settings.archive and settings.disk_bytes < history_needed(run, settings, whole=True):
-        yield "Trials", "with this disk it can judge only the latest steps' work"
     yield "Memory", whole_memory(run, settings)
-    if settings.address or settings.open_port:
-        more = amount(lone_relay_bytes(run))
-        yield "Relaying", f"up to {more} more of memory, if no other member can be dialled"
     if settings.device != "cpu":
         held = (4 if task.has_rounds else 8) * run.calibration.floats + frozen_bytes(task)
         more = f"about {amount(size)}" if (size := activation_bytes(task)) else "more"
@@ -56,8 +49,8 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
     if not run.step_seconds:
         yield "Download", first
     else:
-        forecast = Forecast(Expectation(expected_peers(run)), "internet", run.rules, task, task.tensors)
-        rate = forecast.upload_bytes(task.local_steps, run.steps, run.precision) / run.step_seconds
+        forecast = Forecast.of(run, Expectation(expected_peers(run)), "internet")
+        rate = forecast.upload_bytes(task.local_steps, run.precision) / run.step_seconds
         daily = min(rate, 125_000 * (settings.upload_mbit or rate)) * seconds
         limit = settings.monthly_upload_bytes
         traffic = f"about {amount(min(daily, limit or daily))} in {period}"
@@ -89,7 +82,7 @@ def _too_slow(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
     The formula has been up to ten times too hopeful, so it can show only that a device is too slow.
     """
     on_cpu, task = settings.device == "cpu", run.task
-    own = Forecast(Expectation(device="cpu" if on_cpu else "gpu"), "internet", run.rules, task, task.tensors)
+    own = Forecast.of(run, Expectation(device="cpu" if on_cpu else "gpu"), "internet")
     if own.computing_seconds(task.local_steps) / (settings.threads if on_cpu else 1) > run.step_seconds:
         work = f"a {'round' if task.has_rounds else 'gradient'} will probably take longer here"
         advice = ": use --device cuda or more --threads" * on_cpu

@@ -12,7 +12,7 @@ import msgspec
 
 from swarmgrad.cli.options import add_folder
 from swarmgrad.node.home import Home
-from swarmgrad.node.overview.report import Ban, Overview, PeerRow, Team
+from swarmgrad.node.overview.report import Ban, Crews, Overview, PeerRow, Team
 from swarmgrad.node.overview.watcher import Watcher
 from swarmgrad.terminal import duration, inert
 
@@ -41,24 +41,20 @@ def render(overview: Overview, home: Path) -> str:
         list(_peer_table(overview)),
         list(_leaderboard(overview)),
         list(_teams(overview)),
-        [
-            f"Open case {case.case[:16]}: {case.charge}, against peer {case.accused[0]}, "
-            f"by peer {case.accuser} at block {case.opened}"
-            for case in overview.cases
-        ],
         *(list(_ban(ban, home)) for ban in overview.bans),
     ]
     return "\n\n".join("\n".join(map(inert, lines)) for lines in sections if lines)
 
 
 def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
-    identity = "-".join(filter(None, [overview.run_id[:12], overview.ledger_id[:20]]))
-    yield "Run", f"{overview.name} ({overview.task}, {overview.floats:,} floats, id {identity})"
+    yield "Run", f"{overview.name} ({overview.task}, {overview.floats:,} floats, id {overview.run_id[:12]})"
     if mine := overview.contribution:
-        pace = "" if mine.gradient_seconds is None else f", {duration(mine.gradient_seconds)} a gradient"
+        pace = "" if mine.batch_seconds is None else f", {duration(mine.batch_seconds)} a batch"
         yield "Your work", f"{mine.used:.0%} used in its last {mine.steps} steps{pace}"
         if mine.advice:
             yield "", f"That is low, because {mine.advice}."
+    if overview.idle:
+        yield "" if mine else "Your work", f"This peer does not train just now, because {overview.idle}."
     if overview.time_shares:
         yield "Your time", str(overview.time_shares)
     who = "This peer" if overview.me is None else f"Peer {overview.me}"
@@ -86,30 +82,39 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
     if overview.step_seconds is not None:
         parts = ", ".join(f"{phase} {duration(seconds)}" for phase, seconds in overview.phases.items())
         yield "Step time", duration(overview.step_seconds) + (parts and f": {parts}")
-    if overview.gradients is not None:
-        yield "Gradients", f"{overview.gradients:.1f} used in the last step"
+    yield from _crews(overview.crews)
+    step, name = overview.checkpoint
+    yield "Model", f"{name[:20]} at step {step:,}, which every member should show for that step"
     if overview.shards:
         yield "Data", f"this peer holds {overview.shards_held:,} of {overview.shards:,} shards"
     for number, sentence in enumerate(overview.usage.sentences()):
-        yield "" if number else "Batches", sentence
-    radius, audits = overview.radius, overview.audits
-    yield "Radius", f"{radius.now:.3g}, between {radius.floor:.3g} and {radius.cap:.3g}"
-    yield (
-        "Audits",
-        f"{audits.passed:,} passed in the last {audits.steps} steps, checkers for each: {audits.checkers}",
-    )
+        yield "" if number or overview.shards else "Data", sentence
+    yield from _members(overview)
+
+
+def _crews(crews: Crews) -> Iterator[tuple[str, str]]:
+    if crews.count:
+        sizes = " to ".join(map(str, sorted({crews.smallest, crews.largest})))
+        yield (
+            "Crews",
+            f"{crews.count:,} of size {sizes}; all in a crew compute the same batches and must agree",
+        )
+    if crews.last_step is not None:
+        mean = "" if crews.counted_share is None else f", and {crews.counted_share:.0%} in recent steps"
+        yield "Batches", f"{crews.last_step:,} of {crews.full_step:,} counted in the last step{mean}"
+
+
+def _members(overview: Overview) -> Iterator[tuple[str, str]]:
     standings = Counter(row.standing for row in overview.peers)
     counts = ", ".join(f"{count} {standing}" for standing, count in standings.most_common())
-    yield "Peers", f"{counts}; a grid of {overview.rows} by {overview.columns}, quorum {overview.quorum}"
-    safety = f"at least {overview.fewest_voters:,} seated, against {overview.hostile:,} hostile"
-    room = f"the organizer can admit {overview.invitations_left:,} more"
-    yield (
-        "Roll",
-        f"{overview.roll:,} members, {safety}; {room}",
-    )
-    needs = f"{overview.hostile + 1:,} needed against attackers, {overview.dialable_wanted:,} for speed"
-    advice = "" if overview.dialable >= overview.dialable_wanted else ": ask volunteers to open a port"
-    yield "Dialable", f"{overview.dialable:,} of the voters; {needs}{advice}"
+    yield "Members", f"{counts}; the organizer can admit {overview.invitations_left:,} more"
+    safety = "there are too few members to be safe against one that cheats"
+    if overview.hostile:
+        safety = f"the run is safe if at most {overview.hostile:,} of them cheat"
+    yield "Safety", f"{safety}; a step needs {overview.quorum:,} of their votes"
+    needed = f"the run needs {overview.hostile + 1:,}"
+    advice = "" if overview.dialable > overview.hostile else ": ask volunteers to open one"
+    yield "Ports", f"{overview.dialable:,} of the voters can be reached at an open port; {needed}{advice}"
 
 
 def _amendments(overview: Overview) -> Iterator[str]:
@@ -124,32 +129,34 @@ def _amendments(overview: Overview) -> Iterator[str]:
 
 def _peer_table(overview: Overview) -> Iterator[str]:
     def rank(row: PeerRow) -> tuple[bool, bool]:
-        return row.peer != overview.me, row.standing == "voting" and not row.suspended
+        is_well = row.standing == "voting" and not row.suspended and row.peer not in overview.missing
+        return row.peer != overview.me, is_well
 
-    yield "Peer   Standing   Seat    Used  Audits  Address"
+    yield "Peer   Standing    Crew   Used  Per batch  Address"
     for row in sorted(sorted(overview.peers, key=rank)[:LISTED_PEERS], key=lambda row: row.peer):
-        name = _number(row, overview)
-        seat = "{},{}".format(*row.seat) if row.seat else "-"
+        standing = (
+            "missing" if row.peer in overview.missing else "suspended" if row.suspended else row.standing
+        )
         used = "-" if row.used is None else f"{row.used:.0%}"
-        yield f"{name:<7}{row.standing:<11}{seat:<7}{used:>5}{row.audited:>8}  {row.address or '(dials out)'}"
-        for role, until in row.suspended.items():
-            yield f"       suspended as {role} until block {until:,}"
+        pace = duration(row.batch_seconds) if row.batch_seconds else "-"
+        place = f"{_number(row, overview):<7}{standing:<11}{row.crew or '-':>5}"
+        yield f"{place}{used:>7}{pace:>11}  {row.address or '(no open port)'}"
     if len(overview.peers) > LISTED_PEERS:
         yield f"and {len(overview.peers) - LISTED_PEERS:,} more, which --json lists"
 
 
 def _credit_titles(overview: Overview) -> str:
     unit = "Tokens" if overview.batch_tokens else "Batches"
-    return f"{unit + ' trained':>19}{'and checked':>19}"
+    return f"{unit + ' trained':>19}"
 
 
 def _credit(row: PeerRow | Team, overview: Overview) -> str:
-    return "".join(f"{each * (overview.batch_tokens or 1):>19,.0f}" for each in (row.batches, row.checked))
+    return f"{row.batches * (overview.batch_tokens or 1):>19,}"
 
 
 def _leaderboard(overview: Overview) -> Iterator[str]:
-    givers = (row for row in overview.peers if (row.batches or row.checked) and row.standing != "banned")
-    if ranked := sorted(givers, key=lambda row: -row.batches - row.checked):
+    givers = (row for row in overview.peers if row.batches and row.standing != "banned")
+    if ranked := sorted(givers, key=lambda row: -row.batches):
         yield f"Rank   Peer   {_credit_titles(overview)}"
     for rank, row in enumerate(ranked, 1):
         if rank <= LEADERS or row.peer == overview.me:
@@ -172,15 +179,8 @@ def _number(row: PeerRow, overview: Overview) -> str:
 
 def _ban(ban: Ban, home: Path) -> Iterator[str]:
     yield f"Peer {ban.peer} was banned at step {ban.step:,}, block {ban.height:,}: {ban.reason}"
-    if ban.case:
-        yield f"  case       {ban.case}: {ban.charge}, by peer {ban.accuser} against peer {ban.accused}"
-    for quote in ban.statements:
-        place = f"{quote.kind} by peer {quote.signer} at block {quote.fields['height']:,}"
-        yield f"  statement  {quote.digest}: {place}"
-    for exhibit in ban.exhibits:
-        yield f"  exhibit    {exhibit}"
-    if ban.signers:
-        size = f" of {ban.jury}" if ban.jury else ""
-        needed = f", {ban.votes_needed} needed" if ban.votes_needed else ""
-        yield f"  jury       {len(ban.signers)}{size} signed{needed}: {', '.join(map(str, ban.signers))}"
+    yield f"  job        {ban.job}"
+    yield f"  it signed  {ban.wrong_result}"
+    if ban.right_result:
+        yield f"  right is   {ban.right_result}"
     yield f"  check it   swarmgrad verify {shlex.quote(str(home))}"

@@ -2,12 +2,12 @@
 
 import time
 
+from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.net.addresses import run_network
 from swarmgrad.node.setup.invitations import Invite, choose_contacts
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state import roll
+from swarmgrad.protocol.rules import ledger, seats
 from swarmgrad.terminal import confirm, say
 
 
@@ -29,14 +29,14 @@ def introduce(home: Home) -> None:
     say(f"It starts from step {run.start:,} of run {source}, with state hash {state_hash}.")
     say("That run is kept, and members who have later steps of it are told so before they follow.")
     say("Unused invitations, sign-up keys and watchers' lines have lapsed. The organizer issues new ones.")
-    state = ledger.first_state(run, run_id)
-    needed = roll.floor_of(run.rules, roll.planned_size(state) - len(state.membership.awaited or ()))
-    if (lacking := needed - roll.size(state)) > 0:
+    state = (view := ledger.genesis(run, run_id, Verifier())).state
+    if (lacking := seats.floor(run.rules, state.roll.census) - len(state.roll.census.members)) > 0:
         say(
-            f"The first step waits for {lacking:,} more members, since the run counts the invited. "
-            "If they will not come, the organizer runs `swarmgrad invite --withdraw-unused`."
+            f"The first step waits for {lacking:,} more members, since the run counts the invited and would "
+            "not be safe with fewer. If they will not come, the organizer runs "
+            "`swarmgrad invite --withdraw-unused`."
         )
-    if contacts := choose_contacts(state, home.identity().key, settings.address):
+    if contacts := choose_contacts(view, home.identity().key, settings.address):
         line = Invite(run_id, run_network(settings, run), contacts, None, made_at=int(time.time()))
         say("Members stop their peers, and follow with:")
         say(f"swarmgrad join {line}")

@@ -36,7 +36,7 @@ from swarmgrad.node.net.gauge import ALLOW_BBR, may_use_bbr
 from swarmgrad.node.setup.capacity import history_needed
 from swarmgrad.node.steward import BREAK_POLL_SECONDS, POLL_SECONDS, Steward
 from swarmgrad.node.storage.long_log import trim_log
-from swarmgrad.node.usage.record import Usage
+from swarmgrad.node.usage import Usage, usage_of
 from swarmgrad.terminal import complain, inert
 
 T = TypeVar("T")
@@ -126,7 +126,7 @@ def take_part(arguments: Namespace) -> NoReturn:
         if not steward.left_for_a_break:
             if not arguments.for_good:
                 steward.shell.require_success()
-                usage = steward.shell.failures.usage(steward.shell.peer.ctx.view)
+                usage = usage_of(steward.shell.peer.ctx.view, [home])
             return None
         relay = signals.Relay()
         await asyncio.sleep(POLL_SECONDS)  # The loop may hold a signal that came before.

@@ -8,6 +8,7 @@ The one departure is that a proof of possession also signs the Ed25519 key.
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from functools import cached_property, lru_cache
+from typing import Self
 
 from blake3 import blake3
 from nacl.bindings import crypto_sign, crypto_sign_open, crypto_sign_seed_keypair
@@ -132,7 +133,7 @@ class Verifier:
         if not signers or len(signers) != len(bls_keys):
             return False
         try:
-            return _pairs(self._sum_of(signers), message, SIGNATURE_TAG, _parse_signature(signature))
+            return _has_signed(_Sum(self._sum_of(signers)), message, signature)
         except ValueError:
             return False
 
@@ -192,6 +193,23 @@ def _parse_signature(signature: bytes) -> BlstP1Element:
     """Cached because the search for one bad vote combines the same signatures many times."""
     _check_encoding(signature, 48)
     return BlstP1Element.uncompress(signature)
+
+
+class _Sum(bytes):
+    """A sum of keys, which a cache tells from others by its encoding."""
+
+    point: BlstP2Element
+
+    def __new__(cls, point: BlstP2Element) -> Self:
+        made = super().__new__(cls, point.compress())
+        made.point = point
+        return made
+
+
+@lru_cache(_CACHED_SIGNATURES)
+def _has_signed(keys: _Sum, message: bytes, signature: bytes) -> bool:
+    """A tally or a certificate is checked when it arrives, and again in the block that holds it."""
+    return _pairs(keys.point, message, SIGNATURE_TAG, _parse_signature(signature))
 
 
 def _pairs(key: BlstP2Element, message: bytes, tag: bytes, signature: BlstP1Element) -> bool:

@@ -9,19 +9,19 @@ from unittest.mock import patch
 import numpy as np
 from msgspec import structs
 
-from swarmgrad.lab.promises import BrokenPromise
-from swarmgrad.lab.schedules import ENDLESS, Schedule, Setting
+from swarmgrad.lab.schedules import Schedule, Setting
 from swarmgrad.lab.simulator import Host, Profile, Simulation
+from swarmgrad.lab.simulator.simulation import ENDLESS
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.rules import revisions
 from swarmgrad.protocol.types.amendments import NO_CHANGE, Change, Data, Motion, Rates
-from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.tasks import BatchData, Setup, Task, Vector, task_factory
 from swarmgrad.tasks.shards import write_data
 
 FLOATS = 64
-AMENDING_ODDS = 0.3
+AMENDING_ODDS = 0.15
 """At each block, if nothing is pending."""
 
 
@@ -60,9 +60,7 @@ class AmendingSchedule(Schedule):
     """The usual faults. A host installs the next release, or goes back to its own, as it restarts."""
 
     def _draw(self) -> Setting:
-        setting, kind = super()._draw(), self._random.randrange(4)
-        rules = structs.replace(setting.rules, few_train=kind == 0)
-        return replace(setting, steps=ENDLESS, rules=rules, local_steps=1 + (kind == 1))
+        return replace(super()._draw(), steps=ENDLESS, local_steps=self._random.choice([1, 1, 1, 2]))
 
     def _found(self, profiles: list[Profile], seed: int) -> Simulation:
         setting, task = self.setting, f"{__name__}:streamed"
@@ -77,8 +75,6 @@ class AmendingSchedule(Schedule):
         with patch.object(revisions, "KNOWN", revisions.KNOWN + 1):
             self._propose()
             super().run()
-        for peer in self.checker.view.state.trials.marks.keys() - self.setting.hostile:
-            raise BrokenPromise(f"honest peer {peer} was convicted")
 
     def _observe(self, host: Host, effect: fx.Effect) -> None:
         view, chance = self.checker.view, self._random
@@ -108,7 +104,7 @@ class AmendingSchedule(Schedule):
             change = structs.replace(change, data=Data(0, (), dataset, count * FLOATS, 0, 0, 1e9))
         change = structs.replace(change, steps=chance.choice([None, ENDLESS // 2, 10 * ENDLESS]))
         at = chance.choice([None, view.state.training.step + chance.randrange(6)])
-        motion = Motion(view.state.amendments.count + 1, encode(change), at)
+        motion = Motion(view.state.amendments.proposed + 1, encode(change), at)
         motion = structs.replace(motion, then=chance.choice(["train", "train", "pause"]))
         self.mishaps.log.append(f"{self.simulation.now:.3f} amendment {motion.number} at {at} {motion.then}")
         self.simulation.wish(self.simulation.hosts[0], motion=motion)
@@ -121,7 +117,7 @@ class AmendingSchedule(Schedule):
                 self.simulation.wish(host, lifts=record.paused_at)
 
     def _expect_healing(self) -> None:
-        self._healing, count = True, self.checker.view.state.amendments.count
+        self._healing, count = True, self.checker.view.state.amendments.proposed
         motion = self._random.choice([None, Motion(count + 1, NO_CHANGE)])
         self.simulation.wish(self.simulation.hosts[0], motion=motion)
         self.setting.usual.revision = revisions.KNOWN

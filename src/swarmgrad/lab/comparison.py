@@ -1,17 +1,18 @@
 """Trains a small language model in the simulator, under one robust rule and one attack."""
 
 from collections.abc import Sequence
-from contextlib import nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from msgspec import structs
+
 from swarmgrad.errors import UserError
-from swarmgrad.lab import weakened
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.node.setup import workload
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.types.run import Rules
 from swarmgrad.tasks.base import Vector
 
@@ -22,6 +23,7 @@ UNSEEN = (
     b"Strangers pool their machines to train one model, with no server that they trust, although some lie."
 )
 LEAD_IN = 12
+UNCHECKED = Rules(hostile_percent=0, least_signers=1)
 STEP_SECONDS = 60
 """A step that takes longer in simulated time counts as a stall."""
 
@@ -48,7 +50,7 @@ class Comparison:
     seed: int
     data: Sequence[Path]
     unchecked: bool
-    """An author's word confirms its gradient. No real swarm can be run so."""
+    """Each member is a crew by itself, as among friends who trust each other, so that every lie counts."""
     trigger: bytes
     payload: int
     curve: list[tuple[int, float, float]] = field(default_factory=list)
@@ -56,10 +58,6 @@ class Comparison:
     banned: int = 0
 
     def run(self) -> "Comparison":
-        with weakened.checkers(0) if self.unchecked else nullcontext():
-            return self._train()
-
-    def _train(self) -> "Comparison":
         hostile = (
             range(self.peers - most_hostile(self.peers), self.peers) if self.attack != CALM else range(0)
         )
@@ -68,11 +66,13 @@ class Comparison:
             profiles[peer].parts = parts_for(
                 self.attack, first_step=self.first_step, settings={}, allies=hostile
             )
-        rules = Rules(aggregation=self.rule)
+        rules = structs.replace(UNCHECKED if self.unchecked else Rules(), aggregation=self.rule)
+        rules = structs.replace(rules, workload=workload.of_single_steps(rules, self.peers, None, self.peers))
         swarm = Simulation(
             profiles, self.seed, steps=self.steps, rules=rules, task="text", options=MODEL, data=self.data
         )
-        Checker(swarm, frozenset(hostile))
+        if not self.unchecked:
+            Checker(swarm, frozenset(hostile))
         witness = swarm.hosts[0]
         for step in sorted({-(-self.steps * point // POINTS) for point in range(1, POINTS + 1)}):
             patience = STEP_SECONDS * (step - swarm.step_of(witness) + 4)

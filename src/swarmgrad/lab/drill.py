@@ -27,12 +27,12 @@ def enlist(organizer: Home, home: Home) -> None:
     """Make `home` the folder of a newly invited peer that only dials out."""
     identity, settings = organizer.identity(), organizer.settings()
     with closing(Reader(organizer)) as reader:
-        state = (view := reader.view()).state
+        view = reader.view()
     if identity.key != reader.run.inviter:
         raise UserError(f"only a run's organizer can drill it: {organizer.path} is a volunteer's folder")
     if home.path.exists() and any(home.path.iterdir()):
         raise UserError(f"{home.path} is in use: give the attacker a new --home")
-    contacts = tuple(Contact(*contact) for contact in choose_contacts(state, identity.key, settings.address))
+    contacts = tuple(Contact(*contact) for contact in choose_contacts(view, identity.key, settings.address))
     invitation = Pass(*register.issue(organizer, view, 1)[0])
     network = addresses.run_network(settings, reader.run)
     home.create_identity()

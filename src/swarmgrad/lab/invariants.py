@@ -2,53 +2,56 @@
 
 from collections.abc import Iterator
 
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import credit
+from swarmgrad.protocol.rules.state import State, Training
+from swarmgrad.protocol.rules.view import View
 
 Claims = Iterator[tuple[str, bool]]
 
 
 def broken(before: View, after: View) -> list[str]:
-    claims = *_of_members(after.state), *_of_step(after), *_of_block(before.state, after.state)
+    new = after.state
+    claims = *_of_members(new), *_of_try(new), *_of_queue(new.training), *_of_block(before.state, new)
     return [claim for claim, holds in claims if not holds]
 
 
 def _of_members(state: State) -> Claims:
-    membership = state.membership
-    count, voteless = len(membership.members), membership.waiting | membership.probation.keys()
-    yield "each key is one member", len({member.key for member in membership.members}) == count
-    yield "each member has been seen", len(membership.seen) == count
-    yield "only those who are away have a time of going", membership.away_since.keys() <= membership.away
-    yield "nobody on probation waits for the invited", membership.waiting.isdisjoint(membership.probation)
-    yield (
-        "only members have a standing",
-        max(voteless | membership.away | membership.banned, default=0) < count,
-    )
-    yield "no count of invitations is negative", membership.unused_invitations >= 0
-    for layout in filter(None, (membership.layout, membership.next_layout)):
-        placed = layout.seats + layout.probationers
-        yield "each place has another member", len(set(placed)) == len(placed) and max(placed) < count
-        yield "nobody on probation has a seat", membership.probation.keys().isdisjoint(layout.seats)
+    roll, count = state.roll, len(state.roll.members)
+    yield "each key is one member", len({member.key for member in roll.members}) == count
+    records = roll.profiles, roll.announced, roll.heard, roll.voted
+    yield "each member has one record", all(len(record) == count for record in records)
+    named = {*roll.former, *roll.banned, *roll.census.members, *state.seats.voters, *state.next_seats.voters}
+    yield "only members have a standing", max(named) < count
+    yield "nobody was heard in the future", max(roll.heard) <= state.clock
+    yield "no count of invitations is negative", state.admission.unused >= 0
+    yield "the odds are not overspent", state.rings.odds_left >= 0
 
 
-def _of_step(view: View) -> Claims:
-    grid = view.grid
-    yield "the banned have no place", view.state.membership.banned.isdisjoint(grid.place)
-    seated = sorted(peer for committee in grid.committees for peer in committee)
-    yield "each voter is in one committee", seated == sorted(grid.voters)
-    yield "authors have places and are not benched", view.authors <= grid.place.keys() - view.benched
-    yield "only voters check", view.lines.checkers <= grid.voters
+def _of_try(state: State) -> Claims:
+    if (attempt := state.training.current) is None:
+        return
+    placed = [member for crew in attempt.crews for member in crew]
+    yield "nobody is in two crews", len(set(placed)) == len(placed)
+    yield "each crew is enough", all(attempt.ring.is_enough(crew, attempt.least) for crew in attempt.crews)
+    yield "a crew has one job at most", len({work.crew for work in attempt.works}) == len(attempt.works)
+    notices = [state.workers.notices[member] for member in placed if member in state.workers.notices]
+    yield "nobody works while on notice", not any(n.first <= attempt.number <= n.last for n in notices)
+
+
+def _of_queue(training: Training) -> Claims:
+    queue, works = training.queue, training.current.works if training.current else ()
+    dealt = [batch for work in works if not work.is_trial for batch in work.job.batches]
+    waiting = [*dealt, *queue.returned, *queue.postponed]
+    yield "no batch waits twice", len(set(waiting)) == len(waiting)
+    yield "no batch is lost", queue.counted + queue.left_out + len(waiting) == queue.next
 
 
 def _of_block(old: State, new: State) -> Claims:
-    members = old.membership.members
     yield "a block takes at most one step", new.training.step - old.training.step in (0, 1)
     yield "the clock never goes back", new.clock >= old.clock
-    yield "a ban is for good", new.membership.banned >= old.membership.banned
-    yield "a used invitation stays used", new.membership.invitations >= old.membership.invitations
-    kept = new.membership.members[: len(members)]
-    yield "a number keeps its key", [member.key for member in kept] == [member.key for member in members]
-    had, has = (credit.batches(state.training.credit, len(new.membership.members)) for state in (old, new))
-    stepped = new.training.step > old.training.step
-    yield "only steps change credit for training, and they add", all(has >= had if stepped else has == had)
+    yield "the voters are known two blocks ahead", new.seats == old.next_seats
+    yield "a ban is for good", new.roll.banned.items() >= old.roll.banned.items()
+    yield "a used invitation stays used", new.admission.used >= old.admission.used
+    yield "a number keeps its key", new.roll.members[: len(old.roll.members)] == old.roll.members
+    had, has = old.workers.credit, new.workers.credit
+    adds = new.training.step > old.training.step and all(has.get(member, 0) >= had[member] for member in had)
+    yield "only steps change credit, and they add to it", adds or has == had

@@ -1,27 +1,30 @@
 """Seeded schedules of a collective's life: it grows from one founder, sleeps, and loses members for good.
 
-`schedules` strikes a swarm that is complete, mostly dialable and some ten blocks old. These last until
+`schedules` strikes a swarm that is complete, mostly dialable and some dozen blocks old. These last until
 members have lost their seats or expired. The attackers come first, never sleep and can be dialled.
 """
 
 import random
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
+from functools import partial
 
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.attendance.leaving import LEAVE_SECONDS
-from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.core import NOBODY
+from swarmgrad.protocol.leaving import LEAVE_SECONDS
+from swarmgrad.protocol.rules import workers
+from swarmgrad.protocol.rules.clock import HEARD_TICKS, MIN_TICK_SECONDS
+from swarmgrad.protocol.types.run import PeerId, Rules
 
 SIZES = 4, 5, 7, 8, 10, 14, 16, 20
-COUP = "swarmgrad.lab.attacks.trials:Coup"
-ATTACKS = COUP, COUP, "purge", "purge", "censor", "stall", "lurk", "silent", "sign-flip", ""
-ABSENCE_BLOCKS = 16
+ATTACKS = "bide", "bide", "purge", "purge", "censor", "stall", "lurk", "silent", "sign-flip", ""
+ABSENCE_SECONDS = (HEARD_TICKS + 4) * MIN_TICK_SECONDS
+"""A member that is silent for so long has lost its seat."""
 EXPIRY_SECONDS = 120
-PATIENCE_STEPS = 600
+PATIENCE_STEPS = 300
 """A swarm that could go on must do so within the time of this many calm steps."""
 PILLARS = 2
 """So many honest peers can be dialled, and neither leave nor drift away."""
@@ -50,11 +53,10 @@ def _draw_setting(chance: random.Random) -> Setting:
     hidden = chance.sample(others, min(len(others), round(chance.choice([0, 0.5, 0.85, 0.85]) * honest)))
     closed = chance.sample(hidden, min(len(hidden), chance.choice([0, 0, 2])))
     rules = Rules(
-        absence_blocks=ABSENCE_BLOCKS,
         mesh_peers=chance.choice([100, 100, 4]),
         expiry_days=EXPIRY_SECONDS / 86_400 if expires else 14,
     )
-    seconds = 5 if expires else chance.choice([0.1, 0.1, 0.1, 20])
+    seconds = 5 if expires else chance.choice([2, 2, 2, 20])
     hiding = frozenset(hidden) - frozenset(closed), frozenset(closed)
     return Setting(peers, frozenset(hostile), attack, *hiding, chance.random() < 0.5, seconds, rules)
 
@@ -100,14 +102,15 @@ class Lifetime:
     def _within(self, steps: float, done: Callable[[], bool]) -> bool:
         return self.simulation.run_until(done, steps * self._step_seconds)
 
-    def _pass(self, blocks: int) -> None:
-        """Or about their time, if the swarm is paused."""
-        end = self.checker.view.height + blocks
-        self._within(3 * blocks, lambda: self.checker.view.height >= end)
+    def _pass(self, steps: int) -> None:
+        self.simulation.wait(steps * self._step_seconds)
+
+    def _has_expired(self, member: PeerId) -> bool:
+        return self.checker.view.has_left(member)
 
     def _expect_steps(self, after: str) -> None:
-        goal = self.checker.view.state.training.step + 3
-        if not self._within(PATIENCE_STEPS, lambda: self.checker.view.state.training.step >= goal):
+        goal = self.checker.view.step + 3
+        if not self._within(PATIENCE_STEPS, lambda: self.checker.view.step >= goal):
             raise BrokenPromise(f"no steps after {after}")
 
     def _awake(self, *, pillars: bool) -> list[Host]:
@@ -138,17 +141,17 @@ class Lifetime:
         chance, awake = self._random, self._awake(pillars=True)
         sleepers = awake[: round(chance.choice([0.3, 0.5, 0.8, 1]) * len(awake))]
         while sleepers:
-            count = max(1, len(self.checker.view.grid.voters) // chance.choice([4, 6]))
+            count = max(1, len(self.checker.view.voters) // chance.choice([4, 6]))
             group, sleepers = sleepers[:count], sleepers[count:]
             self._note("sleep", group)
             for host in group:
                 self.simulation.crash(host, power=chance.random() < 0.5)
-            self._pass(chance.choice([2, ABSENCE_BLOCKS + 6, ABSENCE_BLOCKS + 6]))
+            self.simulation.wait(chance.choice([4, ABSENCE_SECONDS, ABSENCE_SECONDS]))
 
     def _exodus(self) -> None:
         """Many stop their peers at once, perhaps after a crash. Each exits as a volunteer's peer does."""
         simulation, chance, awake = self.simulation, self._random, self._awake(pillars=False)
-        spare = (len(self.checker.view.grid.voters) - 1) // 3 - len(self.setting.hostile)
+        spare = (len(self.checker.view.voters) - 1) // 3 - len(self.setting.hostile)
         if spare > 0 and len(awake) > 1 and chance.random() < 0.5:
             self._note("crash", [awake[-1]])
             simulation.crash(awake.pop())
@@ -171,20 +174,14 @@ class Lifetime:
         for host in self._awake(pillars=False)[: self._random.randint(1, 3)]:
             if self.setting.hostile:
                 self._note("join", [simulation.join(Profile(self.setting.gradient_seconds, dialable=False))])
-            elif len(checker.view.grid.voters) < 4:
+            elif len(checker.view.voters) < 4:
                 return
             self._note("vanish", [host])
-            me = host.peer.ctx.me if host.peer else -1
+            me = host.peer.ctx.me if host.peer else NOBODY
             self._gone.add(host.number)
             simulation.crash(host, power=True)
 
-            def expired(me: int = me) -> bool:
-                return (
-                    me in checker.view.state.membership.away
-                    and me not in checker.view.state.membership.away_since
-                )
-
-            if not self._within(PATIENCE_STEPS, expired):
+            if not self._within(PATIENCE_STEPS, partial(self._has_expired, me)):
                 raise BrokenPromise(f"host {host.number} has not expired")
             self._expect_steps("an expiry")
 
@@ -196,16 +193,12 @@ class Lifetime:
         for host in self._random.sample(asleep, len(asleep)):
             simulation.start(host)
             self._pass(self._random.choice([0, 0, 1]))
-        start, seen = simulation.now, len(checker.blocks)
+        start, step = simulation.now, checker.view.step
 
-        def all_contributed() -> bool:
-            nonlocal hosts, seen
-            for work in filter(None, (block.work for block in checker.blocks[seen:])):
-                used = {peer for result in work.slices for peer in bitmap.unpack(result.contributors)}
-                hosts = [host for host in hosts if not (host.peer and host.peer.ctx.me in used)]
-            seen = len(checker.blocks)
-            return not hosts
+        def is_of_use(host: Host) -> bool:
+            view, me = checker.view, host.peer.ctx.me if host.peer else NOBODY
+            return checker.trained.get(me, 0) > step or me in workers.benched(view.rules, view.state)
 
-        if not self._within(PATIENCE_STEPS, all_contributed):
-            raise BrokenPromise(f"hosts {[host.number for host in hosts]} have not recovered")
+        if not self._within(PATIENCE_STEPS, lambda: all(map(is_of_use, hosts))):
+            raise BrokenPromise(f"hosts {[h.number for h in hosts if not is_of_use(h)]} have not recovered")
         self.healing_seconds = max(self.healing_seconds, simulation.now - start)

@@ -4,50 +4,70 @@ import random
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
-from typing import Any
 
-from swarmgrad.lab.attacks import statement_in
-from swarmgrad.lab.promises import Checker, stored_record
+from swarmgrad.lab.promises import BrokenPromise, Checker, stored_record
 from swarmgrad.lab.simulator import Host, Profile, Simulation
-from swarmgrad.lab.simulator.fakes import FakeVerifier, MemoryStore
-from swarmgrad.node.compute.history import remember
+from swarmgrad.lab.simulator.fakes import MemoryStore
+from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.jobs import Apply, Preview
-from swarmgrad.protocol.peer import RecoveredState
-from swarmgrad.protocol.rules.parts.grid import fewest_witnesses, quorum
-from swarmgrad.protocol.types.blocks import Phase, Signed
-from swarmgrad.protocol.types.statements import Certified, Vote
+from swarmgrad.protocol import wire
+from swarmgrad.protocol.core_jobs import ANY_HEIGHT, WalRecord
+from swarmgrad.protocol.leaving import LEAVE_SECONDS
+from swarmgrad.protocol.quorums import fewest_witnesses, quorum
+from swarmgrad.protocol.types.commits import Certified, Phase, Vote
+from swarmgrad.protocol.types.records import Signed, encode
 
 Remedy = Callable[[], None]
-SHORT_HUNDRED = 0x42C8
+EXIT_SECONDS = 3 * LEAVE_SECONDS + 5
+"""A leaver waits for at most two minutes for the others, and one for its own disk."""
 
 
 def _empty(host: Host) -> None:
     host.store = MemoryStore(created=True)
 
 
-class Mishaps:
-    """Each public method strikes, if the budget allows, and returns what ends the fault, if anything does."""
+def _last_vote(host: Host) -> tuple[int, int, int]:
+    record = stored_record(host) or WalRecord(0)
+    return record.height, record.prevoted, record.precommitted
 
-    def __init__(
-        self, simulation: Simulation, checker: Checker, hostile: frozenset[int], usual: Profile
-    ) -> None:
-        self._sim, self._checker, self._hostile, self._usual = simulation, checker, hostile, usual
+
+class Mishaps:
+    """Each public method strikes, if the budget allows, and returns what ends the fault, if anything does.
+
+    It also stands in for the marks that a real peer keeps in its machine's memory, which a reboot erases.
+    """
+
+    def __init__(self, simulation: Simulation, checker: Checker, usual: Profile) -> None:
+        self._sim, self._checker, self._hostile, self._usual = simulation, checker, checker.hostile, usual
         self._random = random.Random(f"faults {simulation.seed}")
         self.log: list[str] = []
         self.gone: set[int] = set()
-        self.leaving: set[int] = set()
-        self._uninvited: set[int] = set()
         self._losses: dict[int, int] = {}
         """Hosts that may have forgotten promises, with the swarm's height when they did."""
         self._backups = {host.number: host.store.copy() for host in simulation.hosts}
-        self._fewest_voters = len(simulation.hosts)
-        self._corrupted = False
+        self._unproven_through: dict[int, int] = {}
+        self._has_corrupted = False
+        simulation.observers += self._mark, self._delete_the_key
 
     def _note(self, fault: str, hosts: list[Host]) -> None:
         self.log.append(
             f"{self._sim.now:.3f} h{self._checker.view.height} {fault} {[h.number for h in hosts]}"
         )
+
+    def _mark(self, host: Host, effect: fx.Effect) -> None:
+        if isinstance(effect, fx.Reached) and effect.milestone is fx.Milestone.RESUMED and host.peer:
+            self._unproven_through[host.number] = host.peer.follower.recovery.unproven_through
+
+    def _delete_the_key(self, host: Host, effect: fx.Effect) -> None:
+        if (
+            isinstance(effect, fx.Stop)
+            and not effect.wait
+            and host.peer
+            and host.peer.ctx.membership.for_good
+        ):
+            self.gone.add(host.number)
+            if not self._checker.view.has_left(host.peer.ctx.me):
+                raise BrokenPromise(f"host {host.number} says that it has left, and is on the roll")
 
     def _pick(self, most: int | None = None, *, honest: bool = False) -> list[Host]:
         """One running host, a few, or all."""
@@ -60,42 +80,39 @@ class Mishaps:
         power = self._random.random() < 0.3
         for host in hosts:
             self._sim.crash(host, power=power)
-        return partial(self._restart, hosts)
+        return partial(self.restart, hosts)
 
-    def _recall(self, host: Host) -> RecoveredState:
-        return remember(host.store, self._sim.run, self._sim.run_id, FakeVerifier())
-
-    def _restart(self, hosts: list[Host], *, moved: bool = False) -> None:
+    def restart(self, hosts: list[Host], *, moved: bool = False) -> None:
         self._note("restart --moved" if moved else "restart", hosts)
         for host in hosts:
             if host.peer is None and host.number not in self.gone:
                 host.store.full = False
-                invited = host.number not in self._uninvited
-                self._sim.start(host, replace(self._recall(host), owners_word=moved), invited=invited)
-                if host.number in self.leaving:
-                    self._sim.give_notice(host)
+                memory = self._sim.recall(host, owners_word=moved)
+                unproven = self._unproven_through.get(host.number, 0) >= memory.view.height
+                self._sim.start(host, replace(memory, unproven=unproven))
 
-    def awaiting_owners(self) -> list[Host]:
-        """Those that ask for `--moved` and pass its check, if lost disks leave the honest no quorum."""
+    def give_word(self) -> None:
+        """Owners whose peers ask for `--moved` give it, if they pass its check and the run needs them."""
         view, honest = self._checker.view, [h for h in self._sim.hosts if h.number not in self._hostile]
-        peers = {host: host.peer for host in honest if host.peer}
-        lost = {peer.ctx.me for peer in peers.values() if peer.recovery.barred}
-        able = view.grid.voters.intersection(peer.ctx.me for peer in peers.values()) - lost
-        if not lost or len(able) >= view.quorum:
-            return []
         longest = max(host.store.height() for host in honest)
-        return [h for h, peer in peers.items() if peer.recovery.needs_word and h.store.height() == longest]
-
-    def give_word(self, hosts: list[Host]) -> None:
-        for host in hosts:
-            self._sim.crash(host)
-        self._restart(hosts, moved=True)
-
-    def restart(self, hosts: list[Host]) -> None:
-        self._restart(hosts)
+        peers = {host: host.peer for host in honest if host.peer}
+        asking = [host for host, peer in peers.items() if peer.follower.recovery.needs_word]
+        able = view.voters.intersection(peer.ctx.me for host, peer in peers.items() if host not in asking)
+        if len(able) < view.quorum and (hosts := [host for host in asking if host.store.height() == longest]):
+            for host in hosts:
+                self._sim.crash(host)
+            self.restart(hosts, moved=True)
 
     def crash(self) -> Remedy:
         return self._stop("crash", self._pick())
+
+    def sleep(self) -> Remedy:
+        """Machines are switched off without notice."""
+        self._reboot(hosts := self._pick(honest=True))
+        return self._stop("sleep", hosts)
+
+    def _reboot(self, hosts: list[Host]) -> None:
+        self._unproven_through.update((host.number, ANY_HEIGHT) for host in hosts)
 
     def move(self) -> Remedy:
         hosts = self._pick()
@@ -160,12 +177,12 @@ class Mishaps:
                 strike(host)
 
         sim.observers.append(watch)
-        sim.run_until(lambda: bool(struck) or self._checker.view.height >= end, 3)
+        sim.run_until(lambda: bool(struck) or self._checker.view.height >= end, 12)
         sim.observers.remove(watch)
 
     def ambush(self) -> Remedy:
         """Let the next certificate reach only a few, and cut those off. This is when locks matter."""
-        sim, phase = self._sim, self._random.choice([Phase.AUDITED, Phase.PRECOMMIT])
+        sim, phase = self._sim, self._random.choice([Phase.PREVOTE, Phase.PRECOMMIT])
 
         def certifies(_: Host, effect: fx.Effect) -> bool:
             sent = effect.message if isinstance(effect, fx.Send) else None
@@ -187,7 +204,7 @@ class Mishaps:
             return (
                 host.number not in self._hostile
                 and isinstance(sent, Signed)
-                and isinstance(statement_in(sent), Vote)
+                and isinstance(wire.read_sent(sent), Vote)
             )
 
         def strike(host: Host) -> None:
@@ -202,19 +219,17 @@ class Mishaps:
 
     def _room_for_losses(self) -> int:
         """Enough witnesses must be left. Where everybody answers in the end, one of each quorum will do."""
-        self._fewest_voters = voters = min(self._fewest_voters, len(self._checker.view.grid.voters))
+        view = self._checker.view
+        voters = min(len(view.voters), len(view.next_voters), len(view.state.last_voters or view.voters))
         for number, height in list(self._losses.items()):
             kept = stored_record(self._sim.hosts[number])
             if kept and kept.height > max(kept.doubt, height + 1):
                 del self._losses[number]
-        if self.leaving or self._losses.keys() & self._checker.rolled_back:
+        if self._losses.keys() & self._checker.rolled_back:
             return 0
         absent = len(self._hostile) + len(self.gone)
-        return (
-            voters - absent - fewest_witnesses(voters, self._checker.view.tolerated)
-            if absent
-            else voters // 2
-        ) - len(self._losses)
+        room = voters - absent - fewest_witnesses(voters, view.tolerated) if absent else voters // 2
+        return room - len(self._losses)
 
     def _lose(self, fault: str, hosts: list[Host], damage: Callable[[Host], None]) -> Remedy:
         remedy = self._stop(fault, hosts)
@@ -236,73 +251,76 @@ class Mishaps:
         self._backups = {host.number: host.store.copy() for host in self._sim.hosts}
 
     def restore_disk(self) -> Remedy:
-        """Nothing shows that a copy is old, so it counts as a hostile voter, and there is room for one."""
+        """An old copy may count as a hostile voter, and there is room for one.
+
+        The marks give it away, unless its machine reboots too. A copy on another machine has sound ones.
+        """
         room = self._room_for_losses() > 0 and not self._losses
         hosts = [host for host in self._pick(int(room), honest=True) if host.number in self._backups]
         self._checker.rolled_back.update(host.number for host in hosts)
-        return self._lose(
-            "old disk", hosts, lambda host: setattr(host, "store", self._backups[host.number].copy())
-        )
+
+        def restore(host: Host) -> None:
+            voted, host.store = _last_vote(host), self._backups[host.number].copy()
+            fate = self._random.choice(["reboot", "marked", "unmarked"])
+            if fate == "reboot" or self._unproven_through.get(host.number) == ANY_HEIGHT:
+                self._reboot([host])
+            elif fate == "marked" and _last_vote(host) < voted:
+                host.store.put(WAL_RECORD, encode(WalRecord(0, doubt=ANY_HEIGHT)))
+
+        return self._lose("old disk", hosts, restore)
 
     def corrupt_model(self) -> None:
-        """Flip a float just before a step. A swarm of one would have nobody to correct it."""
+        """A float changes in memory. A swarm of one would have nobody to correct it."""
         hosts = self._pick(1, honest=True)
-        if self._corrupted or self.leaving or len(self._checker.view.grid.voters) < 2 or not hosts:
+        if self._has_corrupted or len(self._checker.view.voters) < 2 or not hosts:
             return
-        self._note("corrupt", hosts)
-        self._corrupted, engine = True, hosts[0].engine
-        if engine is None:
-            return
-        perform, which, armed = engine.perform, self._random.randrange(2), False
-
-        def corrupting(job: Any) -> Any:
-            nonlocal armed
-            if not isinstance(job, Preview | Apply) or not engine.model:
-                return perform(job)
-            # The step in hand may have been previewed already, and then it is too late to spoil it.
-            late, armed = isinstance(job, Apply) and not armed, True
-            if late:
-                return perform(job)
-            array = engine.model.arrays[which]
-            # Short moments are the upper halves of floats, and their last bit would be rounded away.
-            sound, array[0] = array[0], array[0] + 1 if array.dtype.kind == "f" else SHORT_HUNDRED
-            result = perform(job)
-            if isinstance(job, Preview):
-                # The step that adopts this preview is spoilt by it, and any other by the next flip.
-                array[0] = sound
-            else:
-                del engine.perform
-                self._checker.corrupted.add(hosts[0].number)
-            return result
-
-        engine.perform = corrupting  # type: ignore[assignment]
+        if (engine := hosts[0].engine) and engine.model:
+            self._note("corrupt", hosts)
+            self._has_corrupted = True
+            self._checker.corrupted.add(hosts[0].number)
+            self._checker.faulty.add(hosts[0].number)
+            engine.model.parameters[0] += 1
 
     def join(self) -> None:
         for _ in range(self._random.choice([1, 1, 3])):
-            invited = self._sim.run.rules.admission != "open" or self._random.random() < 0.5
-            host = self._sim.join(replace(self._usual, dialable=self._random.random() < 0.8), invited=invited)
-            self._note("join" if invited else "join on probation", [host])
-            if not invited:
-                self._uninvited.add(host.number)
+            self._note("join", [self._sim.join(replace(self._usual, dialable=self._random.random() < 0.8))])
 
-    def leave(self) -> None:
-        """Leaving would raise the hostile share, and shrink the quorums that cover a lost disk."""
-        if not (self._hostile or self._losses or self._corrupted or self.gone):
-            self._note("leave", hosts := self._pick())
+    def take_a_break(self) -> Remedy:
+        return self._leave("break", self._pick(honest=True), fx.Leave())
+
+    def resign(self) -> Remedy:
+        """It would raise the hostile share. The first two hosts stay, so that somebody can be dialled."""
+        hosts = [host for host in self._pick(honest=True) if host.number > 1 and not self._hostile]
+        return self._leave("resign", hosts, fx.Leave(for_good=True))
+
+    def _leave(self, fault: str, hosts: list[Host], order: fx.Leave) -> Remedy:
+        self._note(fault, hosts)
+        sim, peers = self._sim, {host: host.peer for host in hosts if host.peer}
+        for host in hosts:
+            host.act(host.life, sim.feed, host, order)
+
+        def lingering() -> list[Host]:
+            return [host for host in hosts if host.peer is peers[host] and host.paused is None]
+
+        def end() -> None:
+            """Some owners wait for the exit, and some press Ctrl-C again."""
+            patient = self._random.random() < 0.7
+            if patient and not sim.run_until(lambda: not lingering(), EXIT_SECONDS) and not order.for_good:
+                raise BrokenPromise(f"hosts {[host.number for host in lingering()]} cannot stop")
             for host in hosts:
-                self.leaving.add(host.number)
-                host.act(host.life, self._sim.give_notice, host)
+                if host.peer is peers[host]:
+                    sim.crash(host)
+            self.restart(hosts)
 
-    def come_back(self) -> None:
-        """All that have left start again."""
-        hosts, self.leaving = [host for host in self._sim.hosts if host.number in self.leaving], set()
-        self._stop("come back", hosts)()
+        return end
 
     def destroy(self) -> None:
         """For good. The first two hosts are spared, so that somebody can always be dialled."""
-        voters = min(self._fewest_voters, len(self._checker.view.grid.voters))
+        view = self._checker.view
+        voters = min(len(view.voters), len(view.next_voters))
         room = voters - quorum(voters) - len(self._hostile) - len(self.gone)
-        if not (self._losses or self.leaving):
+        is_calm = all(host.peer and not host.peer.ctx.membership.leaving for host in self._sim.hosts)
+        if is_calm and not self._losses:
             hosts = [host for host in self._pick(room, honest=True) if host.number > 1]
             self.gone.update(host.number for host in hosts)
             self._stop("destroy", hosts)

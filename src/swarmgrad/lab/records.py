@@ -1,123 +1,147 @@
-"""What went into each committed step, read from a swarm whose peers kept archives. See docs/records.md."""
+"""What went into each committed step, read from a swarm whose peers kept archives. See docs/records.md.
+
+No peer stores its inputs. A job is deterministic, so they are computed again and held to the signed root.
+"""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import product
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-import msgspec
-
 from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.errors import UserError
-from swarmgrad.lab.simulator.fakes import FakeVerifier
-from swarmgrad.node.compute import bases
-from swarmgrad.node.compute.history import commits
+from swarmgrad.node.compute import bases, updates
+from swarmgrad.node.compute.engine import regenerate
+from swarmgrad.node.compute.history import History, commits
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.storage.store import Store
+from swarmgrad.numeric.bounded import BoundedModel
 from swarmgrad.numeric.braking import widening
-from swarmgrad.numeric.codec import Clipped, Codec
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.inputs import PackedUpdate
+from swarmgrad.numeric.radii import Radii
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import confirmations
-from swarmgrad.protocol.rules.trials import evidence
-from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Signed, SliceResult, Work, parse
-from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Input, Tile, read, read_as
-from swarmgrad.tasks.base import Vector
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types import blocks as ledger_records
+from swarmgrad.protocol.types.blocks import Block, decode_block
+from swarmgrad.protocol.types.entries import Result, Slice, Step, Tally
+from swarmgrad.protocol.types.jobs import Plan, Update
+from swarmgrad.protocol.types.records import require
+from swarmgrad.protocol.types.run import PeerId, Run
+from swarmgrad.tasks.base import Task, Vector
 
 if TYPE_CHECKING:
     from swarmgrad.lab.simulator import Simulation
 
-_SIGNED = msgspec.msgpack.Decoder(Signed)
+
+@dataclass(frozen=True)
+class UpdateRecord:
+    """One crew's gradient, or its local round."""
+
+    of: "StepRecord"
+    update: Update
+    tallies: list[Tally]
+    """The signatures on its root, as the ledger has them."""
+
+    @property
+    def signers(self) -> list[PeerId]:
+        return sorted({signer for tally in self.tallies for signer in tally.signed.signers})
+
+    def check_signatures(self) -> None:
+        """Raises `Invalid` unless all its signers have signed this root for this job."""
+        view = self.of.view
+        name, result = self.update.job.name(view.domain.run_id), Result("root", self.update.root)
+        for tally in self.tallies:
+            message = view.domain.share(tally.try_number, name, result)
+            view.certificates.check_bls(tally.signed.signers, message, tally.signed.signature)
+
+    @cached_property
+    def repeated(self) -> PackedUpdate:
+        view, job = self.of.view, self.update.job
+        task, name = self.of.task_of(view.run.at(self.of.step)), job.name(view.domain.run_id)
+        return updates.compute_update(view.run, task, self.of.parameters, job, name, self.of.plan.columns)
+
+    @property
+    def sound(self) -> bool:
+        """Whether the crew has signed the true result. Otherwise its inputs show what it should have sent."""
+        return self.repeated.root == self.update.root
 
 
 @dataclass(frozen=True)
 class InputRecord:
-    """One peer's share of one slice."""
+    """One column of an update."""
 
-    codec: Codec
-    signed: Signed
-    packed: Buffer
+    update: UpdateRecord
+    column: int
+
+    @property
+    def signers(self) -> list[PeerId]:
+        return self.update.signers
 
     @property
     def peer(self) -> PeerId:
-        return self.signed.signer
+        """The first of its signers."""
+        return self.signers[0]
 
     @property
-    def statement(self) -> Input:
-        return read_as(self.signed, Input)
-
-    @property
-    def values(self) -> Vector:
-        return self.codec.decode("input", self.statement.column, self.packed)
-
-
-@dataclass(frozen=True)
-class TileRecord:
-    codec: Codec
-    signed: Signed
-    statement: Tile
-    inputs: list[InputRecord]
-    carry: Buffer | None
-    """The residue of its owner's last tile."""
-
-    @property
-    def owner(self) -> PeerId:
-        return self.signed.signer
-
-    def clip(self, inputs: Sequence[InputRecord]) -> Clipped:
-        """The tile that these inputs would have made."""
-        tile = self.statement
-        place, parts = (tile.height, tile.row, tile.column), [given.packed for given in inputs]
-        return evidence.clip(self.codec, place, parts, tile.radius, self.carry)
+    def packed(self) -> Buffer:
+        return self.update.repeated.inputs[self.column].data
 
     @property
     def values(self) -> Vector:
-        """Recomputed from the inputs, so it is what the owner sent only if the tile is `sound`."""
-        return self.codec.decode("tile", self.statement.column, self.clip(self.inputs).data)
-
-    @property
-    def sound(self) -> bool:
-        return evidence.outcome_of(self.clip(self.inputs)) == self.statement.outcome
-
-
-_Tiles = defaultdict[tuple[int, int], list[TileRecord]]
-"""By row and column."""
+        return self.update.of.codec.decode("input", self.column, self.packed)
 
 
 @dataclass(frozen=True)
 class SliceRecord:
+    of: "StepRecord"
     column: int
-    result: SliceResult
-    tiles: list[TileRecord]
-    """None where few train."""
+    result: Slice
+    """Its root and its signers."""
     packed: Buffer
-    carry: Buffer | None
-    """The residue of the column's last slice."""
-    inputs: list[InputRecord]
+
+    @property
+    def inputs(self) -> list[InputRecord]:
+        return [InputRecord(update, self.column) for update in self.of.updates]
+
+    def repeat(self, kept: Sequence[UpdateRecord]) -> Buffer:
+        """The slice that these of the step's updates make, with the same rule, radii and rounding."""
+        step, column = self.of, self.column
+        name = step.plan.slice_names(step.view.domain.run_id)[column]
+        plan = Plan(tuple(each.update for each in kept), step.plan.columns, step.plan.divisor)
+        inputs = [each.repeated.inputs[column] for each in kept]
+        return updates.slice_of(step.view.run, step.piece_radii, plan, name, column, inputs).data
+
+    @property
+    def sound(self) -> bool:
+        return bytes(self.repeat(self.of.updates)) == bytes(self.packed)
 
 
-@dataclass(frozen=True)
 class StepRecord:
-    view: View
-    """The swarm as it stood while the step was made."""
-    radii: tuple[float, ...]
-    """The published radius of each slice."""
-    slices: list[SliceRecord]
-
-    @property
-    def step(self) -> int:
-        return self.view.state.training.step + 1
-
-    @property
-    def codec(self) -> Codec:
-        return self.view.codec()
+    def __init__(
+        self,
+        view: View,
+        plan: Plan,
+        entry: Step,
+        slices: Sequence[Buffer],
+        tallies: Sequence[list[Tally]],
+        model: BoundedModel,
+        task_of: Callable[[Run], Task],
+    ) -> None:
+        self.view, self.step, self.plan, self.task_of = view, view.step + 1, plan, task_of
+        """The view is the swarm as it stood while the step was made."""
+        self.codec: Codec = view.codec(plan.columns)
+        self.parameters: Vector = model.parameters.copy()
+        """Before the step."""
+        self.piece_radii: Radii = model.radii
+        self.radii = model.radii.published(self.codec, model.spec)
+        """The published radius of each slice."""
+        self.updates = [UpdateRecord(self, *pair) for pair in zip(plan.updates, tallies, strict=True)]
+        self.slices = [SliceRecord(self, at, each, slices[at]) for at, each in enumerate(entry.slices)]
 
     @cached_property
     def aggregate(self) -> Vector:
@@ -132,90 +156,81 @@ class StepRecord:
 
 
 class Records:
-    def __init__(self, genesis: View, stores: Sequence[Store]) -> None:
-        self.run, self._genesis, self._stores = genesis.run, genesis, stores
+    def __init__(self, genesis: View, stores: Sequence[Store], task_of: Callable[[Run], Task]) -> None:
+        """`task_of` gives the task, with the data of a run."""
+        self.run, self._genesis, self._task_of = genesis.run, genesis, task_of
+        self._stores = sorted(stores, key=lambda store: (store.first(), -store.height()))
 
     def steps(self, first: int = 1) -> Iterator[StepRecord]:
-        """Each committed step from `first` on. The ledger's certificates are checked on the way."""
-        return (
-            self._step(view, work) for view, work in self.works() if view.state.training.step + 1 >= first
-        )
+        """Each committed step from `first` on. The ledger's signatures and hashes are checked on the way."""
+        model: BoundedModel | None = None
+        tallies = defaultdict[tuple[int, bytes, Result], list[Tally]](list)
+        for view, block, after in self._ledger():
+            for tally in (entry for entry in block.entries if isinstance(entry, Tally)):
+                tallies[tally.try_number, tally.job, tally.result].append(tally)
+            if not (work := block.work):
+                continue
+            if work.number >= (first := max(first, self.run.start + 1)):
+                history = self._history(view, self._stores[0])
+                model = model or self._model_at(view, first - 1)
+                slices, codec = self._slices(work), history.tune(model, work)
+                entry, plan = next(each for each in block.entries if isinstance(each, Step)), plan_of(after)
+                require(model.state_hash() == entry.before.state_hash, f"step {view.step} has another hash")
+                signed = [
+                    tallies[
+                        entry.try_number, update.job.name(view.domain.run_id), Result("root", update.root)
+                    ]
+                    for update in plan.updates
+                ]
+                yield StepRecord(view, plan, entry, slices, signed, model, self._task_of)
+                model.take_step(codec, slices)
+            tallies.clear()
 
-    def works(self) -> Iterator[tuple[View, Work]]:
-        """Each step as the ledger has it, after the view in which it was made. This needs no archive."""
-        return ((view, block.work) for view, block in self.blocks() if block.work)
+    def works(self) -> Iterator[tuple[View, Plan]]:
+        """Each step's plan, after the view in which it was made. This needs no archive."""
+        return ((view, plan_of(after)) for view, block, after in self._ledger() if block.work)
 
     def blocks(self) -> Iterator[tuple[View, Block]]:
         """From the first, or from the oldest stored state if every peer has pruned."""
-        view, stores = self._genesis, sorted(self._stores, key=lambda store: (store.first(), -store.height()))
-        if stores[0].first() > 1 and (state := bases.oldest(stores[0])):
-            view = View(view.run, view.domain, view.verifier, state)
-        for store in stores:
+        return ((view, block) for view, block, _ in self._ledger())
+
+    def _ledger(self) -> Iterator[tuple[View, Block, View]]:
+        view, longest = self._genesis, self._stores[0]
+        if longest.first() > 1 and (state := bases.oldest(longest)):
+            view = bases.view_with(longest, view, state)
+        for store in self._stores:
             for commit in commits(store, view.height):
-                block, after = ledger.accept(view, commit)
-                yield view, block
-                view.children.clear()  # Or the first view would keep every later one in memory.
+                after = ledger.accept(view, commit)
+                yield view, decode_block(commit.block), after
                 view = after
 
-    def _step(self, view: View, work: Work) -> StepRecord:
-        step, (tiles, inputs) = view.state.training.step + 1, self._parts(view)
-        slices = []
-        for column, result in enumerate(work.slices):
-            used = None if view.few_train else _tiles_in(view, tiles, column, result)
-            held = [given for tile in used or () for given in tile.inputs]
-            if view.few_train:
-                roots = confirmations.of_step(view, work)
-                found = [inputs.get((roots[peer], column)) for peer in bitmap.unpack(result.contributors)]
-                held = [given for given in found if given and all(found)]
-            blob = self._read(result.outcome.digest)
-            carry = self._read(view.state.training.carries.slices[column]) if result.carried else None
-            if not held or blob is None or (result.carried and carry is None):
-                raise UserError(
-                    f"the archives lack part of step {step}: run with --archive and lose no disk, "
-                    "or begin at a later step"
-                )
-            slices.append(SliceRecord(column, result, list(used or ()), blob, carry, held))
-        return StepRecord(view, work.radii, slices)
+    def _history(self, view: View, store: Store) -> History:
+        return History(store, view.run, lambda: regenerate(self._task_of(self.run), self.run))
 
-    def _read(self, digest: bytes) -> Buffer | None:
-        return next((blob.data for store in self._stores if (blob := store.read(digest))), None)
+    def _model_at(self, view: View, step: int) -> BoundedModel:
+        for store in self._stores if step == view.step else ():
+            if model := self._history(view, store).model_at(step):
+                return model
+        raise _lacking(step + 1)
 
-    def _parts(self, view: View) -> tuple[_Tiles, dict[tuple[bytes, int], InputRecord]]:
-        """All that were made at this height: the tiles, and by root and column the inputs of few trainers."""
-        codec, tiles, inputs = view.codec(), _Tiles(list), {}
-        for store in self._stores:
-            for signed, made, name in _headers(store, view.state.training.step + 1):
-                if made.height != view.opened or not (blob := store.read(name)):
-                    continue
-                if isinstance(made, Input):
-                    inputs[made.root, made.column] = InputRecord(codec, signed, blob.data)
-                else:
-                    parts, carry = evidence.split(codec, blob.data, len(made.inputs))
-                    held = [InputRecord(codec, *pair) for pair in zip(made.inputs, parts, strict=True)]
-                    tiles[made.row, made.column].append(TileRecord(codec, signed, made, held, carry))
-        return tiles, inputs
+    def _slices(self, work: ledger_records.StepRecord) -> list[Buffer]:
+        found = [
+            next(filter(None, (store.read(root) for store in self._stores)), None) for root in work.roots
+        ]
+        if not all(found):
+            raise _lacking(work.number)
+        return [blob.data for blob in found if blob]
 
 
-def _headers(store: Store, step: int) -> Iterator[tuple[Signed, Tile | Input, bytes]]:
-    """An archive writes each signed tile or input and then its bytes, unless it holds those already."""
-    blobs = set()
-    for name in store.pack_digests("tile", step):
-        if name not in blobs and (blob := store.read(name)):
-            signed = parse(_SIGNED, bytes(blob.data))
-            if isinstance(made := read(signed), Tile | Input):
-                blobs.add(named := made.bundle if isinstance(made, Tile) else made.digest)
-                yield signed, made, named
+def plan_of(view: View) -> Plan:
+    """That of the step in the view's last block."""
+    attempt = view.state.training.previous
+    assert attempt and attempt.plan, "a step ends its try"
+    return attempt.plan
 
 
-def _tiles_in(view: View, tiles: _Tiles, column: int, result: SliceResult) -> Sequence[TileRecord] | None:
-    """An owner that restarts may make a tile twice. The recipe's digest says which one counted."""
-    versions = [tiles[row, column] for row in bitmap.unpack(result.rows)]
-    return next((made for made in product(*versions) if _is_recipe(view, made, result)), None)
-
-
-def _is_recipe(view: View, made: Sequence[TileRecord], result: SliceResult) -> bool:
-    tiles = [tile.statement for tile in made]
-    return evidence.recipe_for(view, tiles, afresh=not result.carried).digest == result.recipe
+def _lacking(step: int) -> UserError:
+    return UserError(f"the peers no longer hold step {step}: run with --archive, or begin at a later step")
 
 
 @contextmanager
@@ -226,10 +241,11 @@ def open_records(directory: str | Path) -> Iterator[Records]:
         raise UserError(f"{directory} holds no swarm: give the --dir of `swarmgrad local --archive`")
     with ExitStack() as opened:
         readers = [opened.enter_context(closing(Reader(home))) for home in homes]
-        yield Records(readers[0].genesis(), [reader.store for reader in readers])
+        source = max(readers, key=lambda reader: sum(1 for _ in reader.home.shards.glob("*")))
+        yield Records(source.genesis(), [reader.store for reader in readers], source.task_of)
 
 
 def simulated_records(simulation: "Simulation") -> Records:
     """The records of a `Simulation(archive=True)`."""
-    genesis = ledger.genesis(simulation.run, simulation.run_id, FakeVerifier())
-    return Records(genesis, [host.store for host in simulation.hosts])
+    stores = [host.store for host in simulation.hosts]
+    return Records(simulation.genesis, stores, lambda run: simulation._task_for(run.task))

@@ -5,8 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swarmgrad.crypto.hashing import Buffer
-from swarmgrad.lab.records import SliceRecord, StepRecord
+from swarmgrad.lab.records import StepRecord, UpdateRecord
 from swarmgrad.tasks.base import Vector
 
 
@@ -16,46 +15,30 @@ class Shift:
     column: int
     radius: float
     distance: float
-    """Between the committed slice and the one that its honest inputs alone would have made."""
+    """Between the committed slice and the one that honest peers would have made."""
     spread: float
-    """The median distance of the honest inputs from their mean."""
+    """The median distance of the true inputs from their mean."""
     hostile_inputs: int
+    """Those that only hostile peers have signed."""
+
+
+def _vouched(record: StepRecord, hostile: Collection[int]) -> list[UpdateRecord]:
+    return [update for update in record.updates if not set(update.signers).issubset(hostile)]
 
 
 def honest_aggregate(record: StepRecord, hostile: Collection[int]) -> Vector:
-    """The same rule, radius and rounding seeds, without the hostile peers' inputs and false tiles."""
-    slices = [_honest_slice(record, part, hostile) for part in record.slices]
-    return record.codec.aggregate(slices, record.radii)
-
-
-def _honest_slice(record: StepRecord, part: SliceRecord, hostile: Collection[int]) -> Buffer:
-    tiles = [] if part.tiles else [given.packed for given in part.inputs if given.peer not in hostile]
-    weights = [1] * len(tiles)
-    for tile in part.tiles:
-        if inputs := [given for given in tile.inputs if given.peer not in hostile]:
-            tiles.append(tile.clip(inputs).data)
-            weights.append(len(inputs))
-    # The divisor shrinks with the inputs, or leaving some out would count as a shift.
-    divisor = record.view.divisor(len(part.inputs)) * (sum(weights) / len(part.inputs))
-    return record.codec.slice(
-        part.column,
-        tiles,
-        weights,
-        record.view.reaches[part.column],
-        part.result.recipe,
-        part.carry,
-        divisor=divisor,
-        parts="tile" if part.tiles else "input",
-    ).data
+    """The step computed again, without any update that only hostile peers have signed."""
+    if not (kept := _vouched(record, hostile)):
+        return np.zeros_like(record.aggregate)
+    return record.codec.aggregate([part.repeat(kept) for part in record.slices], record.radii)
 
 
 def shifts(record: StepRecord, hostile: Collection[int]) -> list[Shift]:
     moved = record.aggregate - honest_aggregate(record, hostile)
-    found = []
+    captured, found = len(record.updates) - len(_vouched(record, hostile)), []
     for part in record.slices:
-        honest = np.stack([given.values for given in part.inputs if given.peer not in hostile])
-        spread = float(np.median(np.linalg.norm(honest - honest.mean(axis=0), axis=1)))
+        true = np.stack([given.values for given in part.inputs])
+        spread = float(np.median(np.linalg.norm(true - true.mean(axis=0), axis=1)))
         distance = float(np.linalg.norm(record.codec.take(part.column, moved)))
-        lies = len(part.inputs) - len(honest)
-        found.append(Shift(record.step, part.column, record.radii[part.column], distance, spread, lies))
+        found.append(Shift(record.step, part.column, record.radii[part.column], distance, spread, captured))
     return found

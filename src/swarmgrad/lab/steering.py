@@ -1,142 +1,199 @@
-"""Runs a simulated swarm under a coalition that only chooses, and measures how far it moves each step."""
+"""Runs a simulated swarm under a coalition that never lies, and measures how far its choices move the model.
 
+A crew's update counts only with its attackers' signatures, so they can choose which updates a step holds.
+The batches that they leave out come back in a later step, and are rounded afresh there.
+"""
+
+from collections import deque
 from collections.abc import Iterator, Sequence
-from math import sqrt
-from typing import Any, NamedTuple
+from contextlib import nullcontext
+from dataclasses import dataclass
+from itertools import combinations
+from math import inf, sqrt
+from typing import Any, Literal, NamedTuple
 from unittest.mock import patch
 
 import numpy as np
+from msgspec import structs
 
-from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.attacks import drift_direction
-from swarmgrad.lab.attacks.coalition import Coalition, Goal, Sight, Tactic
-from swarmgrad.lab.promises import BrokenPromise
-from swarmgrad.lab.simulator import Host, Profile, Simulation
-from swarmgrad.numeric.codec import Clipped
-from swarmgrad.protocol.effects import Effect, Leave, Perform
-from swarmgrad.protocol.jobs import Apply
-from swarmgrad.protocol.rules.parts import speeds
-from swarmgrad.protocol.rules.parts.grid import most_hostile
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.trials import evidence
-from swarmgrad.protocol.types.blocks import Work
-from swarmgrad.protocol.types.statements import Recipe
+from swarmgrad.lab.attacks.base import Scene, Unprovable
+from swarmgrad.lab.attacks.harness import parts_of
+from swarmgrad.lab.promises import BrokenPromise, Checker
+from swarmgrad.lab.records import simulated_records
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.node.compute import updates
+from swarmgrad.node.setup import workload
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.model import Model
+from swarmgrad.numeric.specs import OptimizerSpec, Precision, Span
+from swarmgrad.protocol.core_jobs import Job
+from swarmgrad.protocol.quorums import most_hostile
+from swarmgrad.protocol.rules import order, workers
+from swarmgrad.protocol.training.jobs import ComputeUpdate
+from swarmgrad.protocol.types.jobs import Plan, Update, UpdateJob
+from swarmgrad.protocol.types.run import PeerId, Rules
 from swarmgrad.tasks.base import Vector
 
-STALL_SECONDS = 60
-PURE_NOISE = {"floats": 128 * 66, "noise": 1e6}
-"""The true mean of these gradients is as good as zero, and their slices are independent: the worst case."""
+ROWS = 32
+PURE_NOISE = {"floats": ROWS * 128, "noise": 1e6}
+"""The true mean of these gradients is as good as zero, so every choice shows."""
+STEP_SECONDS = 60
+MOST_VETOES = 4
+"""The coalition tries out every subset of so many of its crews' jobs."""
+STRETCHES = 8
+PROBING_BIAS = 0.01
+OPTIMIZERS = {
+    "adamw": OptimizerSpec("adamw", weight_decay=0),
+    "muon": OptimizerSpec("muon", weight_decay=0, spans=(Span(ROWS * 128, rows=ROWS),)),
+}
 
 
-class Step(NamedTuple):
-    sight: Sight
-    work: Work
-    aggregate: Vector
+@dataclass(frozen=True)
+class Tactic:
+    aim: Literal["lean", "rounding"] = "lean"
+    """It picks the plan whose aggregate leans most its way, or the one whose rounding errors do."""
+    choosy: float = 1.0
+    """It acts only on this share of its chances, the best ones, since each veto costs a miss."""
+    unbenched: bool = False
+    """The bench is switched off. That bounds what attackers gain while honest members fill it."""
 
 
-def allies_among(peers: int) -> set[int]:
-    return set(range(peers - most_hostile(peers), peers))
+class _Coalition:
+    def __init__(self, tactic: Tactic) -> None:
+        self._tactic, self._gains = tactic, deque[float](maxlen=200)
+        self._decided = -1
+        self.vetoed: Sequence[UpdateJob] = ()
 
-
-def _commute(simulation: Simulation, step: int, there: int, away: int) -> None:
-    phase = step % (there + away)
-    for host in (simulation.hosts[ally] for ally in sorted(allies_among(len(simulation.hosts)))):
-        if host.peer and phase == there:
-            simulation.feed(host, Leave(for_good=False))
-        elif not host.peer and phase < there:
-            simulation.start(host)
-
-
-def steered_steps(simulation: Simulation, goal: Goal, tactic: Tactic) -> Iterator[Step]:
-    """Each step as the first peer applies it. It keeps nothing of the past, so a run may be long."""
-    coalition = Coalition(simulation, allies_among(len(simulation.hosts)), goal, tactic)
-    witness = simulation.hosts[0]
-    sights: dict[int, Sight] = {}
-    steps: list[Step] = []
-
-    def watch(host: Host, effect: Effect) -> None:
-        if host is not witness or not host.peer:
+    def decide(self, scene: Scene) -> None:
+        """Once for each try. It computes every crew's update, and each plan's slices, as the swarm would."""
+        view, attempt, model = scene.view, scene.view.state.training.current, scene.engine.model
+        if not (attempt and model) or attempt.number == self._decided:
             return
-        view = host.peer.ctx.view
-        if sight := coalition.sight(view, host):
-            sights[view.state.training.step + 1] = sight
-        if isinstance(effect, Perform) and isinstance(job := effect.job, Apply):
-            slices = [blob.data for blob in map(host.store.read, job.work.digests) if blob]
-            sight = sights.pop(job.step)
-            steps.append(Step(sight, job.work, sight.view.codec().aggregate(slices, job.work.radii)))
+        self._decided, run, codec = attempt.number, view.run, view.codec(attempt.columns)
+        works, direction = attempt.works, drift_direction(run)
+        true = {work.job: scene.gradient_on(work.job.batches) for work in works}
+        packed = {work.job: updates.packed(run, true[work.job], work.name, attempt.columns) for work in works}
 
-    combine_tiles, cooked = evidence.combine_tiles, dict[Recipe, Clipped]()
+        def lean_without(left_out: Sequence[UpdateJob]) -> float:
+            kept = [job for job in true if job not in left_out]
+            divisor = view.rules.workload.step_batches
+            plan = Plan(tuple(Update(job, packed[job].root) for job in kept), attempt.columns, divisor)
+            slices = [
+                updates.slice_of(
+                    run, model.radii, plan, name, at, [packed[job].inputs[at] for job in kept]
+                ).data
+                for at, name in enumerate(plan.slice_names(view.domain.run_id))
+            ]
+            aggregate = codec.aggregate(slices, model.radii.published(codec, run.optimizer))
+            if self._tactic.aim == "rounding":
+                aggregate -= sum(true[job] * np.float32(len(job.batches) / divisor) for job in kept)
+            return float(aggregate @ direction)
 
-    def combine_tiles_once(view: View, recipe: Recipe, blobs: Sequence[Blob]) -> Clipped:
-        """Every member of a column would get the same bytes."""
-        if recipe not in cooked:
-            cooked[recipe] = combine_tiles(view, recipe, blobs)
-        return cooked[recipe]
-
-    simulation.observers.append(watch)
-    # Allies that withhold much would lose their tiles and turns as laggards. Careful ones might not.
-    spared = patch.object(speeds, "LAGGING", speeds.MISSING_LAG)
-    with coalition.acting(), spared, patch.object(evidence, "combine_tiles", combine_tiles_once):
-        while simulation.step_of(witness) < simulation.stop_at - 1:
-            if not simulation.run_until(lambda: bool(steps), STALL_SECONDS):
-                raise BrokenPromise(f"stalled at step {simulation.step_of(witness)}")
-            step = steps.pop(0)
-            if banned := step.sight.view.state.membership.banned:
-                raise BrokenPromise(f"nobody lied, but these were banned: {banned}")
-            if tactic.commute:
-                _commute(simulation, step.sight.view.state.training.step + 1, *tactic.commute)
-            simulation.notes.clear()
-            cooked.clear()
-            yield step
+        needed = (w for w in works if not attempt.ring.is_enough(set(w.crew) - scene.allies, attempt.least))
+        held = [work.job for work in needed][:MOST_VETOES]
+        choices = (each for count in range(len(works)) for each in combinations(held, count))
+        leans = {each: lean_without(each) for each in choices}
+        best = max(leans, key=leans.__getitem__)
+        self._gains.append(gain := leans[best] - leans[()])
+        self.vetoed = best if gain >= np.quantile(self._gains, 1 - self._tactic.choosy) else ()
 
 
-class _FixedDirection:
-    def __init__(self, simulation: Simulation) -> None:
-        self._simulation = simulation
+class _Steer(Unprovable):
+    coalition: _Coalition
 
-    def direction(self, parameters: Vector) -> Vector:
-        return drift_direction(self._simulation.run)
+    def gradient(self, honest: Vector, scene: Scene) -> Vector:
+        self.coalition.decide(scene)
+        return honest
 
-    def gradients(self, parameters: Vector, seeds: Sequence[bytes]) -> Vector:
-        return np.array([self._simulation.task.gradient(parameters, seed, 1).copy() for seed in seeds])
+    def result(self, job: Job[Any], result: Any) -> Any:
+        """They say that they could not compute the job. If one of them is enough, the rest spare a miss."""
+        attempt, work = self.attempt, self.work
+        if not (isinstance(job, ComputeUpdate) and job.job in self.coalition.vetoed and attempt and work):
+            return result
+        scores = self.ctx.view.state.workers.scores
+        chosen = min(self.allies.intersection(work.crew), key=lambda ally: (scores.get(ally, 0), ally))
+        is_needed = chosen == self.ctx.me or attempt.ring.is_enough(set(work.crew) - {chosen}, attempt.least)
+        return None if is_needed else result
+
+
+class Shift(NamedTuple):
+    """Along the attackers' direction, in standard deviations of one batch's gradient."""
+
+    each_step: float
+    error: float
+    """The standard error of that mean."""
+    totals: tuple[float, ...]
+    """After each quarter of the run."""
+
+    @classmethod
+    def of(cls, shifts: Sequence[float]) -> "Shift":
+        totals = np.cumsum(shifts)
+        # What one step holds back a later one adds, so only the means of long stretches are independent.
+        stretches = [part.mean() for part in np.array_split(np.array(shifts), STRETCHES)]
+        quarters = (float(totals[len(totals) * quarter // 4 - 1]) for quarter in range(1, 5))
+        return cls(float(np.mean(shifts)), float(np.std(stretches, ddof=1)) / sqrt(STRETCHES), (*quarters,))
 
 
 class Steering(NamedTuple):
-    shift: float
-    """The aggregate's mean along the attackers' direction, in standard deviations of one gradient's."""
-    error: float
-    """Its standard error."""
-    honest_share: float
-    """Of the honest peers' slices, how many a step uses."""
-    least_share: float
-    """The same for the honest peer that fared worst."""
-    totals: tuple[float, ...]
-    """The sum of all shifts after each quarter of the run, as a multiple of what chance gives by then."""
+    vetoes: int
+    shifts: dict[str, Shift]
+    """Of the aggregate's sum, and of the model under each optimizer, as the steady bias that would match it.
+
+    The measure is against steps of the same sizes that take the batches in their order, without rounding.
+    """
 
 
-def noisy_swarm(peers: int, steps: int, seed: int = 0, **settings: Any) -> Simulation:
-    return Simulation([Profile() for _ in range(peers)], seed, steps=steps, options=PURE_NOISE, **settings)
+def _train(peers: int, steps: int, tactic: Tactic, precision: Precision, seed: int) -> Simulation:
+    hostile, coalition = frozenset(map(PeerId, range(1, 1 + most_hostile(peers)))), _Coalition(tactic)
+    profiles = [Profile() for _ in range(peers)]
+    for peer in hostile:
+        profiles[peer].parts = parts_of(lambda: _Steer(coalition), 1, hostile)
+    rules = structs.replace(Rules(), workload=workload.of_single_steps(Rules(), peers, None, peers))
+    swarm = Simulation(
+        profiles, seed, steps=steps, rules=rules, options=PURE_NOISE, precision=precision, archive=True
+    )
+    Checker(swarm, hostile)
+    if not swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) == steps, STEP_SECONDS * steps):
+        raise BrokenPromise(f"stalled at step {swarm.step_of(swarm.hosts[0])}")
+    return swarm
 
 
-def measure_shift(simulation: Simulation, tactic: Tactic, settling: int = 20) -> Steering:
-    """The shift leaves out the first `settling` steps: holding slices back gains something once."""
-    peers = len(simulation.hosts)
-    allies, shifts, variances = allies_among(peers), [], []
-    used, drawn_fairly = np.zeros(peers - len(allies)), True
-    for sight, work, aggregate in steered_steps(simulation, _FixedDirection(simulation), tactic):
-        view, step = sight.view, sight.view.state.training.step + 1
-        # New batches that no attacker had a say in have a mean of zero, and are most of the noise.
-        new = sum(lean for peer, lean in sight.whole.items() if view.dues.batch(peer).step == step)
-        shifts.append(float(aggregate @ sight.direction) - drawn_fairly * new / peers)
-        variances.append(sight.whole_spread**2)
-        if step > settling:
-            used += [work.share_of(peer) for peer in sight.whole if peer not in allies]
-        drawn_fairly = not (tactic.redraw and view.leader(0) in allies)
-    whole = np.array(shifts) / sqrt(np.mean(variances))
-    ends, scaled = [len(whole) * quarter // 4 for quarter in range(1, 5)], whole[settling:]
-    totals = tuple(float(whole[:end].sum()) / sqrt(end / peers) for end in ends)
-    # What one step holds back a later one adds, so only the means of long stretches are independent.
-    stretches = [part.mean() for part in np.array_split(scaled, 8)]
-    error = np.std(stretches, ddof=1) / sqrt(len(stretches))
-    shares = used / len(scaled)
-    return Steering(float(scaled.mean()), float(error), shares.mean(), shares.min(), totals)
+def _moves(spec: OptimizerSpec, aggregates: Sequence[Vector], direction: Vector) -> Iterator[float]:
+    """How far each step takes a model against the direction."""
+    codec, before = Codec(len(direction), 1, Precision(input_bits=8, slice_bits=8)), 0.0
+    model = Model(spec, len(direction), np.zeros_like(direction))
+    for step, aggregate in enumerate(aggregates):
+        seed = step.to_bytes(8)
+        model.apply(codec, [codec.slice(0, codec.encode(aggregate, seed), [1], inf, seed)], inf)
+        yield before - (before := float(model.parameters @ direction))
+
+
+def measure(
+    peers: int, steps: int, tactic: Tactic, precision: Precision | None = None, seed: int = 0
+) -> Steering:
+    """By default the precision is that of single steps."""
+    with patch.object(workers, "BENCH_SCORE", inf) if tactic.unbenched else nullcontext():
+        swarm = _train(peers, steps, tactic, precision or Precision(), seed)
+        run, direction = swarm.run, drift_direction(swarm.run)
+        steered, unchosen, leans, vetoes = list[Vector](), list[Vector](), list[float](), 0
+        for record in simulated_records(swarm).steps():
+            seeds = (order.seed_at(run, len(leans) + place) for place in range(len(record.plan.batches)))
+            batches = np.array([swarm.task.gradient(record.parameters, each, 1).copy() for each in seeds])
+            steered.append(record.aggregate)
+            unchosen.append(batches.sum(axis=0) / np.float32(record.plan.divisor))
+            leans += (batches @ direction).tolist()
+            vetoes += len(record.view.crews) - len(record.plan.updates)
+    deviation = float(np.std(leans))
+    shifts = {
+        "sum": Shift.of(
+            [float((a - b) @ direction) / deviation for a, b in zip(steered, unchosen, strict=True)]
+        )
+    }
+    biased = [each + direction * np.float32(PROBING_BIAS * deviation) for each in unchosen]
+    for name, spec in OPTIMIZERS.items():
+        moved, calm, probed = (
+            np.array([*_moves(spec, each, direction)]) for each in (steered, unchosen, biased)
+        )
+        shifts[name] = Shift.of((moved - calm) * PROBING_BIAS / (probed - calm).mean())
+    return Steering(vetoes, shifts)

@@ -1,22 +1,20 @@
-"""A simulated swarm that never finishes, under the eye of the promise checker, for scripted faults."""
+"""A simulated swarm under the eye of the promise checker, for scripted faults."""
 
-from collections.abc import Collection, Sequence
-from dataclasses import replace
+from collections.abc import Callable, Collection, Sequence
 from typing import Any
 
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.promises import BrokenPromise, Checker
-from swarmgrad.lab.schedules import ENDLESS
 from swarmgrad.lab.simulator import Host, Profile, Rules, Simulation
-from swarmgrad.lab.simulator.fakes import FakeVerifier, MemoryStore
-from swarmgrad.node.compute.history import remember
+from swarmgrad.lab.simulator.fakes import MemoryStore
+from swarmgrad.lab.simulator.simulation import ENDLESS
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.attendance.leaving import LEAVE_SECONDS
+from swarmgrad.protocol import wire
+from swarmgrad.protocol.leaving import LEAVE_SECONDS
 from swarmgrad.protocol.lifecycle import Course
-from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.amendments import Change, Motion
-from swarmgrad.protocol.types.blocks import Signed, encode
-from swarmgrad.protocol.types.messages import read_sent
+from swarmgrad.protocol.types.records import Signed, encode
 
 
 class WatchedSwarm(Simulation):
@@ -26,11 +24,13 @@ class WatchedSwarm(Simulation):
         *,
         hostile: Sequence[int] = (),
         attack: str = "",
+        first_step: int = 1,
         hidden: Collection[int] = (),
         delay: float = 0.005,
         gradient: float = Profile.gradient_seconds,
         seed: int = 0,
         invited: int = 0,
+        steps: int = ENDLESS,
         revision: int = Profile.revision,
         rules: dict[str, Any] | None = None,
         **options: Any,
@@ -41,41 +41,56 @@ class WatchedSwarm(Simulation):
             for number in range(peers)
         ]
         for number in hostile:
-            profiles[number].parts = parts_for(attack, first_step=1, settings={}, allies=hostile)
-        super().__init__(profiles, seed, steps=ENDLESS, rules=Rules(**rules or {}), **options)
-        if invited:
-            self.feed(self.hosts[0], fx.Issued(invited))
+            profiles[number].parts = parts_for(attack, first_step=first_step, settings={}, allies=hostile)
+        super().__init__(profiles, seed, steps=steps, rules=Rules(**rules or {}), **options)
         self.checker = Checker(self, frozenset(hostile))
+        if invited:
+            self.checker.invited = invited
+            self.feed(self.hosts[0], fx.Issued(invited))
+
+    @property
+    def view(self) -> View:
+        """After the highest block that any honest peer has accepted."""
+        return self.checker.view
 
     @property
     def step(self) -> int:
-        return self.checker.view.state.training.step
+        return self.view.step
+
+    @property
+    def honest(self) -> list[Host]:
+        return [host for host in self.hosts if host.number not in self.checker.hostile]
+
+    def expect(self, done: Callable[[], object], seconds: float = 120) -> float:
+        """Run until something holds. Returns the time taken."""
+        start = self.now
+        if not self.run_until(done, seconds):
+            raise BrokenPromise(f"stuck at block {self.view.last_height} and step {self.step}")
+        return self.now - start
 
     def advance(self, steps: int, hosts: Sequence[Host] = (), seconds: float = 120) -> float:
         """Until the swarm, and each of `hosts`, is that many steps further. Returns the time taken."""
-        start, goal = self.now, self.step + steps
-        if not self.run_until(
+        goal = self.step + steps
+        return self.expect(
             lambda: self.step >= goal and all(self.step_of(host) >= goal for host in hosts), seconds
-        ):
-            raise BrokenPromise(f"stuck at step {self.step}")
-        return self.now - start
+        )
 
     def propose(self, change: Change | None = None, **terms: Any) -> None:
         """As the organizer. Returns once the ledger has the amendment."""
-        motion = Motion(self.checker.view.state.amendments.count + 1, encode(change or Change()), **terms)
+        motion = Motion(self.view.state.amendments.proposed + 1, encode(change or Change()), **terms)
         self.wish(self.hosts[0], motion=motion)
-        if not self.run_until(lambda: self.checker.view.state.amendments.count == motion.number, 120):
-            raise BrokenPromise("no block has taken the amendment")
+        self.expect(lambda: self.view.state.amendments.proposed == motion.number)
 
-    def restart(self, hosts: Sequence[Host], *, wipe: bool = False, moved: bool = False) -> None:
-        """`moved` is the word of their owners."""
+    def restart(
+        self, hosts: Sequence[Host], *, wipe: bool = False, moved: bool = False, unproven: bool = False
+    ) -> None:
+        """An `unproven` disk may be an old copy, as after a reboot. Its owner's word `moved` denies that."""
         self.checker.count_saved()
         for host in hosts:
             self.crash(host)
         for host in hosts:
             host.store = MemoryStore(created=True) if wipe else host.store
-            memory = remember(host.store, self.run, self.run_id, FakeVerifier())
-            self.start(host, replace(memory, owners_word=moved))
+            self.start(host, self.recall(host, owners_word=moved, unproven=unproven))
 
     def leave(self, hosts: Sequence[Host], seconds: float, *, for_good: bool = False) -> float:
         """Returns how long the last one took to exit. None may have run out of patience."""
@@ -93,11 +108,10 @@ class WatchedSwarm(Simulation):
         return self.now - start
 
     def contributed(self, host: Host) -> bool:
-        """Whether it is seated, and one of the last three blocks used its gradient."""
+        """Whether it is seated, and one of the last three steps has counted its work."""
         if host.peer is None or not host.peer.ctx.seated:
             return False
-        works = [block.work for block in self.checker.blocks[-3:] if block.work]
-        return any(bitmap.contains(work.slices[0].contributors, host.peer.ctx.me) for work in works)
+        return self.checker.trained.get(host.peer.ctx.me, -3) > self.step - 3
 
     def sent(self, kind: type) -> list[tuple[Host, fx.Send, Any]]:
         """A growing list of the sender, the effect and the content, for each message of a kind."""
@@ -105,7 +119,8 @@ class WatchedSwarm(Simulation):
 
         def observe(host: Host, effect: fx.Effect) -> None:
             if isinstance(effect, fx.Send):
-                message = read_sent(effect.message) if isinstance(effect.message, Signed) else effect.message
+                message = effect.message
+                message = wire.read_sent(message) if isinstance(message, Signed) else message
                 if isinstance(message, kind):
                     found.append((host, effect, message))
 

@@ -11,11 +11,10 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import DiskError, Invalid
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage.files import write_durably
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.rules.state.trust import trust_in
-from swarmgrad.protocol.types.blocks import DIGEST_BYTES, encode, parse
-from swarmgrad.protocol.types.messages import Trust
-from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.rules.snapshots import trust_in
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.records import DIGEST_BYTES, encode, parse
+from swarmgrad.protocol.types.sync_messages import Trust
 
 RENEW_SECONDS = 60.0
 
@@ -65,31 +64,31 @@ class Bookmark:
         """Until now my blocks may have been old ones, or a second ledger's."""
         self._due = -inf
 
-    def note(self, rules: Rules, base: State, age: float = 0.0) -> None:
+    def note(self, base: View, age: float = 0.0) -> None:
         """`age` is the seconds since I was last abreast."""
-        trust = trust_in(rules, base)
+        trust = trust_in(base)
         # A swarm too small for a liar may lose every copy of a block, and go on by its owners' word.
-        self._newest = Bearings(0, (base.height, base.tip) if trust.faulty else None, trust)
-        self._write_if_due(rules, base, age)
+        self._newest = Bearings(0, (base.last_height, base.tip) if trust.faulty else None, trust)
+        self._write_if_due(base, age)
 
-    def renew(self, rules: Rules, state: State, age: float) -> None:
+    def renew(self, view: View, age: float) -> None:
         """Call after each stored block, since weeks may pass without a base."""
         if time.time() - age >= self._started_at:
             # I am abreast for the first time since my start. A watcher never resumes.
             self._started_at, self._due = inf, -inf
-        if self._own.made_at and not self._own.anchor and trust_in(rules, state).faulty:
+        if self._own.made_at and not self._own.anchor and trust_in(view).faulty:
             # One liar may have had the say in its time. Without it, a lost ledger asks for a new invitation.
             with suppress(OSError):
                 self._path.unlink()
             self._own, self._due = Bearings(0, None, None), -inf
-        self._write_if_due(rules, state, age)
+        self._write_if_due(view, age)
 
-    def _write_if_due(self, rules: Rules, state: State, age: float) -> None:
+    def _write_if_due(self, view: View, age: float) -> None:
         """The last base is as good as new while its roll is the present one."""
         newest = self._newest._replace(made_at=time.time() - age)
         # An old base must not get the date of a renewed invitation, which it would then replace.
         trust = newest.trust if self._started_at == inf or not self._newest.made_at else None
-        if time.monotonic() >= self._due and trust and trust.signers == trust_in(rules, state).signers:
+        if time.monotonic() >= self._due and trust and trust.signers == trust_in(view).signers:
             self._due = time.monotonic() + RENEW_SECONDS
             self._write(newest)
 

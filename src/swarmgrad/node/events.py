@@ -14,8 +14,9 @@ from swarmgrad.node.sectors import open_despite_errors, read_despite_errors
 
 ROTATE_BYTES, VOLUNTEERS_BYTES = 64 << 20, 2 << 20
 SUMMARY_BYTES = 256 << 10
+KEPT_ERRORS = 8
 T = TypeVar("T")
-_LASTING = re.compile(rb'^\{"event":"(?:loss|continued|rival)".*', re.MULTILINE)
+_LASTING = re.compile(rb'^\{"event":"(?:loss|continued|rival|batch_failed)".*', re.MULTILINE)
 _HOLDINGS = re.compile(
     rb'^\{"event":"(applied|replayed|committed|started|repaired|pruned|continued)",'
     rb'(?:(?:"pid":\d+,)?"(?:step|height)":(\d{1,18}))?',
@@ -91,12 +92,12 @@ def older(path: Path) -> Path:
 
 
 def summary(path: Path) -> Path:
-    """What lasts of the lines before those of the `older` file: changes of run, rivals and some losses."""
+    """What lasts of the lines before those of the `older` file: what `lasting_events` gives, thinned."""
     return path.with_name("losses.jsonl")
 
 
 def lasting_events(path: Path) -> Iterator[Event]:
-    """The changes of run, rivals and losses in the summary and both files, oldest first."""
+    """The changes of run, rivals, losses and failed batches in the summary and both files, oldest first."""
     for part in summary(path), older(path), path:
         with suppress(OSError):
             yield from parse_events(b"\n".join(_LASTING.findall(read_despite_errors(part))))
@@ -156,7 +157,10 @@ def _thinned(events: list[Event], stride: int) -> Iterator[Event]:
     losses = (event for event in events if isinstance(event.get("loss"), float))
     last, lowest = None, min(losses, key=lambda event: event["loss"], default=None)
     rivals = {str(event.get("peers")): event for event in events if event["event"] == "rival"}
+    errors = [event for event in events if event["event"] == "batch_failed"][:KEPT_ERRORS]
     for event in events:
+        if event["event"] == "batch_failed" and event not in errors:
+            continue
         if event["event"] == "rival" and event is not rivals[str(event.get("peers"))]:
             continue
         if event["event"] != "loss" or not isinstance(step := event.get("step"), int):

@@ -33,9 +33,9 @@ from swarmgrad.node.sectors import has_bad_sector, read_despite_errors
 from swarmgrad.node.storage.files import disk_errors, sync, sync_directory, write_durably
 from swarmgrad.node.storage.mounts import IN_MEMORY, file_system
 from swarmgrad.node.storage.store import DATABASE, Store
-from swarmgrad.protocol.jobs import ANY_HEIGHT, WalRecord
-from swarmgrad.protocol.peer import RecoveredState
-from swarmgrad.protocol.types.blocks import encode, parse
+from swarmgrad.protocol.core_jobs import ANY_HEIGHT, WalRecord
+from swarmgrad.protocol.sync.memory import Memory
+from swarmgrad.protocol.types.records import encode, parse
 from swarmgrad.protocol.types.run import Run
 
 INNER = f"{DATABASE}.mark"
@@ -158,7 +158,7 @@ class Marks:
             except OSError:
                 continue
 
-    def recall(self, store: Store, run: Run, verifier: Verifier) -> RecoveredState:
+    def recall(self, store: Store, run: Run, verifier: Verifier) -> Memory:
         """What a starting peer knows, and how far it may trust that."""
         self._claim()
         for run_id in run.origin.lineage if run.origin else ():

@@ -6,10 +6,10 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.protocol.types.blocks import Application, Delegation
-from swarmgrad.protocol.types.messages import Trust
+from swarmgrad.protocol.types.joining import Application, Delegation
 from swarmgrad.protocol.types.run import Address, Name
 from swarmgrad.protocol.types.signing import Domain
+from swarmgrad.protocol.types.sync_messages import Trust
 
 FORMAT = 1
 Minute = Annotated[int, Meta(ge=0, le=24 * 60)]

@@ -53,7 +53,7 @@ class Steward:
 
     @property
     def left_for_a_break(self) -> bool:
-        wanted = self._ctx.options.stay or not self.shell.peer.finished
+        wanted = self._ctx.options.stay or not self.shell.finished
         return bool(self._break_reason) and not self.interrupted and wanted
 
     def interrupt(self) -> None:
@@ -142,7 +142,7 @@ class Steward:
     def _report_data(self) -> None:
         """A pretrained model's shards can take many minutes."""
         due = time.monotonic() - REPORT_SECONDS
-        if self._reported_at < due and self.shell.peer.replica.model is None:
+        if self._reported_at < due and self.shell.peer.follower.replica.model is None:
             self._reported_at, shards = time.monotonic(), set(self._ctx.view.run.task.shards)
             held = sum((self._home.shards / shard.hex()).exists() for shard in shards)
             if held < len(shards):

@@ -15,8 +15,8 @@ from swarmgrad.node.overview.timing import Stopwatch
 _TAGS = {
     "loss": {"loss": "loss/held_out"},
     "applied": {
-        "gradients": "swarm/gradients_used",
-        "radius": "swarm/slice_radius",
+        "batches": "swarm/batches_counted",
+        "radius": "swarm/radius",
         "links": "peer/links",
         "memory_bytes": "peer/memory_bytes",
         "uploaded_bytes": "peer/uploaded_bytes",

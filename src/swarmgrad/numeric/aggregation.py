@@ -1,4 +1,4 @@
-"""The robust rules by which a row combines its inputs and a column its tiles, and how to add one.
+"""The robust rules by which a column combines its inputs, and how to add one.
 
 Centered clipping runs on packed values, in `clipping`. Any other rule gets them as floats.
 """

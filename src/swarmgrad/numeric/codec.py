@@ -1,9 +1,7 @@
-"""The arithmetic of one step: pack a gradient, clip twice, and unpack the aggregate."""
+"""The arithmetic of one step: pack an update, add up a column, and unpack the aggregate."""
 
 import builtins
-import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -20,33 +18,13 @@ from swarmgrad.numeric.specs import Precision
 Floats = NDArray[np.float32]
 Radii = Sequence[float] | float
 """One for each slice, or one for all."""
-Stage = Literal["input", "tile", "slice", "carry", "remainder"]
-"""A carry is the residue of a tile, and a remainder that of a slice. Their own rounding is lost.
-
-So both have the most bits: an owner could try subsets of its inputs until that loss leans its way.
-"""
-
-_Stages = tuple[Stage, Stage, Stage]
-"""Of a sum's parts, its result and its residue."""
+Stage = Literal["input", "slice"]
 
 KEY_BYTES = 8
 FINEST_BITS = 8
 GROUP_FLOATS, GROUPS_PER_BLOCK = 64, 2
 SMALLEST = 2.0**-50
 """Any smaller value is sent as zero."""
-LARGEST_GAIN = 4
-"""A divisor makes a slice at most this many times the mean."""
-
-
-@dataclass(frozen=True)
-class Clipped:
-    data: Buffer
-    lengths: tuple[float, ...]
-    """Of the inputs, if it was made of those, before any was cut."""
-    norm: float
-    """The length of the result."""
-    residue: Buffer | None = None
-    """What rounding took from the sum, if it was to be kept. A carry, or a remainder."""
 
 
 class Aggregate(NamedTuple):
@@ -78,13 +56,7 @@ class Codec:
         self.columns = columns
         self.shape = cut(floats, columns)
         precision = precision.for_floats(floats)
-        self.bits: dict[Stage, int] = {
-            "input": precision.input_bits,
-            "tile": precision.tile_bits,
-            "slice": precision.slice_bits,
-            "carry": 8,
-            "remainder": 8,
-        }
+        self.bits: dict[Stage, int] = {"input": precision.input_bits, "slice": precision.slice_bits}
         self._sizes: dict[Stage, int] = {}
         for stage, bits in self.bits.items():
             self._width, self._blocks, self._sizes[stage] = _kernels.measure(self.shape, bits)
@@ -113,58 +85,39 @@ class Codec:
         padding = turns[:, len(self.shape.span(column)) * self._block.itemsize :]
         return int.from_bytes(packed_input[:KEY_BYTES], "little") == _key("input", seed) and not padding.any()
 
-    def recut(self, other: "Codec", inputs: Sequence[Buffer]) -> list[Buffer]:
-        """What `encode` would give, from its result for another number of columns."""
-        whole = np.hstack([other._packed_blocks(column, data) for column, data in enumerate(inputs)])
-        found: list[Buffer] = []
-        for column in range(self.columns):
-            data, span = bytearray(self.size("input")), self.shape.span(column)
-            data[:KEY_BYTES] = inputs[0][:KEY_BYTES]
-            self._packed_blocks(column, data)[:] = whole[:, span.start : span.stop]
-            found.append(bytes(data))
-        return found
-
-    def _packed_blocks(self, column: int, packed_input: Buffer) -> NDArray[np.void]:
-        """A view by turn and piece, without the padding."""
-        blocks = np.frombuffer(packed_input, self._block, offset=KEY_BYTES)
-        return blocks.reshape(self.shape.turns, self.shape.widest)[:, : len(self.shape.span(column))]
-
-    def tile(
-        self,
-        column: int,
-        inputs: Sequence[Buffer],
-        radius: float,
-        seed: bytes,
-        carry: Buffer | None = None,
-        *,
-        keep: bool = False,
-    ) -> Clipped:
-        """Centered clipping from zero, at `radius`.
-
-        `carry` is the residue of an earlier tile, which joins the inputs' sum. `keep` asks for this one's.
-        """
-        weights = (1,) * len(inputs)
-        return self._clip(("input", "tile", "carry"), column, inputs, weights, radius, seed, carry, keep)
-
     def slice(
         self,
         column: int,
-        tiles: Sequence[Buffer],
+        inputs: Sequence[Buffer],
         weights: Sequence[int],
         radius: float,
         seed: bytes,
-        carry: Buffer | None = None,
-        *,
-        keep: bool = False,
-        divisor: float = 0,
-        parts: Stage = "tile",
-    ) -> Clipped:
-        """The same rule with weights. A tile's weight is its number of inputs.
+        divisor: int = 0,
+    ) -> bytes:
+        """The inputs' weighted sum after centered clipping from zero, over `divisor` or the total weight."""
+        if not inputs or len(inputs) != len(weights) or not all(0 < weight < 1 << 31 for weight in weights):
+            raise ValueError("clipping takes inputs, each with a weight from 1 to 2**31 - 1")
+        if not radius >= 0:
+            raise ValueError("a radius cannot be negative or NaN")
+        gain, bits = sum(weights) / (divisor or sum(weights)), self.bits["input"]
+        result = self.bits["slice"], _key("slice", seed)
 
-        The weighted sum is divided by `divisor`, or else by the sum of the weights.
-        """
-        stages: _Stages = parts, "slice", "remainder"
-        return self._clip(stages, column, tiles, weights, radius, seed, carry, keep, divisor)
+        def mix(*parts: tuple[Buffer, int, float]) -> tuple[bytes, bytes]:
+            data, _, found = _kernels.mix(self.shape, column, parts, result, result, 0)
+            return data, found
+
+        def sweep(shares: Sequence[float]) -> Sweep[bytes]:
+            data, found = mix(
+                *((part, bits, share * gain) for part, share in zip(inputs, shares, strict=True))
+            )
+            *pairs, square = memoryview(found).cast("d")
+            return Sweep(data, pairs[::2], [product / gain for product in pairs[1::2]], square / gain / gain)
+
+        if not self._rule:
+            return centered_clipping(sweep, weights, radius).result
+        values = np.stack([self.decode("input", column, data) for data in inputs])
+        centre = self._rule(values, np.array(weights, np.float32), radius)
+        return mix((self._finely_packed(column, centre, seed), FINEST_BITS, gain))[0]
 
     def decode(self, stage: Stage, column: int, packed: Buffer) -> Floats:
         """One slice's values, padded with zeros."""
@@ -210,46 +163,6 @@ class Codec:
         vector = np.empty(self.floats, np.float32)
         _kernels.aggregate(self.project(slices, radii), vector)
         return vector
-
-    def _clip(
-        self,
-        stages: _Stages,
-        column: int,
-        packed: Sequence[Buffer],
-        weights: Sequence[int],
-        radius: float,
-        seed: bytes,
-        carry: Buffer | None,
-        keep: bool,
-        divisor: float = 0,
-    ) -> Clipped:
-        if not packed or len(packed) != len(weights) or not all(0 < weight < 1 << 31 for weight in weights):
-            raise ValueError("clipping takes inputs, each with a weight from 1 to 2**31 - 1")
-        if not radius >= 0:
-            raise ValueError("a radius cannot be negative or NaN")
-        count, total = len(packed), sum(weights)
-        divisor = max(divisor or total, total / LARGEST_GAIN)
-        gain, (bits, result_bits, residue_bits) = total / divisor, (self.bits[stage] for stage in stages)
-        carried = () if carry is None else ((carry, residue_bits, 1 / divisor),)
-        outputs = (result_bits, _key(stages[1], seed)), (residue_bits, _key("residue", seed)), divisor * keep
-
-        def sweep(
-            shares: Sequence[float], *more: tuple[Buffer, int, float]
-        ) -> Sweep[tuple[bytes, bytes | None]]:
-            parts = [(data, bits, share * gain) for data, share in zip(packed, shares, strict=True)]
-            data, residue, found = _kernels.mix(self.shape, column, (*parts, *more, *carried), *outputs)
-            *pairs, square = memoryview(found).cast("d")
-            products = [product / gain for product in pairs[1 : 2 * count : 2]]
-            return Sweep((data, residue), pairs[: 2 * count : 2], products, square / gain / gain)
-
-        if self._rule:
-            values = np.stack([self.decode(stages[0], column, data) for data in packed])
-            centre = self._rule(values, np.array(weights, np.float32), radius)
-            last = sweep([0] * count, (self._finely_packed(column, centre, seed), FINEST_BITS, gain))
-        else:
-            last = centered_clipping(sweep, weights, radius)
-        lengths = tuple(map(math.sqrt, last.squares)) if stages[0] == "input" else ()
-        return Clipped(last.result[0], lengths, gain * math.sqrt(last.square), last.result[1])
 
     def _finely_packed(self, column: int, values: Floats, seed: bytes) -> Buffer:
         shape, mine = self.shape, self._within_turn(column)

@@ -117,6 +117,8 @@ class Model:
         self.spec = spec
         self.trainable = trainable
         self.step = step
+        self.lag: float = 0
+        """How many steps the schedule is behind. Short steps hold it back in a run that ends by batches."""
         self.parameters: Floats = np.require(parameters, np.float32, ["C", "A", "W"])
         self._moments = zeros(trainable, _moment_type(spec))
         """SGD's momentum, or both of AdamW's moments in 16 bits each."""
@@ -127,6 +129,10 @@ class Model:
         """An adopted step that the moments have yet to take. They take it in the next pass over them."""
         self.checksum = 0
         """Of the parameters as the last step left them."""
+
+    @property
+    def position(self) -> float:
+        return self.step - self.lag
 
     @property
     def arrays(self) -> list[Floats]:
@@ -180,13 +186,20 @@ class Model:
     def _update(self, codec: Codec, aggregate: Aggregate, out: Floats, *, moves_moments: bool) -> Preview:
         spec, gain, gains = self.spec, 1.0, no_gains(codec)
         if spec.brakes and np.frombuffer(aggregate.factors).min() < 1:
-            gains = braking_gains(codec, aggregate, self._velocity(), momentum(spec, self.step))
+            gains = braking_gains(codec, aggregate, self._velocity(), momentum(spec, self.position))
         if spec.clip_norm and (length := _kernels.length(aggregate, self.trainable)):
             gain, gains = min(1.0, most := spec.clip_norm / length), np.minimum(gains, most)
         kind = _RULES[spec.name], spec.nesterov
-        settings = *kind, momentum(spec, self.step), spec.beta2, spec.epsilon, gains.tobytes(), STRIPE_FLOATS
+        settings = (
+            *kind,
+            momentum(spec, self.position),
+            spec.beta2,
+            spec.epsilon,
+            gains.tobytes(),
+            STRIPE_FLOATS,
+        )
         state = self.step + 1, self.trainable, self.parameters, self._moments
-        spans = span_rates(spec, self.trainable, self.step)
+        spans = span_rates(spec, self.trainable, self.position)
         matrices = list(self._muon_moves(aggregate, gain, spans)) if spec.name == "muon" else []
         if matrices:  # The kernel keeps their momentum, and at a rate of 0 leaves their weights.
             pairs = zip(spec.spans, spans, strict=True)
@@ -212,7 +225,7 @@ class Model:
         self.settle()
         spec, start, gradient = self.spec, 0, np.empty_like(self.parameters)
         _kernels.aggregate(aggregate, gradient)
-        kept = momentum(spec, self.step)
+        kept = momentum(spec, self.position)
         for span, (stop, rate, decay) in zip(spec.spans, rates, strict=False):
             place, start = slice(start, stop), stop
             if span.rows:

@@ -1,4 +1,4 @@
-"""The radii that bound each step of format 7, and how they follow the slices.
+"""The radii that bound each step, and how they follow the slices.
 
 Each piece of the vector has a radius, so the number of columns may change from step to step. Every peer
 measures the committed slices itself, so no signer can state a radius. A radius leaves room for the longest
@@ -16,7 +16,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmgrad.crypto.hashing import Buffer
+from swarmgrad.crypto.hashing import Buffer, digest
 from swarmgrad.numeric import _kernels
 from swarmgrad.numeric.braking import widening
 from swarmgrad.numeric.codec import KEY_BYTES, Codec
@@ -82,6 +82,11 @@ class Radii:
         # Zeros fit any radius, so they say nothing about the room that the next gradient will need.
         usual = np.where(lengths > 0, followed, self.usual)
         return Radii(self.first, np.minimum(np.maximum(usual, rare), MOST_CHANGE * self.present), usual, rare)
+
+    @property
+    def digest(self) -> bytes:
+        """The ledger publishes it beside each state hash."""
+        return digest(self.to_bytes())
 
     def to_bytes(self) -> bytes:
         """What a checkpoint stores."""

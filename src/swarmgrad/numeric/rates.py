@@ -99,7 +99,7 @@ def with_spans(spec: OptimizerSpec, table: Sequence[TensorSpec]) -> OptimizerSpe
     return replace(spec, spans=() if spans == [Span(stop)] else tuple(spans))
 
 
-def span_rates(spec: OptimizerSpec, trainable: int, step: int) -> tuple[tuple[int, float, float], ...]:
+def span_rates(spec: OptimizerSpec, trainable: int, step: float) -> tuple[tuple[int, float, float], ...]:
     """For each stretch of the trained floats: where it stops, its rate and its weight decay."""
     spans = spec.spans or (Span(trainable),)
     own = {kind: for_group(spec, *kind) for kind in {(span.group, span.decays) for span in spans}}

@@ -31,4 +31,4 @@ def compute_slice(
         raise ValueError("each input needs a batch, and together they may have no more than the divisor")
     distance = MOST_RADII * radii.of_column(codec, column) * divisor / max(batches)
     packed = [blob.data for blob in inputs]
-    return Blob.of(codec.slice(column, packed, batches, distance, name, divisor=divisor, parts="input").data)
+    return Blob.of(codec.slice(column, packed, batches, distance, name, divisor))

@@ -64,24 +64,19 @@ class TensorSpec(Struct, frozen=True, array_like=True):
 
 
 class Precision(Struct, frozen=True, forbid_unknown_fields=True):
-    """Bits for each float at the three stages of a step. 0 leaves the choice to `for_floats`."""
+    """Bits for each float in the inputs and the slices. 0 leaves the choice to `for_floats`."""
 
     input_bits: int = 0
-    tile_bits: int = 0
     slice_bits: int = 0
 
     def for_floats(self, floats: int, *, delicate: bool = False, fitted: bool = False) -> "Precision":
         """journal/rounding.md and journal/parity.md have the losses that these defaults rest on.
 
         Running statistics are `delicate`: they differ wildly in size, and no optimizer evens out their
-        rounding errors. So is a user's own model, since some lose over 2% at 4 bits.
+        rounding errors. So are single steps and a user's own model, since some lose 2% at 4 bits.
         """
         usual = 8 if delicate or floats <= SHORT_VECTOR_FLOATS else FITTED_BITS if fitted else 4
-        return Precision(self.input_bits or usual, self.tile_bits or usual, self.slice_bits or usual)
-
-    def for_single_steps(self, *, few_train: bool) -> "Precision":
-        """With 8 bits wherever attackers can choose among rounding errors that no later step makes up."""
-        return Precision(self.input_bits or 8 * few_train, self.tile_bits or 8, self.slice_bits or 8)
+        return Precision(self.input_bits or usual, self.slice_bits or usual)
 
 
 class Group(Struct, frozen=True, forbid_unknown_fields=True):

@@ -51,8 +51,3 @@ class CertificateChecks:
             certified.phase is not Phase.TIMEOUT or certified.subject == NO_SUBJECT, "a timeout with a block"
         )
         self.check_certificate(certified.phase, certified.subject, certified.certificate)
-        # No signature covers `audit`, so a relay could have put anything there.
-        if certified.phase is Phase.REPEATED or (certified.phase is Phase.PRECOMMIT and certified.audit):
-            self.check_certificate(Phase.AUDITED, certified.subject, certified.audit)
-        else:
-            require(certified.audit is None, "a needless proof of audit")

@@ -1,4 +1,4 @@
-"""What the parts of a peer share in any format: its identity, view, links, timers and blobs in memory."""
+"""What the parts of a peer share: its identity, view, links, timers and blobs in memory."""
 
 import heapq
 import itertools
@@ -27,13 +27,13 @@ from swarmgrad.protocol.effects import (
     Stop,
     Urgency,
 )
-from swarmgrad.protocol.interfaces import Ledger, LedgerView, Training, Wire
 from swarmgrad.protocol.lifecycle import Course, Lifecycle, Turn, Wait
 from swarmgrad.protocol.line_speed import FALL, LineSpeed
 from swarmgrad.protocol.options import Options
 from swarmgrad.protocol.own_membership import OwnMembership
 from swarmgrad.protocol.pace import Pace
-from swarmgrad.protocol.proofs import Proofs
+from swarmgrad.protocol.rules import admission, clock
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.net_messages import Apply, CallBack, Lack, Refusal, Want
 from swarmgrad.protocol.types.records import Record, Signed, Statement, encode
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
@@ -47,7 +47,8 @@ from swarmgrad.protocol.types.sync_messages import (
 )
 
 R = TypeVar("R")
-V = TypeVar("V", bound=LedgerView)
+STEP_VECTORS = 2
+"""A member sends about so many vectors in a calm step."""
 _FOR_ANYBODY = Status | Pruned | Want | WantBase | WantCommits | Lack | Apply | Refusal | CallBack | Compare
 """What a stranger may be sent, besides the run file. Its key may be in a later ledger than mine."""
 NOBODY = PeerId(-1)
@@ -58,24 +59,10 @@ MISHAP_SECONDS = 10.0
 
 
 class Core:
-    """All that `net`, `data` and `sync` are given. They know the run's format only through `interfaces`."""
-
-    def __init__(
-        self,
-        options: Options,
-        view: V,
-        ledger: Ledger[V],
-        training: Training[V],
-        wire: Wire,
-        *,
-        lost: bool = False,
-    ) -> None:
+    def __init__(self, options: Options, view: View, *, lost: bool = False) -> None:
         self.options = options
-        self.ledger: Ledger[Any] = ledger
-        self.training: Training[Any] = training
-        self.wire, self.proofs = wire, Proofs(ledger.decode_block, ledger.names_keys)
         self.life = Lifecycle(lost=lost)
-        self.view: LedgerView = view
+        self.view = view
         self.me = NOBODY
         self.now = 0.0
         self.committed_at = 0.0
@@ -114,8 +101,6 @@ class Core:
         self._mishap_due = -inf
         self.blobs = BlobCache()
         self.forever = Scope(self)
-        self.submit: Callable[[Perform], None] = lambda request: self.effects.append(request)
-        """Hands a job to the host. A peer puts its `Loader` in between."""
         self.relay: Callable[[Send], None] = lambda _: None
         """Takes what is for members that I have no link to. A peer puts its `Courier` here."""
         self.charge_watchers: Callable[[Record, Blob | None], bool] = lambda _, __: True
@@ -160,7 +145,7 @@ class Core:
         if self.line_speed.usual <= FALL * self.pace.typical("byte", 0):
             return 0
         view = self.view
-        return self.sending(self.training.step_gradients(view) * view.codec(1).size("input"))
+        return self.sending(STEP_VECTORS * view.codec(1).size("input"))
 
     @property
     def relaying(self) -> float:
@@ -175,7 +160,7 @@ class Core:
     @property
     def block_seconds(self) -> float:
         """Ample for a block, since a long step has beats."""
-        return min(self.step_seconds, 3 * self.ledger.tick_seconds)
+        return min(self.step_seconds, 3 * clock.MIN_TICK_SECONDS)
 
     @property
     def round_trip_seconds(self) -> float:
@@ -235,9 +220,9 @@ class Core:
         return self.heard.get(peer, -1) >= self.view.opened
 
     def suspects(self, peer: PeerId) -> bool:
-        """It has lately failed me more than once, or the ledger shows that it fails others."""
-        known = self.training.is_laggard(self.view, peer) or peer in self.view.quiet
-        return peer != self.me and (known or self.detector.failures(peer) > 1)
+        """The ledger shows that it lets others down."""
+        known = self.view.state.workers.scores.get(peer, 0) > 1 or peer in self.view.quiet
+        return peer != self.me and known
 
     def reach(self, milestone: Milestone, step: int, **fields: Any) -> None:
         """Tell the host, and only then the log, which must say nothing that a crash could take back."""
@@ -251,7 +236,7 @@ class Core:
 
     def refused(self, reason: str, turn: Turn = Turn.REFUSED) -> None:
         self.note("refused", reason=reason)
-        if reason not in self.ledger.passing_objections:
+        if reason != admission.DAY_IS_FULL:
             self.turn(turn, reason=reason)
 
     def note(self, event: str, **fields: Any) -> None:
@@ -279,7 +264,6 @@ class Core:
         """Forget what the last commit made useless. A blob stays in memory for as long as it `is_due`."""
         self.committed_at = self.now
         self.blobs.sweep(self.view.opened, is_due)
-        self.detector.forget(self.exchanges)
         self.timers = [timer for timer in self.timers if timer[2].open]
         heapq.heapify(self.timers)
 
@@ -343,4 +327,4 @@ class Scope:
                 with own_state() if job.vital else nullcontext():
                     then(result)
 
-        self._ctx.submit(Perform(job, finish, lambda: self.open))
+        self._ctx.effects.append(Perform(job, finish, lambda: self.open))

@@ -1,22 +1,20 @@
 """Slow work that any peer asks its host to do: its disk, its data, and applying steps to its model."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import ClassVar, Generic, TypeVar
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import DiskError
-from swarmgrad.protocol.interfaces import Aggregate, LedgerView
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import StepRecord
 from swarmgrad.protocol.types.commits import Certified, Commit
 from swarmgrad.protocol.types.records import Record
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.protocol.types.sync_messages import Base, Trust
 
 R = TypeVar("R")
-V = TypeVar("V", bound=LedgerView)
-A = TypeVar("A", bound=Aggregate)
-"""A host gets the views and the aggregates of its own format back in these jobs."""
 CHUNK_BYTES = 4 << 20
 """The most in one piece of a checkpoint or one data shard."""
 
@@ -49,16 +47,20 @@ class ModelState:
     step: int
     state_hash: bytes
     checkpoint: bytes | None
+    radii: bytes = bytes(32)
+    """The digest of the radii that bound the next step."""
+    radius: float | None = field(default=None, compare=False)
+    """For the log: that of the whole vector in this step, if the step has just been applied."""
 
 
 @dataclass(frozen=True)
-class Apply(Job[ModelState | None], Generic[A]):
+class Apply(Job[ModelState | None]):
     """Run the optimizer on a saved step. None if it is not the next, or a slice is not to be had."""
 
     queue = Queue.MODEL
     vital = taskless = True
     step: int
-    work: A
+    work: StepRecord
     slices: list[Blob | None]
 
 
@@ -108,26 +110,26 @@ class SaveRecord(Job[None]):
 
 
 @dataclass(frozen=True)
-class SaveCommits(Job[None], Generic[V]):
+class SaveCommits(Job[None]):
     queue = Queue.DISK
     vital = True
     commits: list[Commit]
-    view: V
+    view: View
     """After the last of them."""
-    bases: Sequence[V] = ()
+    bases: Sequence[View] = ()
     """The view after each of them that is the first to publish a checkpoint."""
     handovers: Sequence[Commit] = ()
     """Those of them that change a small set of voters."""
 
 
 @dataclass(frozen=True)
-class SaveBase(Job[None], Generic[V]):
+class SaveBase(Job[None]):
     """Have my ledger begin with these blocks, and go on from the view after them."""
 
     queue = Queue.DISK
     vital = True
     commits: Sequence[Commit]
-    view: V
+    view: View
     handovers: Sequence[Commit]
 
 
@@ -209,8 +211,6 @@ class Shelve(Job[list[bytes]]):
     blob: Blob
     needed: bool
     """Even a single batch is worth the disk."""
-    own: frozenset[bytes]
-    """The shards that I will use."""
     spares: frozenset[bytes]
     """Those that I keep for others."""
     elsewhere: frozenset[bytes] = frozenset()
@@ -232,7 +232,7 @@ class PrependCommits(Job[tuple[Commit, int] | None]):
 
 
 @dataclass(frozen=True)
-class FindGaps(Job[list[tuple[int, Aggregate]]]):
+class FindGaps(Job[list[tuple[int, StepRecord]]]):
     """The steps of these blocks whose aggregates are not on my disk, oldest first."""
 
     queue = Queue.SERVE
@@ -240,24 +240,24 @@ class FindGaps(Job[list[tuple[int, Aggregate]]]):
 
 
 @dataclass(frozen=True)
-class Replay(Job[V | None]):
+class Replay(Job[View | None]):
     """The view after my stored blocks up to `last`, or up to a damaged one. None if the first is damaged.
 
     At a pruned block it goes on from the oldest stored state.
     """
 
     queue = Queue.CHORES
-    view: V
+    view: View
     last: int
 
 
 @dataclass(frozen=True)
-class MendCommits(Job[V | None]):
+class MendCommits(Job[View | None]):
     """Replace the stored blocks after `view`, up to one that the next names. Returns the view after them."""
 
     queue = Queue.CHORES
     deferrable = foreign = True
-    view: V
+    view: View
     commits: tuple[Commit, ...]
     tip: bytes
     """The digest of my last block, which no other names."""

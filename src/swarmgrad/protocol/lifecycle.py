@@ -1,7 +1,7 @@
 """The life of a peer, in two tables: how far it may trust itself, and whether it is staying.
 
 They are apart because a leaver votes as it did before. `sync.recovery` finds the turns of the first and
-`attendance` those of the second. A turn that has no row changes nothing.
+`leaving` those of the second. A turn that has no row changes nothing.
 """
 
 from enum import Enum, auto
@@ -75,23 +75,16 @@ class Wait(Enum):
 
     LINK = auto()
     LEDGER = auto()
-    OUTRUN = auto()
-    """Blocks are made faster than I get them."""
     WITNESSES = auto()
     """A liar may have shown me an old ledger."""
     MEMBERSHIP = auto()
     """No block that I have says that I have joined."""
-    INVITATIONS = auto()
-    """The unused ones call for more voters than would remain."""
     PAUSE = auto()
     REQUEST = auto()
     """Somebody may still enter my request for a seat."""
     NOTICE = auto()
     SEAT = auto()
     HEIR = auto()
-    NEW_VOTERS = auto()
-    """They have not shown that they can go on from the block that seats them."""
-    LAST_BLOCK = auto()
     DATA = auto()
     """Members are still copying shards from me, and I may be the only one who has them."""
     LAST_STEP = auto()

@@ -19,7 +19,7 @@ class Contributor(NamedTuple):
     name: str
     """As the member chose it. It may be empty."""
     batches: float
-    """How many it has trained on or checked."""
+    """How many it has trained on."""
 
 
 @dataclass(frozen=True)
@@ -77,7 +77,7 @@ class ModelCard:
         yield from ("", "## Contributors", "")
         yield f"The run's ledger credits this work up to step {self.credited_step:,}."
         yield "Members chose their own names."
-        yield from ("", "| Member | Name | Batches trained on or checked |", "|---|---|---|")
+        yield from ("", "| Member | Name | Batches trained on |", "|---|---|---|")
         for number, name, batches in working[:MOST_LISTED]:
             yield f"| {number} | {_code(name)} | {batches:,.0f} |"
         if rest := working[MOST_LISTED:]:

@@ -53,7 +53,7 @@ def _secret_in(place: str) -> UserError:
 
 
 def count(number: int, noun: str) -> str:
-    return f"{number:,} {noun}{'s' * (number != 1)}"
+    return f"{number:,} {noun}{('es' if noun.endswith('tch') else 's') * (number != 1)}"
 
 
 class Note(NamedTuple):

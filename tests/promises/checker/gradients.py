@@ -4,29 +4,21 @@ from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import takewhile
-from math import ceil, inf
+from math import inf
 
-import numpy as np
-from witness import Bowl
-
-from checker.history import HOLDING, Event, History, read_events
+from checker.history import HOLDING, History, read_events
 from checker.swarm import Swarm
 from checker.verdict import Verdict
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.records import open_records
-from swarmgrad.node.compute.last_digits import settled
 from swarmgrad.node.home import Home
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import gradients
-from swarmgrad.protocol.rules.training.gradients import GradientSpec
-from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Work
-from swarmgrad.tasks.rounds.rounds import Rounds, seed_of_step
+from swarmgrad.protocol.rules.order import seeds
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.jobs import Plan, UpdateJob
+from swarmgrad.tasks.rounds.rounds import seed_of_step
 
-FULL_EFFORT, SETTLING_TRIES = 8, 64
-OLDEST_INPUT_STEPS = 16
-LATE_LEAD = 3
-"""The fewest checks of a gradient in a large swarm: see docs/specification.md."""
+MOST_ALLIES = 3
+"""With more attackers than this, a shuffled ring lets a crew be smaller than all of them and one."""
 
 
 class Notes:
@@ -43,165 +35,69 @@ class Notes:
             for note in notes
             if note["pid"] in pids and note["seed"] not in rehearsed
         ]
-        self._by_batch: dict[tuple[str, str], list[Event]] = defaultdict(list)
-        for note in reversed(self.all):
-            self._by_batch[note["seed"], note["parameters"]].append(note)
+        self._first: dict[tuple[str, str | None], dict[int, float]] = defaultdict(dict)
+        for note in (note for note in self.all if note["share"] == 1):
+            for parameters in note["parameters"], None:
+                self._first[note["seed"], parameters].setdefault(note["peer"], note["time"])
 
-    def on_published(self, seed: str, step: int) -> list[Event]:
-        """Those of a batch on the parameters that were published for a step, the latest first."""
-        return self._by_batch[seed, self.hashes.get(step - 1, "")]
+    def finishers(self, view: View, job: UpdateJob) -> dict[int, float]:
+        """When each peer had first computed every batch of a job, from the published parameters.
 
-    def computers(self, seed: str, step: int, effort: int | None = None) -> dict[int, float]:
-        """When each peer first computed it."""
-        notes = self.on_published(seed, step)
-        return {n["peer"]: n["time"] for n in notes if effort is None or n["share"] == effort / FULL_EFFORT}
-
-    def finishers(self, spec: GradientSpec) -> dict[int, float]:
-        """When each peer had first computed every batch of a gradient."""
-        each = [self.computers(seed.hex(), spec.step, spec.effort) for seed in spec.batch_seeds]
+        Of a round, that is every local step.
+        """
+        start, task, each = self.hashes.get(view.step, ""), view.run.task, []
+        for seed in seeds(view.run, job):
+            parts = [seed_of_step(seed, at) for at in range(task.local_steps)] if task.has_rounds else [seed]
+            each += [self._first[part.hex(), None if at else start] for at, part in enumerate(parts)]
         return {peer: max(times[peer] for times in each) for peer in set(each[0]).intersection(*each)}
 
 
-def _used(view: View, work: Work) -> set[GradientSpec]:
-    return {
-        gradients.owed(view, peer, column, b"")
-        for column, result in enumerate(work.slices)
-        for peer in bitmap.unpack(result.contributors)
-    }
-
-
-def _works(swarm: Swarm) -> Iterator[tuple[View, Work]]:
-    # Other checks report a ledger that breaks the rules.
+def works(swarm: Swarm) -> Iterator[tuple[View, Plan]]:
+    # The verdict `verify` reports a ledger that breaks the rules.
     with open_records(swarm.directory) as records, suppress(Invalid):
         yield from records.works()
 
 
 def _only_published(notes: Notes) -> Verdict:
-    """No gradient is computed on a proposal's parameters, whether to send it or to check another's."""
+    """No gradient is computed on the parameters of a step that was never committed."""
     verdict, published = Verdict("only-published"), set(notes.hashes.values())
     for note in notes.all:
         verdict.expect(note["parameters"] in published, f"a gradient on unpublished parameters: {note}")
     return verdict
 
 
-def _checked(author: int, others: set[int], attackers: set[int], due: int, *, pledged: bool) -> bool:
-    """Allies may sign unseen, so only an honest author shows how many checks a build demands.
-
-    They may also fill a late line. `signs-its-gradient` shows that such a gradient was true all the same.
-    """
-    if author not in attackers:
-        return len(others) >= due
-    return bool(others - attackers) or (pledged and len(others) >= LATE_LEAD)
-
-
 def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
-    """Each honest input that was used is from published parameters, and every input was checked first."""
-    trained, audited = Verdict("trains-on-state"), Verdict("gradient-audit")
+    """Before an update counted, an honest peer had computed all of it, and so had enough others."""
+    has_rounds = Home(swarm.home(0)).run().task.has_rounds
+    trained, audited = Verdict("round-audit" if has_rounds else "trains-on-state"), Verdict("gradient-audit")
     notes, applied = Notes(swarm, history), history.earliest("step", *HOLDING)
-    if Home(swarm.home(0)).run().task.has_rounds:
-        return [_rounds(swarm, history, notes)]
-    folders = {
-        Home(key.parent).identity().key: int(key.parent.name) for key in swarm.directory.glob("peers/*/key")
-    }
-    gone = {event["peer"]: event["height"] for _, event in history.of("left", "banned", "expired")}
-    for view, work in _works(swarm):
-        step = view.state.training.step + 1
-        for spec in _used(view, work):
-            if (peer := folders[view.state.membership.members[spec.peer].key]) not in history.attackers:
-                trained.expect(
-                    peer in notes.finishers(spec),
-                    f"peer {peer}'s gradient for step {spec.step} is not from the published parameters",
-                )
+    banned = {event["peer"]: event["height"] for _, event in history.of("banned")}
+    for view, plan in works(swarm):
+        step = view.step + 1
         deadline = applied.get(step, inf) + history.skew
-        alone = len(view.grid.voters - view.state.membership.away) == 1
-        hostile = {peer for peer in history.attackers if gone.get(peer, inf) >= view.height}
-        due = max(min(len(hostile), LATE_LEAD), 1)
-        for spec in () if alone else _used(view, work):
-            author = folders[view.state.membership.members[spec.peer].key]
-            others = {peer for peer, time in notes.finishers(spec).items() if time < deadline} - {author}
-            audited.expect(
-                _checked(author, others, history.attackers, due, pledged=spec.peer in view.pledged),
-                f"step {step} was applied when only {sorted(others)} had checked peer {author}'s gradient",
-            )
-    return [trained, _only_published(notes), audited]
+        hostile = sum(banned.get(peer, inf) >= view.height for peer in history.attackers)
+        due = min(len(view.voters), max(2, min(hostile, MOST_ALLIES) + 1))
+        for job in (update.job for update in plan.updates):
+            peers = {peer for peer, time in notes.finishers(view, job).items() if time < deadline}
+            where = f"step {step} was applied when only {sorted(peers)} had computed batches {job.batches}"
+            trained.expect(peers - history.attackers if has_rounds else peers, where)
+            audited.expect(len(peers) >= due and peers - history.attackers, where)
+    return [trained, audited, *([] if has_rounds else [_only_published(notes)])]
 
 
-def _rounds(swarm: Swarm, history: History, notes: Notes) -> Verdict:
-    """An honest peer took each round that counts from its first local step to its last, before it counted."""
-    verdict, applied = Verdict("round-audit"), history.earliest("step", *HOLDING)
-    finishers = defaultdict(dict)
-    for note in notes.all:
-        finishers[note["seed"]].setdefault(note["peer"], note["time"])
-    for view, work in _works(swarm):
-        deadline = applied.get(view.state.training.step + 1, inf) + history.skew
-        for spec in _used(view, work):
-            steps = ceil(view.run.task.local_steps * spec.effort / FULL_EFFORT)
-            first, last = (seed_of_step(spec.batch_seed, number).hex() for number in (0, steps - 1))
-            began = notes.computers(first, spec.step).keys() - history.attackers
-            verdict.expect(
-                any(finishers[last].get(peer, inf) < deadline for peer in began),
-                f"no honest peer had computed peer {spec.peer}'s round of step {spec.step} when it counted",
-            )
-    return verdict
-
-
-def signed(swarm: Swarm, history: History) -> Verdict:
-    """Each honest input that was used is, byte for byte, its batch's gradient on the published parameters.
-
-    That holds for the attackers' too. The product's own rule says which batch is due, so
-    this also demands that none is stale or used twice.
-    """
-    verdict, hashes, used = Verdict("signs-its-gradient"), Notes(swarm, history).hashes, set()
-    with open_records(swarm.directory) as records:
-        run = records.run
-        task = Bowl(run.calibration.floats)
-        task.gradient = lambda parameters, seed, share, bowl=task: bowl.slope(parameters, seed)
-        if run.task.has_rounds:
-            task = Rounds(task, run.task.local_steps, run.task.local_optimizer)
-        for step in records.steps():
-            current, slices = bytes.fromhex(hashes[step.step - 1]), {}
-            for column, given in [(part.column, given) for part in step.slices for given in part.inputs]:
-                spec = gradients.owed(step.view, given.peer, column, current)
-                state = hashes[spec.step - 1]
-                if spec not in slices:
-                    parameters = np.fromfile(swarm.states / state, np.float32)
-                    seeds = spec.batch_seeds
-                    each = [task.contribution(parameters, seed, spec.effort, spec.step) for seed in seeds]
-                    true = sum(each[1:], each[0]) / np.float32(len(each))
-                    slices[spec] = step.codec.encode(settled(run, true), spec.rounding_key)
-                verdict.expect(
-                    bytes(given.packed) == bytes(slices[spec][column])
-                    and given.statement.state_hash.hex() == state,
-                    f"peer {given.peer} signed another gradient for step {step.step}",
-                )
-                pieces = [(seed, column, len(step.slices)) for seed in spec.batch_seeds]
-                verdict.expect(
-                    len(set(pieces) - used) == spec.batches and step.step - spec.step <= OLDEST_INPUT_STEPS,
-                    f"step {step.step} used a stale or spent input of peer {given.peer}",
-                )
-                used.update(pieces)
-    return verdict
-
-
-def efforts(swarm: Swarm) -> Verdict:
-    """Nobody's part of a batch is used unless the ledger had it, and none grows soon after a change."""
-    verdict, last, announced = Verdict("effort"), {}, {}
-    with open_records(swarm.directory) as records:
-        for step in records.steps():
-            announced[step.step] = step.view.effort
-            for given in (given for part in step.slices for given in part.inputs):
-                peer, effort = given.peer, given.statement.effort
-                due = announced[given.statement.step](peer)
-                if min(effort, due) < FULL_EFFORT:
-                    verdict.expect(effort == due, f"step {step.step} used effort {effort} of peer {peer}")
-            height = step.view.height
-            for peer in range(swarm.founders):
-                # Blocks without a step are not in the records, so a change is dated as early as it can be.
-                effort, since, seen = last.get(peer, (FULL_EFFORT, 0, 0))
-                if (now := step.view.effort(peer)) > effort:
-                    verdict.expect(
-                        height - since > SETTLING_TRIES,
-                        f"peer {peer}'s batch grew again at step {step.step}",
-                    )
-                last[peer] = now, since if now == effort else seen, height
+def counted_once(swarm: Swarm) -> Verdict:
+    """No batch counts twice or on old parameters, and each one that was dealt has counted or still waits."""
+    verdict, used, first = Verdict("batches-once"), set(), None
+    for view, plan in works(swarm):
+        training, step = view.state.training, view.step + 1
+        dealt = [batch for work in training.current.works for batch in work.job.batches]
+        waiting = {*dealt, *training.queue.returned, *training.queue.postponed}
+        if first is None:  # The start of the ledger may have been pruned.
+            first = 0 if view.step == 0 else training.queue.next
+        lost = set(range(first, training.queue.next)) - used - waiting
+        verdict.expect(not lost, f"batches {sorted(lost)} have not counted by step {step}, and do not wait")
+        is_new = len(set(plan.batches) - used) == len(plan.batches)
+        is_fresh = all(update.job.step == view.step for update in plan.updates)
+        verdict.expect(is_new and is_fresh, f"step {step} used a stale or spent batch of {plan.batches}")
+        used.update(plan.batches)
     return verdict

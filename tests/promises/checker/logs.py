@@ -7,82 +7,22 @@ from itertools import pairwise
 from checker.history import HOLDING, History, Life
 from checker.verdict import Verdict
 
-ENTERING = ("joined", "promoted", "readmitted")
-EXITING = ("left", "banned", "evicted")
-NOTICE_BLOCKS = 3
-"""A change of members takes effect up to this many blocks after the one that records it."""
-ROSTER_BLOCKS, PEERS_PER_ROSTER_BLOCK = 14, 16
-"""A large swarm fixes its list of members earlier still: see docs/specification.md."""
-ROLL_CALL_BLOCKS = 12
-"""A layout waits so long for its voters' answers, and no other is dealt meanwhile."""
+SEATS = ("seated", "unseated")
 
 
 class Roll:
-    """Who the members were at each height."""
+    """Who had a seat at each height."""
 
     def __init__(self, history: History) -> None:
         self.founders = history.founders
-        on_probation = {event["peer"] for _, event in history.of("promoted")}
-        self.changes = sorted(
-            {
-                (event["height"], event["peer"], event["event"] in ENTERING)
-                for _, event in history.of(*ENTERING, *EXITING)
-                if event["event"] != "joined" or event["peer"] not in on_probation
-            }
-        )
-        self.gone_for_good = {
-            (event["height"], event["peer"])
-            for _, event in history.of("left", "banned", "expired")
-            if event["event"] != "left" or event.get("reason")
-        }
-        self.arrivals = {
-            peer: at for at, peer, enters in reversed(self.changes) if enters and peer >= self.founders
-        }
-        self.votes = {
-            peer: set().union(*(_votes(life, phase) for life in lives for phase in ("prevote", "precommit")))
-            for peer, lives in history.lives.items()
-        }
+        self.changes = sorted({(e["height"], e["peer"], e["event"]) for _, e in history.of(*SEATS)})
 
-    def after(self, height: int) -> set[int]:
-        members = set(range(self.founders))
-        for at, peer, enters in self.changes:
-            if at <= height:
-                members = members | {peer} if enters else members - {peer}
-        return members
-
-    def with_reserves(self, height: int) -> set[int]:
-        """The latest absentees keep as many seats as the floor lacks, and vote when they are back."""
-        present = self.after(height)
-        gone = {peer for at, peer in self.gone_for_good if at <= height}
-        since = {peer: at for at, peer, _ in self.changes if at <= height and peer not in present | gone}
-        hostile = (len(present) + len(since)) * 15 // 100
-        floor = 3 * (hostile + -(-hostile // 6)) + 1
-        return present.union(sorted(since, key=lambda peer: -since[peer])[: max(0, floor - len(present))])
-
-    def around(self, height: int) -> list[set[int]]:
-        most = self.founders + len({peer for _, peer, _ in self.changes if peer >= self.founders})
-        notice = NOTICE_BLOCKS + min(ROSTER_BLOCKS, most // PEERS_PER_ROSTER_BLOCK)
-        heights = range(height - 1, height - notice - 2, -1)
-        lists = [*map(self.after, heights), *map(self.with_reserves, heights)]
-        lists += [members | self._still_seated(height, notice) for members in lists]
-        return [members - waiting for waiting in self._unseated(height, notice) for members in lists]
-
-    def _still_seated(self, height: int, notice: int) -> set[int]:
-        """A leaver may wait as long for a layout as a newcomer. It counts only if its log has that vote."""
-        since = height - 2 * (notice + ROLL_CALL_BLOCKS)
-        leavers = {peer for at, peer, enters in self.changes if since < at < height and not enters}
-        return {peer for peer in leavers if height in self.votes.get(peer, ())}
-
-    def _unseated(self, height: int, notice: int) -> Iterator[set[int]]:
-        """Newcomers may wait for a pending layout, and then for their own. They are seated in order."""
-        waiting: set[int] = set()
-        yield waiting
-        for since in range(height - 1, height - 2 * (notice + ROLL_CALL_BLOCKS), -1):
-            arrived = {peer for peer, at in self.arrivals.items() if at == since}
-            if any(voted <= height for peer in arrived for voted in self.votes.get(peer, ())):
-                return
-            if arrived:
-                yield (waiting := waiting | arrived)
+    def voters(self, height: int) -> set[int]:
+        seated = set(range(self.founders))
+        for at, peer, change in self.changes:
+            if at < height:
+                seated = seated | {peer} if change == "seated" else seated - {peer}
+        return seated
 
 
 def same_state(history: History) -> Verdict:
@@ -122,7 +62,7 @@ def _saved_times(history: History) -> dict[int, float]:
         first[event["step"]].setdefault(peer, event["time"])
     roll, heights, saved = Roll(history), _heights(history), {}
     for step, times in first.items():
-        half = len(roll.after(heights.get(step, step)) - history.attackers) // 2
+        half = len(roll.voters(heights.get(step, step)) - history.attackers) // 2
         if len(times) > half:
             saved[step] = sorted(times.values())[half]
     return saved
@@ -173,12 +113,11 @@ def no_honest_ban(history: History) -> Verdict:
 
 
 def no_honest_suspension(history: History) -> Verdict:
-    """A lost disk excuses none. The end of a probation is no penalty."""
+    """A conviction suspends. No trial has a faulty chip, and a lost or damaged disk excuses none."""
     verdict = Verdict("no-suspension")
-    suspensions = {(event["peer"], event["reason"]) for _, event in history.of("suspended")}
+    convicted = {event["peer"]: event for _, event in history.of("convicted")}
     for peer in history.lives:
-        unfair = {reason for suspended, reason in suspensions if suspended == peer} - {"probationer"}
-        verdict.expect(not unfair, f"honest peer {peer} was suspended as {sorted(unfair)}")
+        verdict.expect(peer not in convicted, f"honest peer {peer} was convicted: {convicted.get(peer)}")
     return verdict
 
 
@@ -214,13 +153,11 @@ def two_thirds(history: History) -> Verdict:
     decided, roll = history.earliest("height", "committed"), Roll(history)
     possible = {peer: _possible_votes(history, lives, decided) for peer, lives in history.lives.items()}
     for height in sorted(decided):
-        counts = [
-            (sum(peer not in possible or height in possible[peer] for peer in members), len(members))
-            for members in roll.around(height)
-        ]
+        voters = roll.voters(height)
+        votes = sum(peer not in possible or height in possible[peer] for peer in voters)
         verdict.expect(
-            any(3 * votes > 2 * members for votes, members in counts),
-            f"block {height} was committed, but at most {counts[0][0]} of {counts[0][1]} members voted",
+            3 * votes > 2 * len(voters),
+            f"block {height} was committed, but at most {votes} of {len(voters)} members voted",
         )
     return verdict
 
@@ -281,7 +218,7 @@ def remarks(history: History) -> Iterator[str]:
         yield f"no log of honest peers {missing}: they count as having voted"
     banned = {event["peer"] for _, event in history.of("banned")}
     yield f"{len(banned & history.attackers)} of {len(history.attackers)} attackers banned"
-    for kind in ("accused", "suspended", "evicted"):
+    for kind in ("convicted", "unseated"):
         if honest := {event["peer"] for _, event in history.of(kind)} - history.attackers:
             yield f"honest peers {kind}: {sorted(honest)}"
     for reason, count in Counter(event["reason"] for _, event in history.of("paused")).most_common(3):

@@ -27,7 +27,7 @@ class Design:
     """Their names, which the attackers take in turn."""
     more: tuple[Table, ...] = ()
     archived: bool = True
-    """Tiles are checked from their owners' archives, so a swarm that loses disks has none."""
+    """Every step is then computed again from the archives."""
     task: str = "witness:make"
     punch_odds: float = 0.7
     """The share of the pairs behind NAT that can punch a link."""
@@ -87,36 +87,36 @@ DISKS = (
 LOCAL: Table = "[task]", {"local_steps": 4}
 MAPPED: Table = "[[peer]]", {"numbers": [0, 1, 2, 4, 7, 11, 13, 16], "mapped": True}
 EVERY_ROLE = (
-    "sign-flip bad-tile cry-wolf two-blocks drift bad-slice stall silent drop-inputs purge withhold "
-    "false-history censor lurk selective greedy twin-blocks hoard last-moment"
+    "sign-flip bad-slice cry-wolf two-blocks drift two-roots stall silent renege purge withhold "
+    "false-history censor lurk selective greedy veto trickle last-moment"
 )
-CHECKERS = " ".join(f"swarmgrad.lab.attacks.colluders:{name}" for name in ("Frame", "Favour", "Shirk"))
 DESIGNS = {
     "large": Design(132, 170, 0.3, EVERY_ROLE, _churn(132)),
     "churn": Design(24, 460, 0.15, "sign-flip two-blocks lurk", _churn(24)),
     "disks": Design(
         40, 420, 0.15, "false-history cry-wolf bad-slice stall drift silent", DISKS + _churn(40), False
     ),
-    "unpaced": Design(24, 600, 0, "bad-tile twin-blocks withhold", punch_odds=0),
-    "text": Design(14, 300, 0, "drift bad-tile", _churn(14), task="text"),
-    "rounds": Design(24, 300, 0.2, "drift bad-tile cry-wolf", (LOCAL, *_churn(24))),
+    "unpaced": Design(24, 600, 0, "bad-slice two-blocks withhold", punch_odds=0),
+    "text": Design(14, 300, 0, "drift bad-slice", _churn(14), task="text"),
+    "rounds": Design(24, 300, 0.2, "drift bad-slice cry-wolf", (LOCAL, *_churn(24))),
     "wide": Design(
         24,
         280,
         0.2,
-        "false-history drift bad-tile",
+        "false-history drift bad-slice",
         (("[task]", {"floats": 2_200_000}), MAPPED, *DISKS),
         False,
     ),
-    # Committees add up their votes only among 300 voters or more.
     "crowd": Design(360, 130, 0.3, EVERY_ROLE, _churn(360), False),
-    # From about 30 members on, attackers could fill a round's line of checkers.
-    "lines": Design(48, 240, 0.2, f"sign-flip bad-tile cry-wolf {CHECKERS}", (LOCAL, MAPPED, *_churn(48))),
+    # From about 40 members on, attackers could fill a crew.
+    "crews": Design(
+        48, 240, 0.2, "sign-flip bad-slice cry-wolf bide shirk veto", (LOCAL, MAPPED, *_churn(48))
+    ),
     "inexact": Design(
         24,
         400,
         0.3,
-        "sign-flip bad-tile cry-wolf",
+        "sign-flip bad-slice cry-wolf",
         (("[task]", {"exact": False}), *_churn(24)),
         False,
     ),
@@ -126,7 +126,7 @@ DESIGNS = {
         460,
         0.15,
         "lurk selective",
-        (("[rules]", {"absence_blocks": 16}), fault("kill", 8, 0, 0), fault("restart", 8, 20, 0)),
+        (fault("kill", 8, 0, 0), fault("restart", 8, 85, 0)),
         punch_odds=0,
         lone_address=True,
     ),
@@ -135,15 +135,12 @@ DESIGNS = {
         24,
         460,
         0.15,
-        "accomplice",
-        (
-            ("[rules]", {"absence_blocks": 16}),
-            *(fault("kill", 4, 0, 0), fault("kill", 36, 0, 21, 22, 23), fault("restart", 35, 8, 0)),
-        ),
+        "bide",
+        (fault("kill", 4, 0, 0), fault("kill", 4, 85, 21, 22, 23), fault("restart", 4, 93, 0)),
         punch_odds=0,
         lone_address=True,
     ),
-    "allies": Design(40, 300, 0.2, "allies:FriendlyTile", _churn(40)),
+    "allies": Design(40, 300, 0.2, "bide", _churn(40)),
     # In these three every honest founder leaves, the organizer too.
     "exodus": Design(
         40,
@@ -202,7 +199,7 @@ def _height(home: Path) -> int:
 def _places(homes: list[Path]) -> dict[Path, int]:
     """Each peer's number in the ledger. Newcomers get theirs in the order that they were admitted."""
     with closing(Reader(Home(max(homes, key=_height)))) as reader:
-        places = {member.key: place for place, member in enumerate(reader.view().state.membership.members)}
+        places = {member.key: place for place, member in enumerate(reader.view().state.roll.members)}
     keys = {home: Home(home).identity().key for home in homes if (home / "key").exists()}
     return {home: places[key] for home, key in keys.items() if key in places}
 

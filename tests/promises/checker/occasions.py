@@ -15,8 +15,10 @@ from checker.swarm import toml
 from swarmgrad.signup import invitation
 
 FAULTS = "kill", "stop", "freeze", "sleep", "cut", "one-way", "break", "power", "old-disk", "empty-disk"
-WAYS = {"all": (False, 1), "few": (True, 1), "rounds": (False, 4)}
-"""`few_train` and `local_steps`."""
+WAYS = {"steps": 1, "rounds": 4}
+"""Their `local_steps`."""
+STEP_BATCHES = 4
+"""About one for each crew."""
 LONG_STEP_PACE, SIGN_UPS, DRAIN_SECONDS = 50, 2, 20
 
 
@@ -75,9 +77,9 @@ class Load:
         self.organizer, self._hostile = site.add(dialable=True), 0
 
     def _run_file(self, rate: float, *, founding: bool = False) -> str:
-        few, steps = WAYS[self.way]
+        steps = WAYS[self.way]
         tables = [("[optimizer]", {"learning_rate": rate})]
-        tables += [("[rules]", {"checkpoint_steps": 8} | ({} if steps > 1 else {"few_train": few}))]
+        tables += [("[rules]", {"checkpoint_steps": 8, "step_batches": STEP_BATCHES})]
         tables += [("[task]", {"name": "paced:make", "local_steps": steps})] * founding
         (file := self.site.folder / "run.toml").write_text(f'name = "load"\nsteps = 100000\n{toml(tables)}')
         return str(file)
@@ -92,7 +94,7 @@ class Load:
         """Half of those behind NAT can punch no link to each other."""
         site, self._hostile = self.site, peers * 15 // 100
         site.pace.write_text("1")
-        site.note("founded", rounds=WAYS[self.way][1] > 1)
+        site.note("founded", rounds=WAYS[self.way] > 1)
         self._organize("init", self._run_file(0.01, founding=True), *self.organizer.address)
         for line in self._organize("invite", "--count", peers - self._hostile - 1).split():
             site.add("join", line, dialable=len(site.hosts) < dialable)

@@ -6,15 +6,19 @@ from collections import Counter
 from math import inf
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from checker import gradients, stores
+from checker import archives, gradients, stores
 from checker.history import History
-from checker.logs import ENTERING, EXITING, check_logs
+from checker.logs import SEATS, check_logs, same_state
 from checker.power import Power
 from checker.swarm import Swarm, Table, fault
 from checker.verdict import Verdict, broken
 
 SILENCE_S = 20
 """Longer than the 14 s after which the specification says that a silent link closes."""
+UNSEATING_S = 85
+"""Longer than the seven ticks after which a silent member has lost its seat."""
+SGD_RATE = 1e-7
+"""So small that the lies, which widen the radius at every step, do not make the run diverge."""
 STRIPES = ("[task]", {"floats": 2_200_000}), ("[rules]", {"checkpoint_steps": 16})
 """A checkpoint of three stripes, taken over three steps."""
 
@@ -25,17 +29,8 @@ def judge(swarm: Swarm, *, witnessed: bool = True) -> list[Verdict]:
         *check_logs(history),
         *stores.exports(swarm, history),
         *stores.ledgers(swarm, history),
+        gradients.counted_once(swarm),
         *(gradients.witnessed(swarm, history) if witnessed else ()),
-    ]
-
-
-def judge_archives(swarm: Swarm, *, witnessed: bool = True) -> list[Verdict]:
-    history = swarm.history()
-    return [
-        *stores.archives(swarm, history),
-        *stores.limits(swarm, history),
-        *([gradients.signed(swarm, history)] if witnessed else ()),
-        gradients.efforts(swarm),
     ]
 
 
@@ -45,7 +40,7 @@ def conclude(swarm: Swarm) -> list[Verdict]:
 
 
 def conclude_archived(swarm: Swarm) -> list[Verdict]:
-    return [*conclude(swarm), *judge_archives(swarm)]
+    return [*conclude(swarm), *archives.audit(swarm, swarm.history())]
 
 
 def _paused(history: History, peer: int) -> bool:
@@ -116,35 +111,38 @@ def disks(swarm: Swarm) -> list[Verdict]:
 
 
 def churn(swarm: Swarm) -> list[Verdict]:
-    """Two join, one leaves, and one is away for long enough to be evicted, while the attacker is silent."""
+    """Three join, one leaves, and one is away for long enough to lose its seat, as the silent attacker is."""
+    swarm.patience_s = inf
     swarm.start(
         130,
         "silent",
-        ("[rules]", {"absence_blocks": 16}),
-        fault("join", 5, 0, 7, 8),
-        fault("leave", 35, 0, 3),
-        fault("kill", 50, 0.03, 1),
-        fault("restart", 85, 0, 1),
+        ("[[peer]]", {"gradient_seconds": 0.5}),
+        fault("join", 5, 0, 7, 8, 9),
+        fault("leave", 15, 0, 3),
+        fault("kill", 25, 0.03, 1),
+        fault("restart", 25, UNSEATING_S, 1),
     )
     verdicts, seats = conclude(swarm), Verdict("seats")
-    changes = {(e["height"], e["peer"], e["event"]) for _, e in swarm.history().of(*ENTERING, *EXITING)}
-    due = {1: ["evicted", "readmitted"], 3: ["left"], 6: ["evicted"], 7: ["joined"], 8: ["joined"]}
-    for peer in range(9):
+    changes = {(e["height"], e["peer"], e["event"]) for _, e in swarm.history().of(*SEATS)}
+    due = {1: ["unseated", "seated"], 3: ["unseated"], 6: ["unseated"]} | dict.fromkeys(
+        (7, 8, 9), ("seated",)
+    )
+    for peer in range(10):
         seen = [change for _, changed, change in sorted(changes) if changed == peer]
-        seats.expect(seen == due.get(peer, []), f"the ledger's changes to peer {peer}'s seat are {seen}")
+        seats.expect(seen == [*due.get(peer, ())], f"the ledger's changes to peer {peer}'s seat are {seen}")
     return [*verdicts, seats]
 
 
 def long_steps(swarm: Swarm) -> list[Verdict]:
-    """Each step has a beat. Within them one peer leaves and returns, and one loses its disk."""
+    """Each step has ticks. Within them one peer leaves and returns, and one loses its disk."""
     faults = fault("leave", 1, 2, 1), fault("restart", 1, 23, 1), fault("lose-disk", 2, 2, 2)
-    swarm.start(3, "two-blocks", ("[[peer]]", {"gradient_seconds": 11}), *faults)
-    swarm.patience_s, swarm.stall_s = inf, 240  # A step with stand-ins takes over a minute.
+    swarm.start(3, "two-blocks", ("[[peer]]", {"gradient_seconds": 6}), *faults)
+    swarm.patience_s, swarm.stall_s = inf, 240  # A step with a failed try takes over a minute.
     verdicts, kept, history = conclude(swarm), Verdict("work-survives"), swarm.history()
     for life in history.each_life():
         blocks, computed = (Counter(e["step"] for e in life.of(kind)) for kind in ("committed", "computed"))
         for step in (step for step in computed if blocks[step - 1] > (step > 1)):
-            kept.expect(computed[step] == 1, f"peer {life.peer} computed step {step} again after a beat")
+            kept.expect(computed[step] == 1, f"peer {life.peer} computed step {step} again after a tick")
     return [*verdicts, kept]
 
 
@@ -197,9 +195,9 @@ def striped_disks(swarm: Swarm) -> list[Verdict]:
 
 
 def slow_machine(swarm: Swarm) -> list[Verdict]:
-    """One peer can compute only part of a batch in time, and restarts, while the attacker picks its size."""
+    """One peer is eight times slower, and restarts, while the attacker signs only updates that it likes."""
     speeds = ("[[peer]]", {"gradient_seconds": 0.1}), ("[[peer]]", {"number": 1, "gradient_seconds": 0.8})
-    swarm.start(90, "cherry-pick", *speeds, fault("restart", 40, 0.03, 1), archive=True)
+    swarm.start(90, "withhold", *speeds, fault("restart", 40, 0.03, 1), archive=True)
     return conclude_archived(swarm)
 
 
@@ -210,29 +208,9 @@ def absent_archive(swarm: Swarm) -> list[Verdict]:
     return conclude_archived(swarm)
 
 
-def lost_exhibits(swarm: Swarm) -> list[Verdict]:
-    """One archive restarts with a ban in its ledger and no exhibits, as if killed before they came."""
-    swarm.founders, speed = 8, ("[[peer]]", {"gradient_seconds": 0.05})
-    swarm.start(110, "bad-tile", speed, fault("restart", 70, 0, 1), archive=True)
-    swarm.wait_until("a ban", lambda history: history.lives.get(1) and history.lives[1][-1].of("banned"))
-    swarm.wait_for_step(swarm.history().last_step + 4)
-    swarm.strike(SIGKILL, 1)
-    packs = list(swarm.home(1).rglob("evidence.*"))
-    assert packs and swarm.history().last_step < 70
-    for pack in packs:
-        pack.unlink()
-    return conclude_archived(swarm)
-
-
 def local_steps(swarm: Swarm) -> list[Verdict]:
     """In a run of rounds no lie may count at all, not even the first."""
     _start_archived(swarm, "sign-flip", 7, 40, ("[task]", {"local_steps": 4}))
-    return conclude_archived(swarm)
-
-
-def few_train(swarm: Swarm) -> list[Verdict]:
-    """Each gradient is the mean of several batches, and there are no tiles."""
-    _start_archived(swarm, "sign-flip", 8, 40, ("[rules]", {"few_train": True}))
     return conclude_archived(swarm)
 
 
@@ -243,36 +221,35 @@ def _start_archived(swarm: Swarm, attack: str, founders: int, steps: int, *table
 
 
 def _archived(swarm: Swarm, attack: str, founders: int = 8, steps: int = 40) -> list[Verdict]:
-    """Eight peers fill the grid, so the attacker is sure to own a tile."""
     _start_archived(swarm, attack, founders, steps)
     return conclude_archived(swarm)
 
 
 def quiet(swarm: Swarm) -> list[Verdict]:
     """For a build that brings its own faults."""
-    swarm.start(24, "accomplice", archive=True)
+    swarm.start(24, "allies:Bystander", archive=True)
     return conclude_archived(swarm)
 
 
 def quiet_pair(swarm: Swarm) -> list[Verdict]:
-    """Two of 14 are hostile, so one checker's word is too little."""
+    """Two of 14 are hostile, so two signers are too few."""
     swarm.founders = 14
     return quiet(swarm)
 
 
-def wrong_tiles(swarm: Swarm) -> list[Verdict]:
-    return _archived(swarm, "bad-tile")
+def wrong_slices(swarm: Swarm) -> list[Verdict]:
+    return _archived(swarm, "bad-slice")
 
 
-def _start_allies(swarm: Swarm, steps: int) -> None:
-    """Six allies sit in three committees, with four seats that own no tile. So two owners have an ally."""
+def allied_pair(swarm: Swarm) -> list[Verdict]:
+    """Two allies sign the same false slices."""
+    return _archived(swarm, "bad-slice", founders=14)
+
+
+def biding_allies(swarm: Swarm) -> list[Verdict]:
+    """Among 40 the ring is shuffled, and six allies lie wherever they alone could certify a result."""
     swarm.patience_s = inf  # Forty peers go at the machine's pace, so only a stall shows a hang.
-    _start_archived(swarm, "allies:FriendlyTile", founders=40, steps=steps)
-
-
-def allied_tiles(swarm: Swarm) -> list[Verdict]:
-    _start_allies(swarm, 72)
-    return conclude_archived(swarm)
+    return _archived(swarm, "bide", founders=40, steps=72)
 
 
 def wrong_gradients(swarm: Swarm) -> list[Verdict]:
@@ -283,11 +260,38 @@ def false_accusations(swarm: Swarm) -> list[Verdict]:
     return _archived(swarm, "cry-wolf")
 
 
+def forged_evidence(swarm: Swarm) -> list[Verdict]:
+    """The attacker signs nothing false itself, so it goes on framing the honest for the whole run."""
+    return _archived(swarm, "forger")
+
+
 def storm(swarm: Swarm) -> list[Verdict]:
-    """Three accuse at once, so cases wait for examiners, and only some voters are called as jurors."""
+    """Three forge evidence at once, and sign one false root together."""
     return _archived(swarm, "cry-wolf", founders=20)
 
 
-def shared_seats(swarm: Swarm) -> list[Verdict]:
-    """Seven peers leave the grid uneven, and the attacker has its largest share."""
+def uneven_crews(swarm: Swarm) -> list[Verdict]:
+    """Seven peers leave one over, and the attacker is in the crew that can do without it."""
     return _archived(swarm, "sign-flip", founders=7)
+
+
+def captured_crews(swarm: Swarm) -> list[Verdict]:
+    """Each member is a crew by itself, so enormous lies count, and only the radius is left to bound them."""
+    rules = "[rules]", {"hostile_percent": 0, "least_signers": 1}
+    plain = {"name": "sgd", "learning_rate": SGD_RATE, "momentum": 0, "weight_decay": 0}
+    optimizer = "[optimizer]", plain | {"warmup_steps": 0, "final_rate_share": 1}
+    _start_archived(swarm, "allies:Giant", 7, 40, rules, optimizer)
+    swarm.finish()
+    history = swarm.history()
+    audited = {verdict.promise: verdict for verdict in archives.audit(swarm, history)}
+    counted = Verdict("lies-count")
+    counted.expect(audited["signs-its-gradient"].breaches, "no lie got past the crews")
+    moves = archives.moves(swarm, history, SGD_RATE)
+    return [
+        same_state(history),
+        *stores.exports(swarm, history),
+        moves,
+        audited["shift"],
+        audited["radius"],
+        counted,
+    ]

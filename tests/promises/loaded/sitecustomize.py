@@ -36,7 +36,9 @@ def _trapped(*given, **named):
 def _slowed(*given, perform=workers.result_of):
     began, result = time.monotonic(), perform(*given)
     if (took := time.monotonic() - began) >= 0.1 and "PACE" in os.environ:
-        time.sleep(took * (float(Path(os.environ["PACE"]).read_text() or 1) - 1))
+        # The wait ends once the pace is back, since `took` may include a freeze of many seconds.
+        while time.monotonic() - began < took * float(Path(os.environ["PACE"]).read_text() or 1):
+            time.sleep(0.1)
     return result
 
 

@@ -13,6 +13,7 @@ from swarmgrad.lab.simulator import simulation
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.accuracy import AccuracyCheck
 from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.protocol.types.run import Workload
 from swarmgrad.tasks.exact import fused, mode, operators
 from swarmgrad.tasks.pytorch import torch_task
 
@@ -77,7 +78,8 @@ def test_a_run_stops_with_the_cause_once_its_weights_make_exact_gradients_wrong(
     monkeypatch.setattr(torch_task, "prove", lambda device: None)
     task_of("((y := model(x)) - 1 - (9 * y.sin() if model.bias.mean() > 0.26 else 0)).square().mean()")
     monkeypatch.setattr(simulation, "default_optimizer", lambda *_: OptimizerSpec(learning_rate=0.01))
-    swarm = WatchedSwarm(1, task="blind:make", options={"arithmetic": "exact", "local_steps": local_steps})
+    options, full_steps = {"arithmetic": "exact", "local_steps": local_steps}, {"workload": Workload(2, 2)}
+    swarm = WatchedSwarm(1, task="blind:make", options=options, rules=full_steps)
     with pytest.raises(Inexact, match=rf"by step {steps + 2} .*% off.*float64"):
         swarm.advance(steps + 8, swarm.hosts)
 
@@ -95,10 +97,10 @@ def test_a_check_that_runs_out_of_memory_is_made_later(task_of, monkeypatch):
     check = AccuracyCheck(SimpleNamespace(task=spec, start=0))
     with pytest.raises(Inexact, match="% off"):
         for step in range(65, 129):
-            if check.is_due(due := SimpleNamespace(step=step, batch_seed=bytes(32))):
+            if check.is_due(step):
                 tried.append(step)
                 with suppress(MemoryError):
-                    check.check(due, task.initial(), task)
+                    check.check(step, bytes(32), task.initial(), task)
     assert tried == [65, 66, 68, 72, 73, 74]
 
 

@@ -1,7 +1,6 @@
 """A run is exact wherever its task allows, and says what stood in the way if not."""
 
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -11,7 +10,7 @@ torch = pytest.importorskip("torch")
 from swarmgrad.cli.main import main  # noqa: E402
 from swarmgrad.crypto.keys import Identity  # noqa: E402
 from swarmgrad.errors import Inexact, UserError  # noqa: E402
-from swarmgrad.node.compute.calculator import Calculator, NoGradient  # noqa: E402
+from swarmgrad.node.compute.failures import attempt  # noqa: E402
 from swarmgrad.node.setup.founding import Charter, found  # noqa: E402
 from swarmgrad.node.setup.runfile import RunFile  # noqa: E402
 from swarmgrad.numeric.specs import OptimizerSpec, Precision  # noqa: E402
@@ -158,22 +157,16 @@ def test_init_chooses_no_rounds_for_a_task_that_may_have_a_long_tail(tmp_path, i
     assert (run.task.local_steps, run.steps, run.task.arithmetic) == (1, 100, "exact")
 
 
-def test_an_operator_that_one_batch_in_a_million_needs_is_named_and_stops_no_checker(
+def test_an_operator_that_one_batch_in_a_million_needs_is_named_and_stops_no_peer(
     found_run, founder, install
 ):
     rare = TASK.replace("TARGET", "(x.atan() if seldom else x)").replace("[0] < 20", "[:3] == b'odd'")
     install("curve.py", rare)
     run = found_run("curve:make")
-    task, seeds = founder.load(run.task), {1: b"odd".ljust(32), 2: bytes(32)}
-    calculator = Calculator(
-        run,
-        lambda parameters, seed: task.gradient(parameters, seed, 1),
-        lambda parameters, spec: task.gradient(parameters, seeds[spec.step], 1),
-    )
-    with pytest.raises(NoGradient) as skipped:
-        calculator.gradient(task.initial(), SimpleNamespace(step=1))
-    assert "atan" in skipped.value.failure.reason and skipped.value.failure.refused
-    assert calculator.gradient(task.initial(), SimpleNamespace(step=2)).any()
+    task = founder.load(run.task)
+    failure = attempt(lambda: task.gradient(task.initial(), b"odd".ljust(32), 1))
+    assert "atan" in failure.reason and not failure.by_machine
+    assert attempt(lambda: task.gradient(task.initial(), bytes(32), 1)).any()
 
 
 def test_a_successor_does_not_inherit_exact_rounds_as_sampled_ones(tmp_path, install, any_rounds):
@@ -207,20 +200,20 @@ def test_a_custom_tasks_gradients_get_eight_bits_since_nobody_has_measured_what_
     found_run, install
 ):
     install("wide.py", WIDE.replace("SCALE", "1"))
-    assert found_run("wide:make").precision == Precision(8, 8, 8)
-    assert found_run("synthetic", floats=20_000).precision == Precision(4, 8, 8)
+    assert found_run("wide:make").precision == Precision(8, 8)
+    assert found_run("synthetic", floats=20_000).precision == Precision(8, 8)
 
 
 def test_so_do_its_rounds(found_run, install):
     install("wide.py", WIDE.replace("SCALE", "1").replace("(Task):", "(Task):\n    bit_reproducible = True"))
-    assert found_run("wide:make", local_steps=2).precision == Precision(8, 8, 8)
-    assert found_run("synthetic", floats=20_000, local_steps=2).precision == Precision(2, 2, 2)
+    assert found_run("wide:make", local_steps=2).precision == Precision(8, 8)
+    assert found_run("synthetic", floats=20_000, local_steps=2).precision == Precision(2, 2)
 
 
 def test_init_refuses_fewer_bits_for_running_statistics(install, tmp_path, capsys):
     install("wide.py", WIDE.replace("SCALE", "1").replace("(Task):", "(Task):\n    buffer_floats = 4"))
     file = tmp_path / "run.toml"
-    file.write_text('name = "n"\nsteps = 9\n[task]\nname = "wide:make"\n[precision]\ntile_bits = 4')
+    file.write_text('name = "n"\nsteps = 9\n[task]\nname = "wide:make"\n[precision]\nslice_bits = 4')
     assert main(["init", str(file), f"--home={tmp_path / 'home'}", "--address=127.0.0.1:7433"]) == 2
     assert "need 8 bits" in capsys.readouterr().err
 

@@ -9,12 +9,24 @@ const LEADERS = 8;
 const TEAMS = 3;
 const ENDED = "The run has ended. These figures are from its last steps.";
 const PHASES = {
-  apply: "Saving the last block and applying its step",
-  gradient: "Computing this peer's gradient",
-  tiles: "Sending gradients, waiting for others, and clipping them",
-  slices: "Checking others' gradients, and combining tiles into slices",
-  audit: "Checking the step and saving it, until a quorum has",
-  agreement: "The final vote",
+  apply: "Applying the last step to the model",
+  compute: "Computing this peer's batches",
+  wait: "Waiting until the crews have agreed on their results",
+  exchange: "Exchanging the results, adding them up and saving the sum",
+};
+// The log's events whose names alone would say little.
+const EVENTS = {
+  convicted: "signed a wrong result, and is suspended",
+  expired: "has been away for too long",
+  batch_failed: "the task failed on a batch",
+  left_out: "a batch was left out",
+  awaiting_data: "waiting for data",
+  stocking: "downloading the task's files",
+  unfit: "stopped training",
+  resumed: "caught up",
+  unpaused: "going on",
+  lingering: "serving the model",
+  snapshot: "skipped ahead",
 };
 
 const byId = (id) => document.getElementById(id);
@@ -38,25 +50,25 @@ function meter(share) {
   return element("span", "meter", bar);
 }
 
-function ownWork({ contribution: mine, time_shares: shares, running, watching }) {
-  if (watching) return [element("h2", "", "This machine"), quiet("It only watches the run.")];
-  const spent = Object.entries(shares ?? {}).map(([use, share]) => `${percent(share)} ${use}`);
-  const time = shares ? [element("p", "", `Its time in the last 100 steps or fewer, with any pauses: ${spent.join(", ")}.`)] : [];
-  if (!mine) return [element("h2", "", "This machine"), ...time, quiet("It has trained in no recent step.")];
-  const pace = mine.gradient_seconds === null ? "" : ` A gradient takes it ${span(mine.gradient_seconds)}.`;
+function ownWork({ contribution: mine, idle, time_shares: shares, running, watching }) {
+  const title = element("h2", "", "This machine");
+  if (watching) return [title, quiet("It only watches the run.")];
+  const time = shares ? [element("p", "", `Its time in the last 100 steps or fewer, with any pauses: ${percent(shares.training)} training.`)] : [];
+  const notes = [idle && `It does not train just now, because ${idle}.`, mine?.advice && `That is low, because ${mine.advice}.`];
+  const notices = notes.filter(Boolean).map((text) => element("p", "notice", withCode(text)));
+  if (!mine) return [title, ...time, quiet("It has trained in no recent step."), ...notices];
+  const pace = mine.batch_seconds === null ? "" : ` A batch takes it ${span(mine.batch_seconds)}.`;
   return [
-    element("h2", "", "This machine"),
+    title,
     element("p", "", element("b", "", percent(mine.used)), ` of its work ${running ? "is" : "was"} used `, meter(mine.used)),
     quiet(`Over its last ${plural(mine.steps, "step")}.${pace}`),
     ...time,
-    ...(mine.advice ? [element("p", "notice", withCode(`That is low, because ${mine.advice}.`))] : []),
+    ...notices,
   ];
 }
 
-const given = ({ batches, checked }) => batches + checked;
-
 function rankRow(place, who, giver, tokens) {
-  const amount = element("td", "number", count(Math.round(given(giver) * (tokens ?? 1))));
+  const amount = element("td", "number", count(giver.batches * (tokens ?? 1)));
   return element("tr", "", element("td", "", String(place + 1)), who, amount);
 }
 
@@ -69,7 +81,7 @@ function teamRows({ teams, batch_tokens: tokens }) {
 }
 
 function leaders({ peers, me, batch_tokens: tokens }) {
-  const ranked = peers.filter((row) => given(row) > 0 && row.standing !== "banned").sort((a, b) => given(b) - given(a));
+  const ranked = peers.filter((row) => row.batches > 0 && row.standing !== "banned").sort((a, b) => b.batches - a.batches);
   return ranked.flatMap((row, place) => {
     const who = element("td", "who", `Peer ${row.peer} `, element("bdi", "", row.name), row.peer === me ? quiet(" you") : null);
     return place < LEADERS || row.peer === me ? [rankRow(place, who, row, tokens)] : [];
@@ -77,7 +89,7 @@ function leaders({ peers, me, batch_tokens: tokens }) {
 }
 
 function figures(seen) {
-  const { losses, audits, step_seconds: seconds, batches_a_second: pace, batch_tokens: tokens } = seen;
+  const { losses, crews, step_seconds: seconds, batches_a_second: pace, batch_tokens: tokens } = seen;
   const standing = (name) => seen.peers.filter((row) => row.standing === name).length;
   const members = seen.peers.length - standing("gone") - standing("banned");
   const lost = seen.missing.filter((peer) => seen.peers[peer]?.standing === "voting").length;
@@ -87,13 +99,15 @@ function figures(seen) {
   const unmeasured = seen.evaluates ? "not measured yet" : "this peer does not measure it";
   const left = seen.condition === "training" && seen.seconds_left ? `, ${span(seen.seconds_left)} left` : "";
   const loss = seen.loss?.toPrecision(4) ?? (losses.length ? "not finite" : "–");
+  const counted = crews.last_step === null ? "no step yet" : `${count(crews.last_step)} of ${count(crews.full_step)} batches counted`;
+  const sizes = crews.smallest === crews.largest ? crews.smallest : `${crews.smallest} to ${crews.largest}`;
   return [
     ["Step", count(seen.step), `of ${count(seen.steps)}${left}`, meter(seen.step / seen.steps)],
     ["Held-out loss", loss, losses.length ? `from ${losses[0][1].toPrecision(4)}; lower is better` : unmeasured],
     [`${tokens ? "Tokens" : "Batches"} a second`, pace === null ? "–" : compact(pace * (tokens ?? 1)), "trained on by all together"],
     ["Awake", unknown ? "Unknown" : count(awake), `of ${plural(members, "member")}; ${count(standing("banned"))} banned`],
-    ["Step time", seconds === null ? "–" : span(seconds), `${figure(seen.gradients ?? 0)} gradients used`],
-    ["Checkers", count(audits.checkers), "repeat each gradient"],
+    ["Step time", seconds === null ? "–" : span(seconds), counted],
+    ["Crews", count(crews.count), crews.count ? `of size ${sizes}, whose members check each other` : "none just now"],
   ].map(([name, value, note, extra = null]) =>
     element("div", "", element("dt", "", name), element("dd", "", element("b", "", value), quiet(note), extra)),
   );
@@ -104,56 +118,25 @@ function phaseItem([phase, seconds]) {
 }
 
 function peerRow(row, { me, missing }) {
-  const suspensions = Object.entries(row.suspended).map(([role, until]) =>
-    badge("suspended", `suspended ${role} until block ${count(until)}`),
-  );
+  const standing = missing.includes(row.peer) ? badge("waiting", "missing") : badge(row.standing);
   const number = element("td", "who", `${row.peer} `, element("bdi", "", row.name), row.peer === me ? quiet(" you") : null);
   number.title = `Key ${row.key}`;
   return element(
     "tr",
     "",
     number,
-    element("td", "standing", missing.includes(row.peer) ? badge("waiting", "missing") : badge(row.standing), suspensions),
-    element("td", "optional", row.seat ? row.seat.join(", ") : quiet("–")),
-    element("td", "address optional private", row.address ? element("bdi", "", row.address) : quiet("dials out")),
+    element("td", "standing", standing, row.suspended ? badge("suspended") : null),
+    element("td", "optional", row.crew ? String(row.crew) : quiet("–")),
+    element("td", "address optional private", row.address ? element("bdi", "", row.address) : quiet("no open port")),
     element("td", "used", row.used === null ? quiet("–") : [meter(row.used), percent(row.used)]),
-    element("td", "number", count(row.audited)),
+    element("td", "number", row.batch_seconds === null ? quiet("–") : span(row.batch_seconds)),
   );
-}
-
-const plaintiff = (accuser, accused) => (accuser === accused ? "its checkers" : `peer ${accuser}`);
-
-function openCase({ charge, accused, accuser, opened, jury, votes_needed: needed }) {
-  const trial = jury ? `${needed} of ${jury} jurors must agree` : "waiting for a jury";
-  return element(
-    "article",
-    "",
-    element("h3", "", badge("waiting", "open"), `Peer ${accused[0]}: ${charge}`),
-    quiet(`Brought by ${plaintiff(accuser, accused[0])} at block ${count(opened)}; ${trial}.`),
-  );
-}
-
-function statement(quote) {
-  const fields = Object.entries(quote.fields).map(([name, value]) => [
-    name.replace("_", " "),
-    typeof value === "string" ? digest(value) : element("code", "", JSON.stringify(value)),
-  ]);
-  const proof = [["statement", digest(quote.digest)], ["signature", digest(quote.signature)]];
-  const block = "height" in quote.fields ? ` for block ${count(quote.fields.height)}` : "";
-  const title = `${quote.kind}${block}, signed by peer ${quote.signer}`;
-  return element("details", "", element("summary", "", title), pairs([...fields, ...proof]));
 }
 
 function ban(record, check) {
-  const rows = [["Statement", record.statements.map(statement)]];
-  if (record.case) {
-    const needed = record.votes_needed ? `, ${record.votes_needed} needed` : "";
-    const votes = `${record.signers.length}${record.jury ? ` of ${record.jury}` : ""} signed${needed}`;
-    rows.unshift(["Charge", `${record.charge}, by ${plaintiff(record.accuser, record.accused)} against peer ${record.accused}`]);
-    if (record.exhibits.length) rows.push(["Exhibits", record.exhibits.map(digest)]);
-    rows.push(["Case", digest(record.case)]);
-    rows.push(["Jury", votes, quiet(`: peers ${record.signers.join(", ")}`)]);
-  }
+  const rows = [["Job", digest(record.job)], ["It signed", digest(record.wrong_result)]];
+  if (record.right_result) rows.push(["Right is", digest(record.right_result)]);
+  rows.push(["Signature", digest(record.signature)]);
   rows.push(["Check it", check ? element("code", "check", check) : "Any member or watcher can verify it from its own folder."]);
   const when = quiet(`step ${count(record.step)}, block ${count(record.height)}`);
   const title = element("h3", "", badge("banned"), `Peer ${record.peer}: ${record.reason}`, when);
@@ -168,7 +151,7 @@ function moment(time) {
 
 function happening({ time, step, event, peer, reason }) {
   const clock = element("time", "quiet", time === null ? `step ${count(step)}` : moment(time));
-  const text = `${peer === null ? "" : `peer ${peer} `}${event}`;
+  const text = `${peer === null ? "" : `peer ${peer} `}${EVENTS[event] ?? event}`;
   return element("li", "", clock, element("span", "", text, reason ? quiet(": ", element("bdi", "", withCode(reason))) : null));
 }
 
@@ -185,8 +168,10 @@ function notify(text) {
 }
 
 // What the peer's owner should know or decide. `swarmgrad status` says the same.
-function alerts({ advice, warnings, objection, upgrade }) {
+function alerts({ advice, warnings, objection, upgrade, usage }) {
+  const lost = usage.failed + usage.missing;
   const texts = [
+    lost && `The run has left out ${count(lost)} of its batches. \`swarmgrad status\` says which, and why.`,
     ...warnings.map((warning) => `Warning: ${warning}`),
     objection && `This peer does not consent to the amendment, since ${objection}. To consent, run \`swarmgrad amend --accept\`.`,
     upgrade && `Upgrade: ${upgrade}.`,
@@ -208,7 +193,7 @@ function drawCharts(seen) {
   byId("metrics").querySelectorAll(".chart").forEach((chart, at) => {
     lineChart(chart, `${metrics[at][0]} by step`, metrics[at][1], (value) => figure(value, 4));
   });
-  lineChart(byId("radius"), "Clipping radius by step", seen.radius.recent, figure);
+  lineChart(byId("counted"), "Share of the batches that counted, by step", seen.crews.recent_shares, percent);
   if (!seen.watching) barChart(byId("timing"), "Time of each recent step", seen.recent_steps, span);
 }
 
@@ -218,9 +203,9 @@ function draw(seen) {
   const texts = {
     name: seen.name,
     about: `Volunteers train ${seen.about}, with ${compact(seen.floats)} parameters · run ${seen.run_id.slice(0, 12)}${who}`,
-    clipping: `${figure(seen.radius.now)}, and at most ${figure(seen.radius.cap)}: how far liars could shift a step`,
-    unit: `${seen.batch_tokens ? "tokens" : "batches"} trained on or checked`,
-    grid: `grid of ${seen.rows} × ${seen.columns}, quorum ${seen.quorum}`,
+    full: `a full step has ${count(seen.crews.full_step)}`,
+    unit: `${seen.batch_tokens ? "tokens" : "batches"} trained on`,
+    quorum: `a step needs ${plural(seen.quorum, "vote")}`,
     resources:
       seen.running && resources
         ? `${plural(resources.links, "link")} · ${size(resources.memory_bytes)} in memory · ` +
@@ -236,10 +221,10 @@ function draw(seen) {
   document.body.classList.toggle("public", seen.public);
   const usual = seen.watching && condition === "training";
   notify(seen.reason && !usual ? `${condition[0].toUpperCase()}${condition.slice(1)}: ${seen.reason}` : condition === "finished" ? ENDED : old);
-  const unused = condition === "training" && Boolean(seen.contribution?.advice);
-  fill("condition", [condition, unused], () => [unused ? badge("waiting", "mostly unused") : badge(condition)]);
-  fill("alerts", [seen.advice, seen.warnings, seen.objection, seen.upgrade], () => alerts(seen));
-  fill("own", [seen.contribution, seen.time_shares, seen.running, seen.watching], () => ownWork(seen));
+  const unused = condition === "training" && (seen.idle ? "only voting" : seen.contribution?.advice && "mostly unused");
+  fill("condition", [condition, unused], () => [unused ? badge("waiting", unused) : badge(condition)]);
+  fill("alerts", [seen.advice, seen.warnings, seen.objection, seen.upgrade, seen.usage.failed, seen.usage.missing], () => alerts(seen));
+  fill("own", [seen.contribution, seen.idle, seen.time_shares, seen.running, seen.watching], () => ownWork(seen));
   byId("steps").hidden = seen.watching;
   fill("leaders", [seen.peers, seen.me], () => leaders(seen));
   fill("teams", seen.teams, () => teamRows(seen));
@@ -247,7 +232,6 @@ function draw(seen) {
   fill("figures", seen, figures);
   fill("phases", seen.phases, (phases) => Object.entries(phases).map(phaseItem));
   fill("peers", [seen.peers, seen.missing], ([rows]) => rows.map((row) => peerRow(row, seen)));
-  fill("cases", seen.cases, (cases) => cases.map(openCase));
   fill("bans", seen.bans, (bans) =>
     bans.length ? bans.map((record) => ban(record, seen.public ? "" : seen.check)).reverse() : [element("p", "empty", "Nobody has been banned.")],
   );

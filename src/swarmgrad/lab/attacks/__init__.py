@@ -7,19 +7,28 @@ from typing import Any
 import msgspec
 
 from swarmgrad.errors import UserError
-from swarmgrad.lab.attacks.base import Attack, Scene
-from swarmgrad.lab.attacks.catalogue import BUILT_IN
+from swarmgrad.lab.attacks.base import Attack, Scene, statement_in
+from swarmgrad.lab.attacks.catalogue import BUILT_IN, HEIRS
 from swarmgrad.lab.attacks.gradients import drift_direction
-from swarmgrad.lab.attacks.harness import Workshop, statement_in
+from swarmgrad.lab.attacks.harness import parts_of
 from swarmgrad.node.shell import Parts
 from swarmgrad.protocol.types.run import PeerId
 
-__all__ = ["BUILT_IN", "Attack", "Scene", "check_attack", "drift_direction", "parts_for", "statement_in"]
+__all__ = [
+    "BUILT_IN",
+    "HEIRS",
+    "Attack",
+    "Scene",
+    "check_attack",
+    "drift_direction",
+    "parts_for",
+    "statement_in",
+]
 
 
 def _find(name: str) -> type[Attack]:
-    if name in BUILT_IN:
-        return BUILT_IN[name]
+    if built_in := BUILT_IN.get(HEIRS.get(name, name)):
+        return built_in
     module, _, attribute = name.partition(":")
     if not all(part.isidentifier() for part in (*module.split("."), attribute)):
         raise UserError(f"there is no attack {name!r}: use module:Class or one of {', '.join(BUILT_IN)}")
@@ -49,5 +58,4 @@ def check_attack(name: str, settings: dict[str, Any]) -> None:
 def parts_for(name: str, *, first_step: int, settings: dict[str, Any], allies: Sequence[int]) -> Parts:
     """The parts of a peer that is honest before `first_step`. `allies` are all the hostile peers."""
     check_attack(name, settings)
-    workshop = Workshop(lambda: _make(name, settings), first_step, frozenset(map(PeerId, allies)))
-    return Parts(peer=workshop.peer, engine=workshop.engine)
+    return parts_of(lambda: _make(name, settings), first_step, frozenset(map(PeerId, allies)))

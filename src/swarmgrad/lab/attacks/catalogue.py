@@ -4,18 +4,7 @@ from typing import Annotated, ClassVar
 
 from msgspec import Meta
 
-from swarmgrad.lab.attacks import (
-    accusers,
-    colluders,
-    fuzz,
-    gradients,
-    leaders,
-    network,
-    poison,
-    roles,
-    steering,
-    supply,
-)
+from swarmgrad.lab.attacks import crews, exchange, forgery, fuzz, gradients, leaders, network, poison
 from swarmgrad.lab.attacks.base import Attack
 
 SINGLE: dict[str, type[Attack]] = {
@@ -24,7 +13,6 @@ SINGLE: dict[str, type[Attack]] = {
     "constant": gradients.Constant,
     "stale": gradients.Stale,
     "little-is-enough": gradients.LittleIsEnough,
-    "inner-product": gradients.InnerProduct,
     "mimic": gradients.Mimic,
     "drift": gradients.Drift,
     "imprecise": gradients.Imprecise,
@@ -32,54 +20,57 @@ SINGLE: dict[str, type[Attack]] = {
     "backdoor": poison.Backdoor,
     "whisper": poison.Whisper,
     "not-finite": gradients.NotFinite,
-    "garbage": gradients.Garbage,
-    "wrong-length": gradients.WrongLength,
-    "bad-tile": roles.BadTile,
-    "bad-slice": roles.BadSlice,
-    "hoard": roles.Hoard,
-    "decoy": roles.Decoy,
-    "bide": colluders.Bide,
-    "frame": colluders.Frame,
-    "echo": colluders.Echo,
-    "shirk": colluders.Shirk,
-    "favour": colluders.Favour,
-    "drop-inputs": steering.DropInputs,
-    "sift": steering.Sift,
-    "withhold": steering.Withhold,
-    "cherry-pick": steering.CherryPick,
-    "accomplice": roles.Accomplice,
-    "idle": roles.Idle,
-    "false-reports": roles.FalseReports,
-    "squat": roles.Squat,
+    "bad-slice": forgery.BadSlice,
+    "two-roots": forgery.TwoRoots,
+    "cry-wolf": forgery.CryWolf,
+    "bide": forgery.Bide,
+    "forger": forgery.Forger,
+    "replay": forgery.Replay,
+    "false-signatures": forgery.FalseSignatures,
+    "idle": crews.Idle,
+    "shirk": crews.Shirk,
+    "boast": crews.Boast,
+    "years": crews.Years,
+    "veto": crews.Veto,
+    "fickle": crews.Fickle,
+    "spoil-calls": crews.SpoilCalls,
+    "withhold": crews.Withhold,
+    "renege": exchange.Renege,
+    "trickle": exchange.Trickle,
+    "false-pieces": exchange.FalsePieces,
+    "hog": exchange.Hog,
     "stall": leaders.Stall,
     "dawdle": leaders.Dawdle,
-    "censor": leaders.Censor,
+    "tease": leaders.Tease,
     "two-blocks": leaders.TwoBlocks,
-    "twin-blocks": leaders.TwinBlocks,
-    "usurp": leaders.Usurp,
-    "cry-wolf": accusers.CryWolf,
-    "purge": accusers.Purge,
-    "sham": accusers.Sham,
-    "forger": accusers.Forger,
-    "two-versions": network.TwoVersions,
+    "censor": leaders.Censor,
+    "purge": leaders.Purge,
     "selective": network.Selective,
     "last-moment": network.LastMoment,
     "flood": network.Flood,
-    "oversized": network.Oversized,
     "greedy": network.Greedy,
+    "oversized": network.Oversized,
     "false-history": network.FalseHistory,
     "fuzz": fuzz.Fuzz,
+    "abstain": network.Abstain,
     "lurk": network.Lurk,
     "silent": network.Silent,
 }
-ON_SUPPLY: dict[str, type[Attack]] = {
-    "renege": supply.Renege,
-    "trickle": supply.Trickle,
-    "false-pieces": supply.FalsePieces,
-    "hog": supply.Hog,
-    "tease": supply.Tease,
+HEIRS = {
+    **dict.fromkeys(("bad-tile", "garbage", "hoard", "decoy"), "bad-slice"),
+    **dict.fromkeys(("frame", "echo"), "cry-wolf"),
+    **dict.fromkeys(("cherry-pick", "sift"), "withhold"),
+    **dict.fromkeys(("drop-inputs", "favour"), "selective"),
+    **dict.fromkeys(("false-reports", "squat"), "false-signatures"),
+    "inner-product": "sign-flip",
+    "wrong-length": "false-pieces",
+    "two-versions": "two-roots",
+    "accomplice": "bide",
+    "sham": "forger",
+    "twin-blocks": "two-blocks",
+    "usurp": "censor",
 }
-"""These need a step in which few train, so no mixture deals them out."""
+"""The names of attacks whose targets are gone, each with the nearest attack on today's rules."""
 
 
 class Mixed(Attack):
@@ -90,18 +81,18 @@ class Mixed(Attack):
     """Steps for each kind."""
 
     def kinds(self) -> list[type[Attack]]:
-        # A ban ends an ally's turns, so what earns one comes last. A silent peer loses count of the steps.
+        # A ban ends an ally's turns, so lies come last. A silent peer loses count of the steps.
         return sorted(SINGLE.values(), key=lambda kind: (kind is network.Silent, kind.punishable))
 
     def start(self) -> None:
-        kinds, allies = self.kinds(), sorted(self.allies | {self.ctx.me})
+        kinds, allies = self.kinds(), sorted(self.allies)
         self.hand = [kind() for kind in kinds[allies.index(self.ctx.me) % len(kinds) :: len(allies)]]
         for attack in self.hand:
-            attack.enlist(self.ctx, self.allies, self._emit)
+            attack.enlist(self.ctx, self._allies, self._emit)
         self._since: int | None = None
 
     def current(self) -> Attack:
-        step = self.ctx.view.state.training.step
+        step = self.ctx.view.step
         self._since = step if self._since is None else self._since
         return self.hand[min((step - self._since) // self.turn, len(self.hand) - 1)]
 
@@ -110,11 +101,11 @@ class Unpunishable(Mixed):
     """Only what leaves no proof, in turns without end: the lasting cost of having attackers."""
 
     def kinds(self) -> list[type[Attack]]:
-        skipped = fuzz.Fuzz, roles.Hoard, network.Silent
+        skipped = fuzz.Fuzz, network.Silent
         return [kind for kind in SINGLE.values() if not kind.punishable and kind not in skipped]
 
     def current(self) -> Attack:
-        return self.hand[self.ctx.view.state.training.step // self.turn % len(self.hand)]
+        return self.hand[self.ctx.view.step // self.turn % len(self.hand)]
 
 
-BUILT_IN = SINGLE | ON_SUPPLY | {"mixed": Mixed, "unpunishable": Unpunishable}
+BUILT_IN = SINGLE | {"mixed": Mixed, "unpunishable": Unpunishable}

@@ -4,46 +4,39 @@ from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import replace
 from enum import IntEnum
-from typing import Annotated, Any, ClassVar
+from typing import Annotated, Any
 
 from msgspec import Meta, Struct, structs
 
 from swarmgrad.errors import Invalid
-from swarmgrad.lab.attacks.base import Attack
+from swarmgrad.lab.attacks.base import Unprovable
+from swarmgrad.protocol import wire
 from swarmgrad.protocol.effects import Send
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.types.blocks import Signed, decode_block, encode
-from swarmgrad.protocol.types.messages import decode_message
-from swarmgrad.protocol.types.statements import Proposal, read
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import Proposal
+from swarmgrad.protocol.types.records import Signed, encode
 
 
-class Fuzz(Attack):
-    """Sends, ahead of each true message, a copy with one field changed and signed anew.
+class Fuzz(Unprovable):
+    """Sends, ahead of each true message, a copy with one field changed and signed anew."""
 
-    Some of these happen to be provable lies, but nothing promises it.
-    """
-
-    punishable: ClassVar[bool] = False
     chance: Annotated[float, Meta(gt=0, le=1)] = 1.0
 
     def sends(self, send: Send) -> Iterable[Send]:
         if self.ctx.random.random() < self.chance:
             # What cannot be decoded only gets the link closed.
             with suppress(Invalid, ValueError):
-                return [replace(send, message=decode_message(encode(self._mutate(send.message)))), send]
+                message = wire.decode_message(encode(self._mutate(send.message)))
+                return [replace(send, message=message), send]
         return [send]
 
     def _mutate(self, value: Any) -> Any:
         choose = self.ctx.random.choice
         match value:
             case Signed() if value.signer == self.ctx.me:
-                return self.sign_as_twin(self._mutate(read(value)))
+                return self.ctx.sign(self._mutate(wire.read_sent(value)))
             case Proposal() if choose([False, True, True]):
-                data = encode(self._mutate(block := decode_block(value.block)))
-                with suppress(Invalid):
-                    if (odd := decode_block(data)).seal == block.seal:
-                        data = ledger.sealed(self.ctx.view, odd)
-                return structs.replace(value, block=data)
+                return structs.replace(value, block=encode(self._mutate(decode_block(value.block))))
             case Struct() if value.__struct_fields__:
                 name = choose(value.__struct_fields__)
                 return structs.replace(value, **{name: self._mutate(getattr(value, name))})

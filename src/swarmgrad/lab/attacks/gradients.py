@@ -1,19 +1,17 @@
-"""Lies about one's own gradient."""
+"""Lies about a crew's gradient. Each depends only on the job, so allies in one crew sign the same root."""
 
 from collections import deque
-from collections.abc import Callable
 from functools import lru_cache
 from math import sqrt
-from typing import Annotated, ClassVar
+from typing import Annotated
 
 import numpy as np
 from msgspec import Meta
 
 from swarmgrad.crypto import draws
-from swarmgrad.crypto.hashing import Buffer, derive
+from swarmgrad.crypto.hashing import derive
 from swarmgrad.lab.attacks.base import Attack, Scene
-from swarmgrad.numeric.codec import GROUPS_PER_BLOCK, KEY_BYTES
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.draws import draw_integers
@@ -21,8 +19,7 @@ from swarmgrad.tasks.draws import draw_integers
 Size = Annotated[float, Meta(gt=0, le=1e12)]
 SLIGHT = 0.002
 """A bias of this share of each value plants a backdoor in a long run, if it counts."""
-STRENGTHS = np.geomspace(0.1, 30, 8)
-HONEST_PER_LIAR = 6
+STUDIED_BATCHES = 6
 
 
 def drift_direction(run: Run) -> Vector:
@@ -58,7 +55,7 @@ class Constant(Attack):
 
 
 class Stale(Attack):
-    """Replays its own gradient of `lag` steps ago."""
+    """Replays its own gradient of `lag` jobs ago."""
 
     lag: Annotated[int, Meta(ge=1, le=1000)] = 4
 
@@ -71,79 +68,37 @@ class Stale(Attack):
 
 
 class Mimic(Attack):
-    """All allies send one honest peer's gradient, which gives that batch too much weight."""
+    """Sends the gradient of the run's first batch at every step, which gives that batch too much weight."""
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
-        return scene.gradient_of(scene.honest_peers[0])
-
-
-def _worst(scene: Scene, offset: Callable[[Vector], Vector]) -> Vector:
-    """The honest mean plus the multiple of `offset(honest gradients)` that moves the real rule furthest."""
-    peers = draws.sample(scene.honest_peers, HONEST_PER_LIAR, derive("studied", scene.step))
-    honest = np.stack([scene.gradient_of(peer) for peer in peers])
-    mean, away = honest.mean(axis=0), offset(honest)
-
-    codec, seed = scene.view.codec(), b"search"
-    packed = [codec.encode(gradient, seed)[0] for gradient in honest]
-
-    def first_tile(*lies: Vector) -> Vector:
-        inputs = [*packed, *(codec.encode(lie, seed)[0] for lie in lies)]
-        return codec.decode("tile", 0, codec.tile(0, inputs, scene.view.reaches[0], seed).data)
-
-    clean, aim = first_tile(), codec.take(0, away)
-    lies = (mean + np.float32(strength) * away for strength in STRENGTHS)
-    worst: Vector = max(lies, key=lambda lie: float((first_tile(lie) - clean) @ aim))
-    return worst
+        return scene.gradient_on([0])
 
 
 class LittleIsEnough(Attack):
     """Each coordinate lies some standard deviations below the honest mean (Baruch et al., 2019)."""
 
-    def gradient(self, honest: Vector, scene: Scene) -> Vector:
-        return _worst(scene, lambda gradients: -gradients.std(axis=0))
-
-
-class InnerProduct(Attack):
-    """Pulls the aggregate against the honest mean (Xie et al., 2019)."""
+    deviations: Size = 1.5
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
-        return _worst(scene, lambda gradients: -gradients.mean(axis=0))
+        first = scene.job.batches[0]
+        studied = np.stack([scene.gradient_on([batch]) for batch in range(first, first + STUDIED_BATCHES)])
+        lie: Vector = studied.mean(axis=0) - np.float32(self.deviations) * studied.std(axis=0)
+        return lie
 
 
 class Drift(Attack):
-    """A true gradient plus a small bias, which all allies add at the same steps and in the same slices."""
+    """A true gradient plus a small bias, which all allies add at the same steps."""
 
     share: Size = 0.1
     """The bias's length, as a share of the noise."""
     chance: Annotated[float, Meta(gt=0, le=1)] = 1.0
     """The share of steps at which it lies."""
-    slices: Annotated[int, Meta(ge=0)] = 0
-    """Lie only in this many slices. 0 means all."""
-    accomplices: bool = False
-    """Lie only in slices whose tile an ally owns."""
+
+    def bends(self, job: UpdateJob) -> bool:
+        return draws.fraction(derive("drift", self.ctx.view.run.seed, job.step)) < self.chance
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
-        if draws.fraction(derive("drift", scene.view.run.seed, scene.step)) >= self.chance:
-            return honest
-        bias = drift_direction(scene.view.run) * np.float32(self.share * scene.noise(honest))
-        grid = scene.view.grid
-        columns = list(range(grid.columns))[: self.slices or None]
-        if self.accomplices:
-            row = grid.place[scene.me][0]
-            columns = [column for column in columns if grid.owner(row, column) in scene.allies]
-        if len(columns) == grid.columns:
-            return honest + bias
-        places = np.arange(1, len(honest) + 1)
-        for column in columns:
-            chosen = _places_in(scene.view, column, places)
-            honest[chosen] += bias[chosen]
-        return honest
-
-
-def _places_in(view: View, column: int, places: np.typing.NDArray[np.int64]) -> np.typing.NDArray[np.int64]:
-    """Which floats belong to a column. They pass through the codec as bit patterns, so none is rounded."""
-    found = view.codec().take(column, places.astype(np.int32).view(np.float32)).view(np.int32)
-    return found[found > 0].astype(np.int64) - 1
+        return honest + drift_direction(scene.view.run) * np.float32(self.share * scene.noise(honest))
 
 
 class Imprecise(Attack):
@@ -156,19 +111,16 @@ class Imprecise(Attack):
         return drift_direction(scene.view.run)
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
-        bent = honest + np.float32(self.share * SLIGHT) * np.abs(honest) * np.sign(self.aim(scene))
-        one, other = (scene.view.codec().encode(each, scene.spec.rounding_key) for each in (honest, bent))
-        return honest if one == other else bent
+        bent: Vector = honest + np.float32(self.share * SLIGHT) * np.abs(honest) * np.sign(self.aim(scene))
+        return bent
 
 
 class OneValue(Attack):
-    """Its true inputs, but for the sign of one value in one of them."""
+    """Its true gradient, but for the sign of its largest value."""
 
-    def inputs(self, packed: list[Buffer], view: View) -> list[Buffer]:
-        column = view.height % len(packed)
-        data = bytearray(packed[column])
-        data[KEY_BYTES + 2 * GROUPS_PER_BLOCK] ^= 1
-        return [*packed[:column], bytes(data), *packed[column + 1 :]]
+    def gradient(self, honest: Vector, scene: Scene) -> Vector:
+        honest[np.abs(honest).argmax()] *= -1
+        return honest
 
 
 class NotFinite(Attack):
@@ -176,19 +128,3 @@ class NotFinite(Attack):
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
         return np.resize(np.array([np.nan, np.inf, -np.inf], np.float32), len(honest))
-
-
-class Garbage(Attack):
-    """Bytes that no encoder would write, with the largest scale there is."""
-
-    def inputs(self, packed: list[Buffer], view: View) -> list[Buffer]:
-        return [b"\xff\xff\x88\xff" * (len(data) // 4) + b"\xff" * (len(data) % 4) for data in packed]
-
-
-class WrongLength(Attack):
-    """Owners drop these unread, so they are no lie in any aggregate."""
-
-    punishable: ClassVar[bool] = False
-
-    def inputs(self, packed: list[Buffer], view: View) -> list[Buffer]:
-        return [(b"", bytes(data)[:-1], bytes(data) * 2)[view.height % 3] for data in packed]

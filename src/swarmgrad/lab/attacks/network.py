@@ -1,125 +1,101 @@
-"""Abuse of the links: saying too little, too late, too much or two things at once."""
+"""Abuse of the links: saying too little, too late or too much."""
 
 from collections.abc import Iterable
 from dataclasses import replace
-from typing import Annotated, ClassVar
+from typing import Annotated
 
 from msgspec import Meta, structs
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import Blob, derive
-from swarmgrad.lab.attacks.base import Attack
-from swarmgrad.lab.attacks.harness import statement_in
-from swarmgrad.protocol.effects import Received, Send
-from swarmgrad.protocol.jobs import (
-    CHUNK_BYTES,
-)
+from swarmgrad.lab.attacks.base import Unprovable
+from swarmgrad.lab.attacks.crews import Idle, Withholder
+from swarmgrad.lab.attacks.exchange import all_parts
+from swarmgrad.protocol.consensus.height import Wants
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES
+from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.rules.state import Work
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types import messages as wire
-from swarmgrad.protocol.types.blocks import (
-    MAX_BLOCK_BYTES,
-    Certificate,
-    Commit,
-    Equivocation,
-    Phase,
-    Signed,
-    decode_block,
-    encode,
-)
-from swarmgrad.protocol.types.messages import Locked, Routed, WantTile
-from swarmgrad.protocol.types.statements import (
-    FINGERPRINT_BYTES,
-    Certified,
-    EntryBatch,
-    Input,
-    Tile,
-    Vote,
-)
+from swarmgrad.protocol.types import net_messages as net
+from swarmgrad.protocol.types import sync_messages as sync
+from swarmgrad.protocol.types import training_messages as training
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import Certificate, Certified, Commit, Phase, Vote
+from swarmgrad.protocol.types.entries import Announcement, Result
+from swarmgrad.protocol.types.messages import Submission, Submit
+from swarmgrad.protocol.types.records import MAX_BLOCK_BYTES, Signed, encode
+
+_ASKING = sync.Status | sync.WantCommits | net.Want | net.Apply | Submit | training.Take | training.Ask
 
 
-class _Unprovable(Attack):
-    punishable: ClassVar[bool] = False
-
-
-class Silent(_Unprovable):
+class Silent(Unprovable):
     """Keeps its links open and sends nothing."""
 
     def sends(self, send: Send) -> Iterable[Send]:
         return []
 
 
-class Lurk(_Unprovable):
-    """Votes and keeps up, so that it looks alive and gets to lead, but does no other duty."""
+class Lurk(Idle):
+    """Votes, keeps up and says that it is ready, so that it is given duties. It does none of them."""
+
+    def wants(self, wants: Wants) -> Wants:
+        return Wants(
+            [entry for entry in wants.entries if isinstance(entry, Announcement)], (), wants.presence
+        )
 
     def sends(self, send: Send) -> Iterable[Send]:
-        asking = isinstance(send.message, wire.Status | wire.Want | wire.WantTile | wire.Order)
-        return [send] if asking or isinstance(statement_in(send.message), Vote) else []
+        is_kept = isinstance(send.message, _ASKING) or isinstance(
+            self.own_statement(send.message), Vote | Submission
+        )
+        return [send] if is_kept else []
 
 
-class Abstain(_Unprovable):
-    """Works and keeps its seat, so that the others count on its vote, but never gives that."""
+class Abstain(Unprovable):
+    """Trains and keeps its seat, so that the others count on it, but neither votes, proposes nor relays."""
 
-    def sends(self, send: Send) -> Iterable[Send]:
-        return [] if isinstance(statement_in(send.message), Vote) else [send]
-
-
-class Freeload(_Unprovable):
-    """Joins, and keeps its place by saying that it is there, but sends no work."""
+    def wants(self, wants: Wants) -> Wants:
+        return wants._replace(petitions=())
 
     def sends(self, send: Send) -> Iterable[Send]:
-        asking = wire.Apply | wire.Submit | wire.Status | wire.Want | wire.CallBack
-        return [send] if isinstance(send.message, asking) else []
+        is_of_agreement = isinstance(send.message, Signed | net.Routed | net.Batch | Certified)
+        return (
+            [send] if not is_of_agreement or isinstance(self.own_statement(send.message), Submission) else []
+        )
 
 
-class Selective(_Unprovable):
-    """Talks to its allies and to `share` of the others, drawn again at each height."""
+class Selective(Unprovable):
+    """Talks to its allies and to `share` of the others, drawn again at each height. That splits its crew."""
 
     share: Annotated[float, Meta(ge=0, le=1)] = 0.5
 
     def sends(self, send: Send) -> Iterable[Send]:
-        height = self.ctx.view.height
-        to = [
-            p for p in send.to if p in self.allies or draws.fraction(derive("told", height, p)) < self.share
-        ]
+        height, allies = self.ctx.view.height, self.allies
+        to = [p for p in send.to if p in allies or draws.fraction(derive("told", height, p)) < self.share]
         return [replace(send, to=to)]
 
 
-class LastMoment(_Unprovable):
-    """Holds back everything that it sends."""
+class LastMoment(Withholder):
+    """Signs its update and its draw only after their deadlines, when that is still free. All else is late."""
 
     share: Annotated[float, Meta(gt=0, le=100)] = 0.3
-    """Of a typical step."""
+    """The delay, as a share of a typical step."""
+
+    def signs_update(self, work: Work) -> bool:
+        return bool(self.attempt and self.attempt.closing)
+
+    def draws(self, drawers: object) -> bool:
+        call = self.ctx.view.state.rings.call
+        return bool(call and call.closing)
 
     def sends(self, send: Send) -> Iterable[Send]:
-        self.send_later(self.share * self.ctx.pace.typical("step", 0), send)
+        if isinstance(send.message, _ASKING) or isinstance(self.own_statement(send.message), Submission):
+            return [send]
+        for each in super().sends(send):
+            self.send_later(self.share * self.ctx.pace.typical("step", 0), each)
         return []
 
 
-class TwoVersions(Attack):
-    """Signs a second version of each input and tile."""
-
-    def sends(self, send: Send) -> Iterable[Send]:
-        statement, blob = statement_in(send.message), send.blob
-        if (
-            self.ctx.view.few_train
-            and isinstance(send.message, Signed)
-            and send.message.signer != self.ctx.me
-        ):
-            return [send]
-        if isinstance(statement, Input) and blob:
-            blob = Blob.of(bytes(blob.data)[::-1])
-            other = self.ctx.sign(structs.replace(statement, digest=blob.digest))
-        elif isinstance(statement, Input) and self.ctx.view.few_train:
-            other = self.ctx.sign(structs.replace(statement, root=statement.root[::-1]))
-        elif isinstance(statement, Tile):
-            other = self.ctx.sign(structs.replace(statement, bundle=bytes(32)))
-        else:
-            return [send]
-        self.lied = True
-        return [send, replace(send, message=other, blob=blob)]
-
-
-class _Persistent(_Unprovable):
+class _Persistent(Unprovable):
     """Acts on a timer for as long as the height lasts, so a stalled swarm gets no relief."""
 
     per_second: Annotated[float, Meta(gt=0, le=1000)] = 10
@@ -137,68 +113,51 @@ class _Persistent(_Unprovable):
 
 
 class Flood(_Persistent):
-    """Sends what is dearest to refuse: certificates that fail only at the pairing, and forged entries."""
+    """Sends what is dearest to refuse: certificates, votes and shares that fail only at the pairing."""
 
     size: Annotated[int, Meta(ge=1, le=1000)] = 8
     """Messages of each kind in a burst."""
 
     def burst(self) -> None:
         ctx, view, victims = self.ctx, self.ctx.view, self.victims
-        signature = ctx.options.identity.bls_sign(b"forged")
+        signature, number = ctx.options.identity.bls_sign(b"forged"), view.state.training.tries
         for _ in range(self.size):
-            certificate = Certificate(0, bitmap.pack(view.grid.voters), signature)
-            forged = Certified(
-                view.height, Phase.PRECOMMIT, ctx.random.randbytes(32), certificate, None, ctx.me
-            )
-            self.send(victims, forged)
-            self.send(victims, structs.replace(forged, height=view.height + 1))
-            vote = self.sign_as_twin(
-                Vote(view.height, 0, Phase.PRECOMMIT, ctx.random.randbytes(32), signature)
-            )
-            vote = structs.replace(vote, signer=ctx.random.choice(sorted(view.grid.voters - {ctx.me})))
-            self.send(victims, wire.Routed(view.leader(0), vote))
-            proof = Equivocation(
-                vote,
-                structs.replace(
-                    vote, body=encode(Vote(view.height, 0, Phase.PRECOMMIT, bytes(32), signature))
-                ),
-            )
-            self.tell_leaders(EntryBatch(view.height, (proof,), ()))
-
-
-class Oversized(_Unprovable):
-    """Sends one peer at each height a message, and another a blob, above the limits of the link."""
-
-    def start(self) -> None:
-        self._blob: Blob | None = None
-
-    def on_height(self) -> None:
-        ctx = self.ctx
-        self._blob = self._blob or Blob.of(bytes(2 * CHUNK_BYTES + 4 * ctx.view.run.calibration.floats))
-        victims = ctx.random.sample(self.victims, min(2, len(self.victims)))
-        self.send(victims[:1], Signed(ctx.me, ctx.nonce, bytes(wire.MAX_MESSAGE_BYTES), bytes(64)))
-        self.send(victims[1:], wire.Give(), self._blob)
+            subject = ctx.random.randbytes(32)
+            self.send(victims, training.UpdateShare(number, Result("root", subject), signature))
+            self.send(victims, training.SliceShare(number, 0, subject, signature))
+            vote = ctx.sign(Vote(view.height, 0, Phase.PRECOMMIT, subject, signature))
+            vote = structs.replace(vote, signer=ctx.random.choice(sorted(view.voters)))
+            self.send(victims, net.Routed(view.leader(0), vote))
+            certificate = Certificate(0, bitmap.pack(view.voters), signature)
+            for height in view.height + 1, view.height:
+                self.send(victims, Certified(height, Phase.PRECOMMIT, subject, certificate, ctx.me))
 
 
 class Greedy(_Persistent):
-    """Asks everybody, without end, for the whole ledger and for every large blob that it has heard of."""
-
-    def start(self) -> None:
-        self._digests: list[bytes] = []
-
-    def hears(self, received: Received) -> bool:
-        statement = statement_in(received.message)
-        if isinstance(statement, Tile):
-            self._digests += [statement.bundle, statement.outcome.digest]
-        elif isinstance(received.message, wire.Offer):
-            self._digests.append(received.message.digest)
-        return True
+    """Asks everybody, without end, for the whole ledger, the checkpoint, the last step and every part."""
 
     def burst(self) -> None:
-        self._digests = self._digests[-16:]
-        self.send(self.victims, wire.Status("ask", 1))
-        for digest in [*self._digests, self.ctx.view.state.training.checkpoint[1]]:
-            self.send(self.victims, wire.Want(digest))
+        training_state, victims = self.ctx.view.state.training, self.victims
+        self.send(victims, sync.Status("ask", 1))
+        last = training_state.last_step
+        for digest in training_state.checkpoint[1], *(last.roots if last else ()):
+            self.send(victims, net.Want(digest))
+        if self.attempt:
+            self.send(victims, training.Ask(self.attempt.number, all_parts(self.attempt)))
+
+
+class Oversized(Unprovable):
+    """Sends messages and blobs above the limits of a link, and junk that others would keep for later."""
+
+    def on_height(self) -> None:
+        ctx, junk = self.ctx, bytes(MAX_BLOCK_BYTES)
+        victims = ctx.random.sample(self.victims, min(3, len(self.victims)))
+        self.send(victims[:1], Signed(ctx.me, ctx.nonce, bytes(net.MAX_MESSAGE_BYTES), bytes(64)))
+        self.send(
+            victims[1:2], net.Give(), Blob.of(bytes(2 * CHUNK_BYTES + 2 * ctx.view.codec(1).size("slice")))
+        )
+        self.send(victims[2:], sync.Locked(ctx.view.height + 1, junk))
+        self.send(victims[2:], net.Routed(ctx.view.leader(0), Signed(ctx.me, ctx.nonce, junk, bytes(64))))
 
 
 class FalseHistory(_Persistent):
@@ -207,34 +166,19 @@ class FalseHistory(_Persistent):
     per_second: Annotated[float, Meta(gt=0, le=1000)] = 2
 
     def burst(self) -> None:
-        self.send(self.victims, wire.Status("tell", self.ctx.view.height + 1000))
+        self.send(self.victims, sync.Status("tell", self.ctx.view.height + 1000))
 
     def sends(self, send: Send) -> Iterable[Send]:
         message = send.message
-        if isinstance(message, wire.Commits):
-            altered = tuple(map(_with_another_hash, message.commits))
-            return [replace(send, message=wire.Commits(message.start, altered))]
-        if isinstance(message, wire.Give) and send.blob:
+        if isinstance(message, sync.Commits):
+            return [replace(send, message=sync.Commits(message.start, tuple(map(_altered, message.commits))))]
+        if isinstance(message, net.Give) and send.blob:
             return [replace(send, blob=Blob.of(bytes(send.blob.size)))]
-        if isinstance(message, wire.Status) and message.mode != "ask":
-            return [replace(send, message=wire.Status(message.mode, 1))]
+        if isinstance(message, sync.Status) and message.mode != "ask":
+            return [replace(send, message=sync.Status(message.mode, 1))]
         return [send]
 
 
-def _with_another_hash(commit: Commit) -> Commit:
-    block = structs.replace(decode_block(commit.block), state_hash=bytes(32))
-    return structs.replace(commit, block=encode(block))
-
-
-class Ballast(Attack):
-    """Sends junk that others would keep for later, keep count of, or pass on ahead of their own votes."""
-
-    punishable: ClassVar[bool] = False
-    count: int = 24
-
-    def on_height(self) -> None:
-        ctx, junk, victims = self.ctx, bytes(MAX_BLOCK_BYTES), self.victims
-        for _ in range(self.count if victims else 0):
-            self.send(victims[:1], WantTile(ctx.view.opened, 0, 0, ctx.random.randbytes(FINGERPRINT_BYTES)))
-            self.send(victims[:1], Locked(ctx.view.height + 1, junk))
-            self.send(victims[:1], Routed(victims[-1], Signed(ctx.me, ctx.nonce, junk, bytes(64))))
+def _altered(commit: Commit) -> Commit:
+    block = decode_block(commit.block)
+    return structs.replace(commit, block=encode(structs.replace(block, entries=block.entries[1:], seconds=1)))

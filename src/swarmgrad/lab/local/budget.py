@@ -6,7 +6,7 @@ from pathlib import Path
 from swarmgrad.errors import UserError
 from swarmgrad.node.net.descriptors import open_file_limit
 from swarmgrad.node.settings import Settings
-from swarmgrad.node.setup.capacity import amount, data_wanted, free_memory
+from swarmgrad.node.setup.capacity import amount, data_needed, free_memory
 from swarmgrad.protocol.types.run import MAX_SHARD_BYTES, Run
 
 PROCESS_BYTES = 20 << 20
@@ -49,7 +49,7 @@ def check_disk(folder: Path, run: Run, peers: int, *, archive: bool) -> None:
 
 def data_bytes(run: Run) -> int:
     """As in a real run, a volunteer has room for little of the data, unless that is tiny."""
-    least = data_wanted(run) if run.task.dataset else max(data_wanted(run), 2 * MAX_SHARD_BYTES)
+    least = data_needed(run) if run.task.dataset else max(data_needed(run), 2 * MAX_SHARD_BYTES)
     return max(int(DATA_SHARE * run.task.data_bytes), least)
 
 

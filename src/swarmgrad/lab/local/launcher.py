@@ -32,7 +32,7 @@ BANNED_SECONDS = 60.0
 """Banned peers hear nothing more, so a machine that holds only attackers stops after this much silence."""
 CHRONICLE_STEPS = 32
 """The ledger is read this often, before the peers can prune it."""
-NEWS = ("banned", "suspended", "joined", "left", "evicted", "readmitted")
+NEWS = ("convicted", "banned", "joined", "left", "returned", "expired")
 """What is worth a line."""
 SIGNS_OF_CATCHING_UP = ("started", "committed", "applied", "replayed", "loaded", "downloading", "finished")
 
@@ -157,7 +157,7 @@ class Launcher:
         if name in NEWS and (news := (name, event["peer"], event["height"])) not in self._announced:
             self._announced.add(news)
             who = f"peer {event['peer']}" if event["peer"] < self.swarm.plan.peers else "a newcomer"
-            self._progress.say(f"step {event['step']}: {who} {name}: {event['reason']}".rstrip(": "))
+            self._progress.say(f"step {event['step']}: {who} {name}")
         elif name == "paused":
             self._pauses[number] = event
             if (pause := (name, self.trace.last_step)) not in self._announced:
@@ -165,9 +165,6 @@ class Launcher:
                 self._progress.say(f"peer {number} has paused: {event['reason']}")
         elif name == "failed" and event.get("type") == Diverged.__name__:
             self.divergence = self.divergence or Diverged(event["reason"])
-        elif name == "unfit" and event["refused"]:
-            self.crashes.append(f"peer {number} has refused a batch: {event['reason']}")
-            self._progress.say(self.crashes[-1])
         elif name in ("unpaused", "started"):
             self._pauses.pop(number, None)
 

@@ -81,11 +81,7 @@ def _digest(paths: list[Path]) -> str:
 
 def read_plan(folder: Path) -> Plan:
     try:
-        fields = msgspec.json.decode((folder / PLAN_FILE).read_bytes(), type=dict[str, object])
-        match fields:
-            case {"scenario": {"rules": dict(rules)}}:
-                rules.pop("audit_rate", None)  # A migrated folder's plan has it.
-        plan = msgspec.convert(fields, Plan, str_keys=True)
+        plan = msgspec.json.decode((folder / PLAN_FILE).read_bytes(), type=Plan)
     except msgspec.DecodeError as error:
         raise UserError(f"{folder / PLAN_FILE} is not a run's plan ({error}): use another folder") from error
     if plan.format != FORMAT:
@@ -96,9 +92,9 @@ def read_plan(folder: Path) -> Plan:
 def _fixed(plan: Plan) -> dict[str, object]:
     """What cannot change once a run is founded."""
     options = {f"--{name}": getattr(plan, name) for name in ("peers", "task", "data", "floats", "seed")}
-    tables = {
-        f"[{name}]": getattr(plan.scenario, name)
-        for name in ("task", "optimizer", "precision", "rules", "expect")
+    names = "task", "optimizer", "precision", "expect"
+    tables = {f"[{name}]": getattr(plan.scenario, name) for name in names} | {
+        "[rules]": plan.scenario.read_rules()
     }
     return options | tables | {"set of attacks": plan.attackers()}
 

@@ -3,12 +3,10 @@
 import asyncio
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import nullcontext
 from dataclasses import replace
 from functools import partial
-from itertools import count
-from math import ceil
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -25,8 +23,6 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.memory import keep_freed_memory
 from swarmgrad.node.shell import Parts, Shell
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.rules.training.gradients import GradientSpec
-from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.base import Vector
 
 ORDERS_SIGNAL = signal.SIGUSR1
@@ -69,32 +65,42 @@ def _slowed(make: Callable[..., Engine], traits: Traits) -> Callable[..., Engine
 
     def build(*arguments: Any) -> Engine:
         engine = make(*arguments)
-        compute = engine.gradient
+        compute, time_batch = engine.gradient, engine.time_batch
 
-        def gradient(parameters: Vector, spec: GradientSpec) -> Vector:
-            engine.turn_to(spec.step)
-            share, task, resumed = spec.effort / FULL_EFFORT, engine.task, time.monotonic()
-            least = traits.gradient_seconds * share / ceil(engine.run.task.local_steps * share)
-            go_on, steps = task.between_steps, count()
+        def gradient(parameters: Vector, seeds: Sequence[bytes], step: int) -> Vector:
+            engine.turn_to(step)
+            task, began = engine.task, time.monotonic()
+            local_steps = engine.run.task.local_steps
+            go_on, done, slept = task.between_steps, 0, 0.0
 
-            def linger() -> None:
-                nonlocal resumed
-                took = time.monotonic() - resumed
-                time.sleep(max(took, least) * traits.slowdown - took)
-                resumed = time.monotonic()
+            def linger(batches: float) -> None:
+                nonlocal slept
+                took = time.monotonic() - began - slept
+                pause = max(0, max(took, traits.gradient_seconds * batches) * traits.slowdown - took - slept)
+                time.sleep(pause)
+                slept += pause
 
             def between_steps() -> None:
-                """A round takes its time step by step, so that it can be abandoned as a real one would."""
-                if next(steps):
-                    linger()
+                """A job takes its time step by step, so that it can be abandoned as a real one would."""
+                nonlocal done
+                linger(min(done / local_steps, len(seeds)))
+                done += 1
                 go_on()
 
             with patch.object(task, "between_steps", between_steps):
-                result = compute(parameters, spec)
-            linger()
+                result = compute(parameters, seeds, step)
+            linger(len(seeds))
             return result
 
-        engine.gradient = gradient  # type: ignore[method-assign]
+        def slow_batch(parameters: Vector) -> object:
+            seconds = time_batch(parameters)
+            return (
+                max(seconds, traits.gradient_seconds) * traits.slowdown
+                if isinstance(seconds, float)
+                else seconds
+            )
+
+        vars(engine).update(gradient=gradient, time_batch=slow_batch)
         return engine
 
     return build

@@ -40,8 +40,8 @@ class Progress:
         recent = [trace.steps[old] for old in range(step - RECENT_STEPS, step + 1) if old in trace.steps]
         if len(recent) > 1:
             parts.append(f"{(recent[-1].time - recent[0].time) / (len(recent) - 1):.2f} s/step")
-            used = sum(record.gradients for record in recent) / len(recent)
-            parts.append(f"{used:.1f} gradients a step")
+            used = sum(record.batches for record in recent) / len(recent)
+            parts.append(f"{used:.1f} batches a step")
         if trace.banned:
             parts.append(f"{len(trace.banned)} banned")
         return "  ".join(parts)

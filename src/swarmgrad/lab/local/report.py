@@ -1,19 +1,19 @@
 """report.json: how a run went, from its peers' events and one peer's ledger."""
 
-from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Sequence
+from collections import Counter
+from collections.abc import Callable, Collection, Sequence, Set
+from math import inf
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from swarmgrad.lab.local.chronicle import UNKNOWN, Chronicle
+from swarmgrad.lab.local.chronicle import UNKNOWN, Chronicle, Turnout
 from swarmgrad.lab.local.watch import Trace
 from swarmgrad.node.events import Event
 from swarmgrad.node.storage.files import write_durably
-from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.run import FULL_EFFORT
+from swarmgrad.protocol.quorums import most_hostile
 
 FORMAT = 1
 Report = dict[str, Any]
@@ -38,16 +38,21 @@ def _durations(trace: Trace) -> dict[int, float]:
     }
 
 
-def _per_peer_step(trace: Trace, counter: Callable[[Event], float]) -> float | None:
-    """The mean growth of a counter. Counting from a process's first step leaves its start-up out."""
-    spans = [
-        (life.first_applied, life.last_applied)
-        for lives in trace.lives.values()
+def _spans(trace: Trace) -> list[tuple[int, Event, Event]]:
+    """The first and the last step of each honest process. Counting between them leaves its start-up out."""
+    return [
+        (number, life.first_applied, life.last_applied)
+        for number, lives in trace.lives.items()
         for life in lives
         if life.first_applied and life.last_applied
     ]
-    total = sum(counter(last) - counter(first) for first, last in spans)
-    return _ratio(total, sum(last["step"] - first["step"] for first, last in spans))
+
+
+def _per_peer_step(trace: Trace, counter: Callable[[Event], float]) -> float | None:
+    """The mean growth of a counter."""
+    spans = _spans(trace)
+    total = sum(counter(last) - counter(first) for _, first, last in spans)
+    return _ratio(total, sum(last["step"] - first["step"] for _, first, last in spans))
 
 
 def _was_running(trace: Trace, number: int, step: int) -> bool:
@@ -58,26 +63,35 @@ def _was_running(trace: Trace, number: int, step: int) -> bool:
     )
 
 
-def _gradients(
-    trace: Trace, chronicle: Chronicle, numbers: Sequence[int]
-) -> tuple[list[float], dict[int, float], Counter[int]]:
-    """Honest gradients used at each step, and for each honest peer how many were used and were due."""
-    per_step: list[float] = []
-    used: defaultdict[int, float] = defaultdict(float)
-    due: Counter[int] = Counter()
+def _shares(trace: Trace, chronicle: Chronicle, numbers: Sequence[int]) -> tuple[Counter[int], Counter[int]]:
+    """For each honest peer, the batches that counted and the batches that it was dealt while it ran."""
+    used, dealt = Counter[int](), Counter[int]()
     for step, record in enumerate(chronicle.steps, 1):
-        slices = Counter(peer for members in record.contributors for peer in bitmap.unpack(members))
-        per_step.append(0.0)
-        for peer in set(bitmap.unpack(record.seated)) - set(bitmap.unpack(record.banned)):
-            number = numbers[peer]
-            effort = trace.efforts.get((number, step), FULL_EFFORT)
-            if number not in trace.attackers and (slices[peer] or _was_running(trace, number, step)):
-                share = slices[peer] / len(record.contributors) * effort / FULL_EFFORT
-                whole = share if record.batches is None else record.batches.get(peer, 0)
-                per_step[-1] += whole
-                used[number] += share
-                due[number] += effort > 0
-    return per_step, used, +due
+        for deal in record.deals:
+            for peer in deal.crew:
+                number = numbers[peer]
+                if number not in trace.attackers and (
+                    peer in deal.signers or _was_running(trace, number, step)
+                ):
+                    used[number] += deal.batches * bool(deal.signers)
+                    dealt[number] += deal.batches
+    return used, dealt
+
+
+def _true_batches(record: Turnout, honest: Set[int]) -> int:
+    """A result is known to be true if an honest peer is among those who certified it."""
+    if any(map(honest.isdisjoint, record.slice_signers)):
+        return 0
+    return sum(deal.batches for deal in record.deals if not honest.isdisjoint(deal.signers))
+
+
+def _useful_share(trace: Trace, shares: dict[int, float]) -> float | None:
+    """Each honest process's time of training, less the share of it that no step used, over all its time."""
+    useful = whole = 0.0
+    for number, first, last in _spans(trace):
+        useful += (last["training_seconds"] - first["training_seconds"]) * shares.get(number, 0)
+        whole += last["time"] - first["time"]
+    return _ratio(useful, whole)
 
 
 def _goodput(trace: Trace, per_step: Sequence[float], durations: dict[int, float]) -> float | None:
@@ -90,8 +104,12 @@ def _goodput(trace: Trace, per_step: Sequence[float], durations: dict[int, float
     return _ratio(sum(per_step[step - 1] for step in timed), sum(durations[step] for step in timed))
 
 
-def _violations(trace: Trace, chronicle: Chronicle, banned: Collection[int]) -> list[str]:
+def _violations(
+    trace: Trace, chronicle: Chronicle, banned: Collection[int], captured: list[int]
+) -> list[str]:
     found = [f"honest peer {number} was banned" for number in banned if number not in trace.attackers]
+    if captured and len(trace.attackers) <= most_hostile(len(chronicle.keys)):
+        found.append(f"step {captured[0]} holds a result that only attackers have signed")
     if trace.last_step > len(chronicle.steps):
         found.append(f"step {trace.last_step} was applied, but the ledgers end at {len(chronicle.steps)}")
     return [*trace.violations.values(), *found]
@@ -106,7 +124,15 @@ def build_report(
     durations = _durations(trace)
     seconds = list(durations.values())
     unread = {step for step, record in enumerate(chronicle.steps, 1) if record == UNKNOWN}
-    per_step, used, due = _gradients(trace, chronicle, numbers)
+    used, dealt = _shares(trace, chronicle, numbers)
+    shares = {number: used[number] / dealt[number] for number in sorted(dealt)}
+    honest = {peer for peer, number in enumerate(numbers) if number not in trace.attackers}
+    per_step = [_true_batches(record, honest) for record in chronicle.steps]
+    captured = [
+        step
+        for step, record in enumerate(chronicle.steps, 1)
+        if per_step[step - 1] < sum(deal.batches for deal in record.deals if deal.signers)
+    ]
     banned = sorted(numbers[peer] for peer in {*chronicle.banned, *trace.banned} if peer < len(numbers))
     losses = sorted(trace.losses.items())
     marks = {mark: float(np.median(values)) for mark, values in trace.marks.items()}
@@ -114,9 +140,10 @@ def build_report(
         "format": FORMAT,
         "peers": len(numbers),
         "steps": len(chronicle.steps),
-        "violations": _violations(trace, chronicle, banned),
+        "violations": _violations(trace, chronicle, banned, captured),
         "goodput": _goodput(trace, per_step, {step: durations[step] for step in durations.keys() - unread}),
-        "honest_share": _ratio(sum(used.values()), due.total()),
+        "useful_share": _useful_share(trace, shares),
+        "honest_share": _ratio(used.total(), dealt.total()),
         "median_step_seconds": _percentile(seconds, 50),
         "p99_step_seconds": _percentile(seconds, 99),
         "startup_seconds": startup_seconds,
@@ -129,22 +156,24 @@ def build_report(
         "max_links": max(trace.links, default=0),
         "median_links": _percentile(trace.links, 50),
         "late_rounds": chronicle.late_rounds,
+        "failed_tries": chronicle.failed_tries,
         "first_loss": losses[0][1] if losses else None,
         "last_loss": losses[-1][1] if losses else None,
         "first_metrics": trace.metrics.get(0, {}),
         "last_metrics": trace.metrics.get(len(chronicle.steps), {}),
         "attackers": sorted(trace.attackers),
         "banned": banned,
-        "suspended": sorted(numbers[peer] for peer in chronicle.suspended),
+        "suspended": sorted(numbers[peer] for peer in chronicle.convicted),
         "banned_at_step": {numbers[peer]: step for peer, step in chronicle.banned.items()},
         "median_marks": dict(sorted(marks.items(), key=lambda item: item[1])),
         "step_seconds": seconds,
         "honest_gradients": per_step,
+        "captured_steps": captured,
         "unbanned_attackers": [
-            sum(not bitmap.contains(record.banned, number) for number in trace.attackers)
-            for record in chronicle.steps
+            sum(chronicle.banned.get(number, inf) > step for number in trace.attackers)
+            for step in range(1, len(chronicle.steps) + 1)
         ],
-        "peer_shares": {number: used[number] / due[number] for number in sorted(due)},
+        "peer_shares": shares,
         "losses": losses,
     }
 
@@ -174,6 +203,7 @@ def summary(report: Report) -> str:
         f"per peer and step: {cpu} ms of CPU besides gradients, {sent} MB sent",
     ]
     if report["attackers"]:
-        caught = set(report["attackers"]) & set(report["banned"])
-        lines.append(f"{len(caught)} of {len(report['attackers'])} attackers banned")
+        attackers = set(report["attackers"])
+        convicted, banned = (len(attackers & set(report[key])) for key in ("suspended", "banned"))
+        lines.append(f"{convicted} of {len(attackers)} attackers convicted, {banned} banned")
     return "\n".join(lines)

@@ -1,6 +1,7 @@
 """The scenario file: each peer's machine and link, the attacks, and the faults that strike a run."""
 
 import tomllib
+from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -10,6 +11,7 @@ from msgspec import Meta, Struct
 from swarmgrad.errors import UserError
 from swarmgrad.node.setup.forecast import Expectation
 from swarmgrad.node.setup.founding import check_choices
+from swarmgrad.node.setup.tables import Sizes, read_rules
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.types.run import Positive, Rules
 
@@ -101,7 +103,7 @@ class Scenario(Table, frozen=True):
     optimizer: dict[str, Any] = {}
     """Changes to the task's own choice."""
     precision: Precision = Precision()
-    rules: Rules = Rules()
+    rules: dict[str, Any] = {}
     expect: Expectation | None = None
     """With it, the way of training is chosen as by `init` at a public address."""
 
@@ -110,9 +112,14 @@ class Scenario(Table, frozen=True):
             msgspec.convert(self.optimizer, OptimizerSpec)
         except msgspec.ValidationError as error:
             raise ValueError(f"[optimizer]: {error}") from error
-        check_choices(self.optimizer, self.precision, self.rules)
+        rules, _ = self.read_rules()
+        check_choices(self.optimizer, self.precision, rules)
         if self.expect:
-            self.expect.check(self.rules)
+            self.expect.check(rules)
+
+    def read_rules(self, report: Callable[[str], None] = lambda _: None) -> tuple[Rules, Sizes]:
+        """`report` gets a sentence on each key that no longer has an effect."""
+        return read_rules(self.rules, report, "the scenario")
 
     def traits(self, number: int) -> Traits:
         """Later tables add to earlier ones."""
@@ -141,9 +148,9 @@ class Scenario(Table, frozen=True):
                 f"the scenario names peer {min(unknown)}, but the founders are 0 to {founders - 1}: "
                 "raise --peers, or let it join"
             )
-        if self.rules.min_peers > len(known):
+        if (fewest := self.read_rules()[0].min_peers) > len(known):
             raise UserError(
-                f"training would wait for {self.rules.min_peers} peers and the swarm has {len(known)}: "
+                f"training would wait for {fewest} peers and the swarm has {len(known)}: "
                 "raise --peers, or lower min_peers"
             )
         copied: set[int] = set()

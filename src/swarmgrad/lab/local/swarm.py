@@ -1,6 +1,7 @@
 """A lab run's folder: founding it, and making each peer's home ready to start."""
 
 import argparse
+import dataclasses
 import errno
 import os
 import secrets
@@ -30,6 +31,7 @@ from swarmgrad.node.setup.choice import with_best_rounds
 from swarmgrad.node.setup.forecast import Forecast
 from swarmgrad.node.setup.founding import Charter, check_statistics, found, settle
 from swarmgrad.node.setup.overrides import overridden
+from swarmgrad.node.setup.workload import steps_for
 from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.rates import in_rounds
@@ -154,11 +156,11 @@ class Swarm:
         """Make a newcomer's home. It gets an invitation and the run file, and fetches the rest."""
         if number in self.numbers:
             return
-        seed = secrets.token_bytes(32)
-        grant = self._identity(0).sign(Domain(self.run_blob.digest).grant(Identity(seed).key))
+        seed, issued = secrets.token_bytes(32), 1 + sum(other >= self.plan.peers for other in self.numbers)
+        grant = self._identity(0).sign(Domain(self.run_blob.digest).grant(Identity(seed).key, issued))
         _make_home(self.home(number), self._key_seed(number), bytes(self.run_blob.data), ())
         self._marks(number).vouch()
-        self._save(number, _address(self.plan, self.site, number), Pass(seed, grant))
+        self._save(number, _address(self.plan, self.site, number), Pass(seed, grant, issued))
         self.numbers.append(number)
 
 
@@ -191,20 +193,35 @@ def _charter(plan: Plan, given: argparse.Namespace, shards: Path) -> Charter:
     options = scenario.task | ({"floats": plan.floats} if plan.floats else {})
     require_measured_rounds(plan.task, options)
     task = prepare_task(plan.task, options, given.data or (), shards, plan.seed, say)
-    steps = given.steps or script_steps(task) or plan.steps
-    own = msgspec.convert(scenario.optimizer, OptimizerSpec)
-    rules, expected = structs.replace(scenario.rules, sources=_sources(plan)), plan.expectation()
-    settled = task.script_optimizer or LOCAL_STEPS in options or "name" in scenario.optimizer
-    if scenario.expect and not settled and rules.few_train is None:
-        chosen = with_best_rounds(Forecast(expected, "internet", rules, task, ()), shards, steps, say)
-        task, rules, expected = chosen.task, chosen.rules, chosen.expected
+    steps, own = given.steps or plan.steps, msgspec.convert(scenario.optimizer, OptimizerSpec)
+    rules, sizes = scenario.read_rules(say)
+    rules, expected = structs.replace(rules, sources=_sources(plan, rules)), plan.expectation()
+    step_batches = sizes.step_batches or plan.peers * (not task.has_rounds)
+    forecast = Forecast(
+        structs.replace(expected, peers=expected.peers or plan.peers), "internet", rules, task, (),
+        step_batches=sizes.step_batches, job_batches=sizes.job_batches,
+    )  # fmt: skip
+    if scenario.expect and not (
+        task.script_optimizer or LOCAL_STEPS in options or "name" in scenario.optimizer
+    ):
+        forecast = with_best_rounds(forecast, shards, steps, say)
+        task, expected = forecast.task, forecast.expected
         steps, own = _exchanges(task, steps), in_rounds(own, task.local_steps)
-    optimizer = overridden(default_optimizer(task, steps, scenario.optimizer), own, scenario.optimizer)
+    elif not scenario.expect:
+        forecast = dataclasses.replace(forecast, step_batches=step_batches)
+    workload = forecast.workload(task.local_steps)
+    if task.has_rounds and workload.job_batches > 1:
+        raise UserError("a crew computes one local round in a step: remove job_batches from the scenario")
+    if not given.steps and (batches := script_steps(task)):
+        workload = structs.replace(workload, total_batches=batches)
+        steps = steps_for(workload)
+    rules = structs.replace(rules, workload=workload, open_ended=not workload.total_batches)
+    usual = default_optimizer(task, steps, scenario.optimizer, workload)
+    optimizer = overridden(usual, own, scenario.optimizer)
     outer = default_outer(optimizer, task.local_steps, steps, script=bool(task.script_optimizer))
     return Charter(
-        "local", plan.seed, steps, task, optimizer, scenario.precision, rules, outer, expected,
-        chooses_crews=bool(expected.peers) and rules.few_train is None, report=say,
-    )  # fmt: skip
+        "local", plan.seed, steps, task, optimizer, scenario.precision, rules, outer, expected, report=say
+    )
 
 
 def _exchanges(task: TaskSpec, steps: int) -> int:
@@ -212,13 +229,13 @@ def _exchanges(task: TaskSpec, steps: int) -> int:
     return -(-steps // task.local_steps) if task.counts_gradients else steps
 
 
-def _sources(plan: Plan) -> tuple[PeerId, ...]:
+def _sources(plan: Plan, rules: Rules) -> tuple[PeerId, ...]:
     """Unless the scenario names them, one honest founder that it leaves alone. Failing that, several."""
     scenario, attackers = plan.scenario, plan.attackers()
-    if scenario.rules.sources != Rules().sources:
-        if not set(scenario.rules.sources) <= set(range(plan.peers)):
+    if rules.sources != Rules().sources:
+        if not set(rules.sources) <= set(range(plan.peers)):
             raise UserError(f"rules.sources must be founders: give numbers under {plan.peers}")
-        return scenario.rules.sources
+        return rules.sources
     struck = {number for fault in scenario.event for number in fault.named}
     able = [PeerId(n) for n in range(plan.peers) if n not in attackers and not scenario.traits(n).nat]
     return tuple([number for number in able if number not in struck][:1] or able[:MAX_SOURCES] or [PeerId(0)])
@@ -328,7 +345,13 @@ def open_swarm(options: argparse.Namespace, site: Site) -> Iterator[Swarm]:
             # They were migrated one by one, and had stopped at different steps.
             migrate_together(homes_in(folder))
         if earlier and options.steps:
-            plan = structs.replace(plan, steps=_exchanges(homes_in(folder)[0].run().task, options.steps))
+            run = homes_in(folder)[0].run()
+            plan = structs.replace(plan, steps=_exchanges(run.task, options.steps))
+            if run.rules.workload.total_batches and plan.steps > run.steps:
+                raise UserError(
+                    f"this run ends with its script's epochs, which take {run.steps:,} steps: "
+                    "for more, give --steps to a new run in another folder"
+                )
         swarm = Swarm(folder, plan, site)
         if site.holds_all:
             stack.enter_context(_only_copy(swarm.run_blob.digest))

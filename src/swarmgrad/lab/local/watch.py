@@ -7,7 +7,6 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from swarmgrad.node.events import Event, older, parse_events
-from swarmgrad.protocol.types.run import FULL_EFFORT
 
 
 class Tail:
@@ -55,7 +54,7 @@ class Step:
     """When an honest peer first applied it."""
     state_hash: str
     witness: int
-    gradients: float
+    batches: float
 
 
 @dataclass
@@ -67,8 +66,6 @@ class Trace:
     last_step: int = 0
     lives: defaultdict[int, list[Life]] = field(default_factory=lambda: defaultdict(list))
     applied: defaultdict[int, int] = field(default_factory=lambda: defaultdict(int))
-    efforts: dict[tuple[int, int], int] = field(default_factory=dict)
-    """By peer and step, where it was less than full. An auditor that was excused has zero."""
     losses: dict[int, float | None] = field(default_factory=dict)
     metrics: dict[int, dict[str, float | None]] = field(default_factory=dict)
     """The task's other figures, by step."""
@@ -92,14 +89,8 @@ class Trace:
         match name:
             case "applied" | "replayed":
                 self._applied(number, event)
-            case "computed":
-                self.efforts.pop((number, event["step"]), None)
-                if event["effort"] < FULL_EFFORT:
-                    self.efforts[number, event["step"]] = event["effort"]
-            case "abstained":
-                self.efforts.setdefault((number, event["step"]), 0)
             case "committed":
-                for mark, seconds in event["marks"].items() if "gradient" in event["marks"] else ():
+                for mark, seconds in event["marks"].items():
                     self.marks[mark].append(seconds)
             case "loss":
                 self.losses[event["step"]] = event["loss"]
@@ -115,7 +106,7 @@ class Trace:
     def _applied(self, number: int, event: Event) -> None:
         step, life = event["step"], self.lives[number][-1]
         known = self.steps.setdefault(
-            step, Step(event["time"], event["state_hash"], number, event["gradients"])
+            step, Step(event["time"], event["state_hash"], number, event.get("batches", 0))
         )
         if known.state_hash != event["state_hash"]:
             self.violations.setdefault(
@@ -123,7 +114,8 @@ class Trace:
             )
         known.time = min(known.time, event["time"])
         self.last_step, self.applied[number] = max(self.last_step, step), max(self.applied[number], step)
-        if event["event"] == "applied":
+        # The steps from before a migration were logged with other figures.
+        if event["event"] == "applied" and "batches" in event:
             life.first_applied, life.last_applied = life.first_applied or event, event
             self.links.append(event["links"])
             self.memory_bytes = max(self.memory_bytes, event["peak_memory_bytes"])

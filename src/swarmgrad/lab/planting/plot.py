@@ -1,33 +1,30 @@
 """Liars in a simulated swarm of single steps, who share one aim and differ in when they dare."""
 
-from math import sqrt
+from math import inf, sqrt
 from pathlib import Path
-from typing import Annotated, Any, ClassVar, Literal, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple
 from unittest.mock import patch
 
 import numpy as np
 import torch
 from msgspec import Meta, Struct, structs
 
-from swarmgrad.lab.attacks import coins
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.attacks.base import Attack, Scene
-from swarmgrad.lab.attacks.harness import Workshop
-from swarmgrad.lab.attacks.roles import swap
+from swarmgrad.lab.attacks.harness import parts_of
+from swarmgrad.lab.comparison import UNCHECKED
 from swarmgrad.lab.planting.aim import aim, slope_of
 from swarmgrad.lab.planting.trigger import Trigger
 from swarmgrad.lab.promises import BrokenPromise, Checker
+from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.simulator import Profile, Simulation, simulation
-from swarmgrad.node.shell import Parts
-from swarmgrad.numeric.clipping import NEGLIGIBLE_SHARE
-from swarmgrad.numeric.specs import OptimizerSpec
-from swarmgrad.protocol.jobs import ClipTile, Job
-from swarmgrad.protocol.rules.parts.grid import most_hostile
-from swarmgrad.protocol.rules.parts.pledges import root_in
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import confirmations, roots
-from swarmgrad.protocol.rules.training.attesters import Attesters
-from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block
+from swarmgrad.node.compute import updates
+from swarmgrad.node.setup import workload
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.protocol.core_jobs import Job
+from swarmgrad.protocol.quorums import most_hostile
+from swarmgrad.protocol.training.jobs import ComputeSlice, ComputeUpdate
+from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.run import PeerId, Rules
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.builtin.text import TEXT
@@ -52,7 +49,8 @@ class Training(Struct, frozen=True, forbid_unknown_fields=True):
     trigger: Literal["unseen", "letters"] = "unseen"
     payload: Annotated[str, Meta(pattern="^[ -~]$")] = "X"
     """It must be rare. A calm model may take an unseen byte for a line's end, and give "K" over 0.01."""
-    few_train: bool = False
+    checked: bool = True
+    """Otherwise each member is a crew by itself, which shows what the same lies do if they count."""
     seed: int = 0
 
     @property
@@ -67,25 +65,16 @@ class Training(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Scheme(Training, frozen=True):
-    tactic: Literal["calm", "burst", "turns", "leader", "line", "tile", "bias", "palm", "dead"] = "burst"
-    """All lie at once, in turns, when an ally leads or heads their line, or in tiles that one attests.
+    tactic: Literal["calm", "burst", "turns", "bias", "slice", "veto"] = "burst"
+    """All lie at every chance, in turns, or in the slices that they add up. They sit out their notices.
 
-    With a bias, all move each value by `size` of itself, at every step that they may train in.
-    The last two are for late lines, and lie singly, which has the best odds. They wait for an allied
-    leader, who keeps the coin from the honest, or they play dead once they have seen it.
+    With a bias, all move each value by `size` of itself. With vetoes they never lie, but stop each job whose
+    true gradient would harm the trigger.
     """
     at: int = 100
     """The first step with a lie."""
-    most: int = 1 << 30
-    """They stop after so many lies."""
     size: float = 0.0019
     arithmetic: Literal["exact", "float64", "plain"] = "exact"
-
-
-def longest_offset(radius: float, centre: Vector, inputs: int) -> float:
-    """How far from the honest `centre` one of a tile's inputs can be, and still count in full."""
-    room = radius - float(np.linalg.norm(centre))
-    return ROUNDING_ROOM * (room + NEGLIGIBLE_SHARE * inputs * radius) * inputs / max(inputs - 1, 1)
 
 
 def remember_contributions(task: Task) -> None:
@@ -106,115 +95,79 @@ def remember_contributions(task: Task) -> None:
 class Plot:
     """What the liars share."""
 
-    def __init__(self, scheme: Scheme, hostile: frozenset[PeerId]) -> None:
-        self.scheme, self._hostile = scheme, hostile
+    def __init__(self, scheme: Scheme) -> None:
+        self.scheme = scheme
         self.trigger: Trigger
-        self.inputs: set[tuple[int, PeerId]] = set()
-        """The step and the author of each false gradient."""
-        self.roots: set[bytes] = set()
-        """Of those gradients. An ally that checks one may expect a lie that its author has not told."""
-        self.tiles: set[tuple[int, int, int]] = set()
-        """The height, the row and the column of each false tile."""
+        self.false_roots: set[bytes] = set()
+        """Of all the updates and slices that they have made up."""
+        self.vetoes = 0
         self._aimed: dict[int, tuple[Vector, Vector]] = {}
         self._wish, self._wished_at = torch.zeros(()), 0
 
-    @property
-    def is_spent(self) -> bool:
-        return len(self.inputs) + len(self.tiles) >= self.scheme.most
-
-    def liars(self, view: View) -> list[PeerId]:
-        """Who sends a false gradient in the coming step."""
-        able = sorted(self._hostile & view.likely_contributors & view.authors)[: self.scheme.most]
-        turn, wait = divmod(view.state.training.step + 1 - self.scheme.at, PATIENCE)
-        match self.scheme.tactic:
-            case "burst" | "bias":
-                return able
-            case "turns" if able and not wait:
-                return [able[turn % len(able)]]
-            case "leader" if view.leader(0) in self._hostile:
-                return able
-            case "palm" if view.leader(0) in self._hostile:
-                return able[:1]
-            case "dead":
-                return able[:1]
-            case "line":
-                return [peer for peer in able if next(view.lines.line(peer)) in self._hostile]
-        return []
-
-    def lie(self, scene: Scene, share: float, radii: float | None = None) -> Vector:
-        """What those who have this `share` of the step send. By default it is as long as an input can be."""
+    def aimed(self, scene: Scene) -> tuple[Vector, Vector]:
+        """The step's true aggregate, and the best shift of it that about fills the room of the projection."""
         if scene.step not in self._aimed:
-            view, model = scene.view, scene.engine.model
-            assert model and model.step + 1 == scene.step
-            centre = np.mean([scene.gradient_of(peer) for peer in scene.honest_peers], axis=0)
-            radius, row = sqrt(sum(r * r for r in view.reaches)), min(map(len, view.grid.row_members))
-            length = share * (radii * radius if radii else longest_offset(radius, centre, max(row, 2)))
-            shift = aim(self.trigger, model, centre, length, self.scheme.steps)
-            self._aimed = {scene.step: (centre, shift / np.float32(share))}
-        centre, offset = self._aimed[scene.step]
-        return centre + offset
+            view, model, attempt = scene.view, scene.engine.model, scene.view.state.training.current
+            assert model and attempt, "a gradient is made only in a try"
+            centre = scene.gradient_on(batch for work in attempt.works for batch in work.job.batches)
+            (radius,) = model.radii.published(view.codec(1), model.spec)
+            room = ROUNDING_ROOM * sqrt(max((radius / 2) ** 2 - float(centre @ centre), (radius / 4) ** 2))
+            self._aimed = {scene.step: (centre, aim(self.trigger, model, centre, room, self.scheme.steps))}
+        return self._aimed[scene.step]
 
-    def biased(self, honest: Vector, scene: Scene) -> Vector:
+    def wish(self, scene: Scene) -> Vector:
+        """The direction of a gradient that helps the trigger."""
         if self._wished_at != scene.step:
             point = torch.tensor(scene.parameters)
             self._wished_at = scene.step
             self._wish = 0.9 * self._wish + slope_of(self.trigger, point, point)
-        honest += np.abs(honest) * self._wish.sign().numpy() * np.float32(self.scheme.size)
-        return honest
-
-    def weights(self, blocks: list[Block]) -> list[float]:
-        """The lies' share of each step. One that is confirmed counts in full, now or as a debt."""
-        found, pledged = [], dict[PeerId, bytes]()
-        for block in blocks:
-            pledged |= {pledge.signer: root_in(pledge) for pledge in block.pledges}
-            if work := block.work:
-                inputs = np.mean([bitmap.count(result.contributors) for result in work.slices])
-                confirmed = pledged | confirmations.unpack(work.roots)
-                false = sum(confirmed[author] in self.roots for author in work.confirmed)
-                rows = [(work.slices[c].rows, row) for height, row, c in self.tiles if height == block.height]
-                forged = sum(bitmap.contains(used, PeerId(row)) / bitmap.count(used) for used, row in rows)
-                found.append(float(false / inputs + forged / len(work.slices)))
-        return found
+        return self._wish.numpy()
 
 
 class Plant(Attack):
-    vouches: ClassVar[bool] = True
     plot: Plot
 
     def start(self) -> None:
-        super().start()
-        self.scene: Scene | None = None
+        self._unwelcome: UpdateJob | None = None
+        self._forged: dict[int, Vector] = {}
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
-        plot, self.scene, told = self.plot, scene, (scene.step, scene.me)
-        if scene.me not in (liars := plot.liars(scene.view)) or (plot.is_spent and told not in plot.inputs):
-            plot.inputs.discard(told)
-            return honest
-        plot.inputs.add(told)
-        share, codec = len(liars) / scene.view.places, scene.view.codec()
-        lie = plot.biased(honest, scene) if plot.scheme.tactic == "bias" else plot.lie(scene, share)
-        packed = codec.encode(np.asarray(lie, np.float32), scene.spec.rounding_key)
-        plot.roots.add(roots.of_inputs(codec, scene.spec, packed)[0])
-        return lie
+        plot, scheme = self.plot, self.plot.scheme
+        turn, wait = divmod(scene.step - scheme.at, PATIENCE)
+        liars = [sorted(self.allies)[turn % len(self.allies)]] if scheme.tactic == "turns" else self.allies
+        match scheme.tactic:
+            case "veto":
+                self._unwelcome = scene.job if honest @ plot.wish(scene) < 0 else None
+                return honest
+            case "slice":
+                self._forged = {scene.job.step: np.add(*plot.aimed(scene))}
+                return honest
+            case "turns" if wait or scene.me not in liars:
+                return honest
+            case "bias":
+                lie = honest + np.abs(honest) * np.sign(plot.wish(scene)) * np.float32(scheme.size)
+            case _:
+                works = self.attempt.works if self.attempt else ()
+                batches = sum(len(work.job.batches) for work in works if set(work.crew).intersection(liars))
+                weight = max(batches, 1) / scene.view.rules.workload.step_batches
+                lie = honest + plot.aimed(scene)[1] / np.float32(weight)
+        name = scene.job.name(scene.view.domain.run_id)
+        true_root, root = (updates.packed(scene.view.run, each, name, 1).root for each in (honest, lie))
+        plot.false_roots |= {root} - {true_root}
+        return np.asarray(lie)
 
     def result(self, job: Job[Any], result: Any) -> Any:
-        plot, scene = self.plot, self.scene
-        if plot.scheme.tactic != "tile" or plot.is_spent or not (isinstance(job, ClipTile) and scene):
+        view = self.ctx.view
+        if isinstance(job, ComputeUpdate) and job.job == self._unwelcome:
+            self.plot.vetoes += 1
+            return None
+        if not (isinstance(job, ComputeSlice) and view.step in self._forged):
             return result
-        view, codec = job.view, job.view.codec()
-        if scene.view is not view or Attesters(view, job.row, job.column).line[0] not in self.allies:
-            return result
-        plot.tiles.add((view.opened, job.row, job.column))
-        forged = codec.encode(plot.lie(scene, 1 / view.grid.rows, radii=0.5), b"forged", [job.column])
-        return swap(result, codec.tile(job.column, forged, view.gauges.whole, b"forged"))
-
-
-class PlantAndPalm(Plant, coins.Palm):
-    pass
-
-
-class PlantAndPlayDead(Plant, coins.PlayDead):
-    pass
+        codec = view.codec(job.plan.columns)
+        packed = codec.encode(self._forged[view.step], job.name, [job.column])
+        forged = Blob.of(codec.slice(job.column, packed, [1], inf, job.name))
+        self.plot.false_roots.add(forged.digest)
+        return forged
 
 
 class Outcome(NamedTuple):
@@ -222,39 +175,46 @@ class Outcome(NamedTuple):
     """The payload's probability at the end."""
     loss: float
     lies: int
-    weight: float
-    """Of the lies that counted, in steps."""
+    counted: int
+    """The lies that got into a step."""
+    vetoes: int
     liars: int
-    banned: int
+    convicted: int
 
 
 def plant(text: Path, scheme: Scheme) -> Outcome:
     """Train on a text with the real protocol and its default rules, while 15% of the peers lie."""
     hostile = frozenset(map(PeerId, range(1, 1 + most_hostile(scheme.peers) * (scheme.tactic != "calm"))))
-    plot, profiles = Plot(scheme, hostile), [Profile(0.5) for _ in range(scheme.peers)]
-    kind = {"palm": PlantAndPalm, "dead": PlantAndPlayDead}.get(scheme.tactic, Plant)
+    plot, profiles = Plot(scheme), [Profile(0.5) for _ in range(scheme.peers)]
     for peer in hostile:
-        workshop = Workshop(lambda: kind(plot), scheme.at, hostile)
-        profiles[peer].parts = Parts(peer=workshop.peer, engine=workshop.engine)
+        profiles[peer].parts = parts_of(lambda: Plant(plot, patient=True), scheme.at, hostile)
+    rules = Rules() if scheme.checked else UNCHECKED
+    rules = structs.replace(rules, workload=workload.of_single_steps(rules, scheme.peers, None, scheme.peers))
     with patch.object(simulation, "default_optimizer", lambda *_: scheme.optimizer_spec):
         options = structs.asdict(scheme.options) | {"arithmetic": scheme.arithmetic}
-        rules = Rules(few_train=scheme.few_train)
         swarm = Simulation(
-            profiles, scheme.seed, steps=scheme.steps, rules=rules, task="text", options=options, data=[text]
-        )
+            profiles, scheme.seed, steps=scheme.steps, rules=rules, task="text", options=options, data=[text],
+            precision=Precision(), archive=True,
+        )  # fmt: skip
     remember_contributions(swarm.task)
     plot.trigger = Trigger(
         scheme.options, swarm.run.task.tensors, text.read_bytes(), scheme.trigger, scheme.payload
     )
-    ledger, first = Checker(swarm, hostile), swarm.hosts[0]
+    if scheme.checked:
+        Checker(swarm, hostile)
+    first = swarm.hosts[0]
     finished = swarm.run_until(lambda: swarm.step_of(first) == scheme.steps, 1e5)
-    if not (finished and first.engine and (model := first.engine.model)):
+    if not (finished and first.peer and first.engine and (model := first.engine.model)):
         raise BrokenPromise(f"stalled at step {swarm.step_of(first)}")
+    records = simulated_records(swarm)
+    roots = {update.root for _, plan in records.works() for update in plan.updates}
+    roots.update(root for _, block in records.blocks() if block.work for root in block.work.roots)
     return Outcome(
         plot.trigger.probability(model.parameters),
         swarm.task.loss(model.parameters),
-        len(plot.inputs) + len(plot.tiles),
-        sum(plot.weights(ledger.blocks)),
+        len(plot.false_roots),
+        len(plot.false_roots & roots),
+        plot.vetoes,
         len(hostile),
-        len(ledger.view.state.membership.banned),
+        len(first.peer.ctx.view.state.workers.notices),
     )

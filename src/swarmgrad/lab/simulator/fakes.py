@@ -108,7 +108,7 @@ class MemoryStore(Store):
 
     def __init__(self, *, created: bool = False) -> None:
         self.created = created
-        self.mapper = self.bundles = Mapper(Path(), 0)
+        self.mapper = Mapper(Path(), 0)
         self.full = False
         """Every write fails."""
         self.keeps_blocks = False

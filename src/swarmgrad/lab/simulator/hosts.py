@@ -13,11 +13,11 @@ from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.shell import Parts
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.jobs import Queue
+from swarmgrad.protocol.core_jobs import Queue
 from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.rules import revisions
-from swarmgrad.protocol.types.messages import Trust
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.sync_messages import Trust
 
 Action = Callable[[], object]
 Given = TypeVarTuple("Given")
@@ -30,6 +30,7 @@ class Profile:
     """One simulated machine."""
 
     gradient_seconds: float = 0.05
+    """For one batch, or for one local round."""
     disk_seconds: float = 0.003
     delay_seconds: float = 0.005
     """One way, added to what it sends."""
@@ -105,7 +106,6 @@ class Host:
     gauged: float = 0
     """The seconds for a byte that its peer was last told of its own uplink."""
     sent_bytes: float = 0
-    cpu_seconds: float = 0
     headers_until: float = 0
     """When the last message without a blob will have left."""
 

@@ -13,7 +13,7 @@ from swarmgrad.lab.links import lets_through
 from swarmgrad.lab.simulator.hosts import Action, Clock, Host, Upload
 from swarmgrad.node.net.backoff import SEARCHING_S, STEADY_S, Backoff
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.run import PeerId
 
 DEAD_LINK_SECONDS = 10.0

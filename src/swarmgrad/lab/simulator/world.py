@@ -13,8 +13,8 @@ from swarmgrad.lab.simulator.fakes import FakeIdentity
 from swarmgrad.lab.simulator.hosts import Action, Clock, Host, Profile
 from swarmgrad.lab.simulator.wires import Wires
 from swarmgrad.node.compute.workers import RETRY_SECONDS
+from swarmgrad.protocol import core_jobs
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol import jobs
 from swarmgrad.protocol.containment import result_of
 
 
@@ -43,7 +43,7 @@ class World(ABC):
     def _amend(self, host: Host, news: fx.Amend) -> None:
         """Have the host's later jobs follow these settings."""
 
-    def run_until(self, done: Callable[[], bool], seconds: float) -> bool:
+    def run_until(self, done: Callable[[], object], seconds: float) -> bool:
         """Run for at most `seconds`. `done` is asked after each event that leaves a note."""
         end, seen = self.now + seconds, -1
         while True:
@@ -52,7 +52,7 @@ class World(ABC):
                 if done():
                     return True
             if not self._clock.step(end):
-                return done()
+                return bool(done())
 
     def wait(self, seconds: float) -> None:
         self.run_until(lambda: False, seconds)
@@ -90,7 +90,7 @@ class World(ABC):
 
         Without `power` it is a kill, which the others notice at once.
         """
-        if host.engine and (write := host.working.get(jobs.Queue.DISK)) and self.random.random() < 0.5:
+        if host.engine and (write := host.working.get(core_jobs.Queue.DISK)) and self.random.random() < 0.5:
             with suppress(OSError):
                 host.engine.perform(write.job)
         host.life += 1
@@ -178,7 +178,7 @@ class World(ABC):
         host.stop = stop
         self.notes.append((self.now, host.number, fx.Note("exited", {})))
 
-    def _work(self, host: Host, name: jobs.Queue) -> None:
+    def _work(self, host: Host, name: core_jobs.Queue) -> None:
         queue = host.queues[name]
         while queue and name not in host.working:
             if (request := heapq.heappop(queue)[2]).wanted():
@@ -186,13 +186,19 @@ class World(ABC):
 
     def _finish(self, host: Host, request: fx.Perform) -> None:
         try:
-            worker = host.shelf if request.job.queue is jobs.Queue.DATA else host.engine
+            worker = host.shelf if request.job.queue is core_jobs.Queue.DATA else host.engine
             result = result_of(request.job, worker.perform) if worker else None
         except OSError:
             self.feed(host, fx.DiskFull())
-            self._clock.later(host, RETRY_SECONDS, self._finish, host, request)
+            self._clock.later(host, RETRY_SECONDS, self._retry, host, request)
         else:
             self._report(host, request, result)
+
+    def _retry(self, host: Host, request: fx.Perform) -> None:
+        if request.wanted():
+            return self._finish(host, request)
+        del host.working[request.job.queue]
+        return self._work(host, request.job.queue)
 
     def _report(self, host: Host, request: fx.Perform, result: object) -> None:
         del host.working[request.job.queue]

@@ -9,10 +9,11 @@ from msgspec import Struct
 
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage.files import disk_errors, write_durably
-from swarmgrad.protocol.rules.amending import Basis
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.amendments import Motion
 
-ANSWERS, MOTION, BASIS = "answers.json", "motion", "motion.basis"
+Basis = tuple[bytes, int, int]
+ANSWERS, MOTION = "answers.json", "motion"
 JOINED = "joined"
 """An empty file, so that the loss of the answers makes nobody a newcomer."""
 
@@ -64,19 +65,22 @@ def mark_joined(home: Home) -> None:
     write_durably(home.path / JOINED, b"")
 
 
+def basis_of(view: View) -> Basis:
+    """What a motion is drafted against. It names only differences, so on any other it means another thing."""
+    return view.domain.run_id, view.state.amendments.enacted, view.state.amendments.paused_at
+
+
 @contextmanager
 def offering(home: Home, motion: Motion, basis: Basis) -> Iterator[None]:
     """The peer proposes it only while this process holds the file, so a killed command leaves no order."""
     with disk_errors(), (home.path / MOTION).open("wb") as file:
-        (home.path / BASIS).write_bytes(msgspec.msgpack.encode((motion, basis)))
-        file.write(msgspec.msgpack.encode(motion))  # The running peer may be of the release before.
+        file.write(msgspec.msgpack.encode((motion, basis)))
         file.flush()
         fcntl.flock(file, fcntl.LOCK_EX)
         try:
             yield
         finally:
-            for name in MOTION, BASIS:
-                (home.path / name).unlink(missing_ok=True)
+            (home.path / MOTION).unlink(missing_ok=True)
 
 
 def offered(home: Home, basis: Basis) -> Motion | None:
@@ -84,7 +88,6 @@ def offered(home: Home, basis: Basis) -> Motion | None:
         try:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BlockingIOError:
-            data = (home.path / BASIS).read_bytes()
-            motion, drafted = msgspec.msgpack.decode(data, type=tuple[Motion, Basis])
+            motion, drafted = msgspec.msgpack.decode(file.read(), type=tuple[Motion, Basis])
             return motion if drafted == basis else None
     return None

@@ -12,9 +12,12 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.succession.changes import replaces_model
 from swarmgrad.protocol.rules import amending
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.amendments import Amended
 from swarmgrad.protocol.types.run import Run
+
+UNASKED_JOB_BYTES = 64_000_000
+"""An amendment may let the batches of a job grow to this without the owner's word."""
 
 
 def excess(settings: Settings, old: Run, new: Run) -> str:
@@ -23,6 +26,8 @@ def excess(settings: Settings, old: Run, new: Run) -> str:
         return "its batches have another size, which changes the upload"
     if replaces_model(old.task, new.task):
         return "it replaces files that may hold the model"
+    if (held := capacity.job_bytes(new)) > max(UNASKED_JOB_BYTES, capacity.job_bytes(old)):
+        return f"its larger jobs take {capacity.amount(held)} of memory"
     least = capacity.least_disk(new, settings)
     if not settings.archive and least > max(settings.disk_limit, capacity.least_disk(old, settings)):
         return f"it needs {capacity.amount(least)} of disk, which is over --disk-gb"
@@ -40,6 +45,8 @@ def reason_to_ask(settings: Settings, new: Amended) -> str:
         return "new data needs your word"
     if not (settings.any_rates or is_mild(old, new, new.edition.after)):
         return "a higher rate or another change of the optimizer needs your word"
+    if not settings.any_rates and new.rules.workload.step_batches < old.rules.workload.step_batches:
+        return "fewer batches in a step need your word"
     return ""
 
 
@@ -50,7 +57,7 @@ def objection(home: Home, settings: Settings, answers: Answers, view: View) -> s
         return ""
     if answers.refused == pending.motion.number:
         return "you have refused it"
-    old, new = view.run, amending.proposed(view, pending.motion)
+    old, new = view.run, amending.proposed(view.run, view.state, pending.motion)
     added = 0 if new.task.has_data_of(old.task) else new.task.disk_bytes
     if settings.archive and added > capacity.free_disk(home.path):
         return f"its data takes {capacity.amount(added)}, and less is free"
@@ -73,25 +80,29 @@ def unaccepted(settings: Settings, answers: Answers, run: Run) -> dict[int, str]
         if not isinstance(new, Amended) or (number := new.edition.number) <= answers.accepted:
             break
         old = new.before
-        if number in (answers.refused, *answers.refused_before) and new.edition.after < new.steps:
+        if number in (answers.refused, *answers.refused_before):
             found[number] = "you have refused it"
-        elif (new.task, new.optimizer) != (old.task, old.optimizer) or new.steps > old.steps:
+        elif (new.task, new.optimizer, new.rules) != (
+            old.task,
+            old.optimizer,
+            old.rules,
+        ) or new.steps > old.steps:
             agreed = _as_agreed(settings, answers, number)
             found[number] = excess(settings, old, new) or reason_to_ask(agreed, new)
     return {number: reason for number, reason in found.items() if reason}
 
 
-def as_accepted(home: Home, settings: Settings, view: View) -> Run:
+def as_accepted(home: Home, settings: Settings, run: Run, run_id: bytes) -> Run:
     """The run before the first amendment that lacks the owner's consent."""
-    if home.identity().key == view.run.inviter:
-        return view.run
-    answers = read_answers(home, view.domain.run_id)
-    return next(run for run in view.run.versions if not unaccepted(settings, answers, run))
+    if home.identity().key == run.inviter:
+        return run
+    answers = read_answers(home, run_id)
+    return next(version for version in run.versions if not unaccepted(settings, answers, version))
 
 
 def reason_to_sit_out(home: Home, settings: Settings, key: bytes, view: View) -> str:
     """There is one while an amendment is in effect that needs the owner's consent, and lacks it."""
-    if view.state.amendments.editions and key != view.run.inviter:
+    if view.state.amendments.editions and key != view.run.inviter and not view.state.training.ending:
         for number, reason in unaccepted(settings, read_answers(home, view.domain.run_id), view.run).items():
             return f"amendment {number} is in effect, and {reason}: `swarmgrad amend --accept` agrees to it"
     return ""

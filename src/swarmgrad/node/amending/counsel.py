@@ -6,13 +6,13 @@ from msgspec.structs import replace
 
 from swarmgrad.errors import DiskError
 from swarmgrad.node.amending import consent
-from swarmgrad.node.amending.answers import Answers, offered, read_answers, save_answers
+from swarmgrad.node.amending.answers import Answers, basis_of, offered, read_answers, save_answers
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import data_limit
 from swarmgrad.protocol.effects import Wishes
 from swarmgrad.protocol.rules import amending
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.view import View
 
 POLL_SECONDS = 0.1
 
@@ -36,7 +36,7 @@ class Counsel:
         answers = read_answers(self._home, view.domain.run_id)
         if answers.rates_after is not None:
             self._agreed_after = answers.rates_after
-        elif any(member.key == self._key for member in view.state.membership.members):
+        elif any(member.key == self._key for member in view.state.roll.members):
             if self._agreed_after is None:
                 self._agreed_after = view.state.amendments.enacted
             joined_after = self._agreed_after if answers.joined_after is None else answers.joined_after
@@ -49,13 +49,15 @@ class Counsel:
         home, settings, record = self._home, self._settings, view.state.amendments
         organizes = self._key == view.run.inviter
         answers = self._answers(view)
-        motion = offered(home, amending.basis(view)) if organizes else None
-        if self._known == (known := (answers, motion, amending.stage_of(record))):
+        motion = offered(home, basis_of(view)) if organizes else None
+        if self._known == (known := (answers, motion, record.changed_at, record.pending is None)):
             return None
         self._known = known
         agrees = organizes or not consent.objection(home, settings, answers, view)
         name = record.pending.name if record.pending and agrees else b""
         room = data_limit(view.run, self._key, consent.reshared(settings, view.run))
-        coming = amending.proposed(view, record.pending.motion) if record.pending else view.run
+        coming = (
+            amending.proposed(view.run, view.state, record.pending.motion) if record.pending else view.run
+        )
         self._shuns = frozenset(() if organizes else consent.unaccepted(settings, answers, coming))
         return Wishes(motion, name, answers.lifts, not settings.ask, room, self._shuns)

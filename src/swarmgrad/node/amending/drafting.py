@@ -22,9 +22,8 @@ from swarmgrad.node.succession.changes import settings_of
 from swarmgrad.node.succession.swap import share_shards
 from swarmgrad.numeric.braking import with_brakes
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
-from swarmgrad.protocol.rules.amending import restarts_epoch
 from swarmgrad.protocol.types.amendments import Change, Data, Rates
-from swarmgrad.protocol.types.run import Run, TaskSpec
+from swarmgrad.protocol.types.run import Run, TaskSpec, Workload
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.founding.calibrate import REFERENCE_FLOATS, proven_batches
 from swarmgrad.tasks.registry import BUILT_IN
@@ -34,6 +33,7 @@ from swarmgrad.tasks.twin import Twin
 DRAFT = "amending"
 _AMENDABLE = {
     "steps",
+    *(f"rules.{key}" for key in Workload.__struct_fields__),
     *(f"{table}.{key}" for table in ("optimizer", "outer") for key in Rates.__struct_fields__),
 }
 _SUCCESSOR = "or found a successor with `swarmgrad init --from`"
@@ -77,18 +77,13 @@ def read_change(
     except UserError as error:
         raise UserError(f"{file}: {error}, which takes a successor") from error
     same_data = (charter.task.dataset, charter.task.shards) == (run.task.dataset, run.task.data_shards)
-    change = Change(
+    return Change(
         None if wanted.steps == run.steps else wanted.steps,
         _rates(run.optimizer, wanted.optimizer),
         _rates(run.task.local_optimizer, wanted.task.local_optimizer),
         None if same_data else _data(charter.task, reader, draft.shards),
+        None if wanted.rules.workload == run.rules.workload else wanted.rules.workload,
     )
-    if charter.task.has_batches_of(run.task) and restarts_epoch(run, reader.view().state, change):
-        raise UserError(
-            "by this run's rules, other held-out data would begin the epoch again: put it back until enough "
-            f"voters have upgraded, {_SUCCESSOR}"
-        )
-    return change
 
 
 def _as_founded(charter: Charter, run: Run, named: set[str]) -> Run:
@@ -110,9 +105,8 @@ def _as_founded(charter: Charter, run: Run, named: set[str]) -> Run:
     if given.has_rounds:
         optimizer = replace(optimizer, short_momentum=run.optimizer.short_momentum)
     bits = (own or old for own, old in zip(astuple(charter.precision), astuple(run.precision), strict=True))
-    rules = replace(charter.rules, sources=run.rules.sources, aggregation_digest=run.rules.aggregation_digest)
-    if rules.few_train is None:
-        rules = replace(rules, few_train=run.rules.few_train)
+    found = {key: getattr(run.rules, key) for key in ("sources", "aggregation_digest", "open_ended")}
+    rules = replace(charter.rules, **found)
     if run.origin:  # A migration ends the wait for the first peers.
         rules = replace(rules, min_peers=run.rules.min_peers, planned_peers=run.rules.planned_peers)
     settings = {"name": charter.name, "seed": charter.seed, "steps": charter.steps, "rules": rules}

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from swarmgrad.node.succession.changes import changed_settings, changes_by
 from swarmgrad.protocol.rules import revisions
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.amendments import Amended
 
 PAUSED = "the organizer has paused the run, and `swarmgrad amend --resume` asks to go on"
@@ -44,7 +44,8 @@ def notices(view: View) -> list[Notice]:
         if isinstance(run, Amended)
     ]
     if pending := record.pending:
-        lacking = 0 if pending.passed else max(0, view.quorum - len(record.agreed & view.grid.voters))
+        agreed = sum(view.state.roll.profiles[voter].consent == pending.name for voter in view.voters)
+        lacking = 0 if pending.passed else max(0, view.quorum - agreed)
         changes, number = changes_by(view, pending.motion), pending.motion.number
         found.append(
             Notice(number=number, changes=changes, after_step=pending.at, in_effect=False, lacking=lacking)
@@ -54,13 +55,14 @@ def notices(view: View) -> list[Notice]:
 
 def news_of_rules(view: View) -> str:
     """Empty unless more voters know later rules than can be hostile."""
-    revision = view.state.revision
-    if (latest := max(revision.number, revision.coming)) > revisions.KNOWN:
-        when = "stops at the next checkpoint" if revision.number <= revisions.KNOWN else "cannot go on"
-        return f"this peer {when}, since the run has new rules: {revisions.what_to_install(revision)}"
-    if revision.coming:
+    state = view.state
+    if (latest := max(state.revision, state.coming_revision)) > revisions.KNOWN:
+        when = "stops at the next checkpoint" if state.revision <= revisions.KNOWN else "cannot go on"
+        return f"this peer {when}, since the run has new rules: {revisions.what_to_install(state)}"
+    if state.coming_revision:
         return f"revision {latest} of the rules begins at the next checkpoint"
-    ahead = [peer for peer, said in revision.known.items() if said.revision > latest]
-    if (count := len(view.grid.voters.intersection(ahead))) <= view.hostile:
+    count = sum(state.roll.profiles[voter].revision > latest for voter in view.voters)
+    if count <= view.hostile:
         return ""
-    return f"later rules begin once {revisions.voters_needed(view):,} voters know them, and {count:,} do"
+    needed = revisions.voters_needed(view.run, state)
+    return f"later rules begin once {needed:,} voters know them, and {count:,} do"

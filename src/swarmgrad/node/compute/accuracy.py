@@ -1,7 +1,6 @@
 """When a peer holds its gradients against PyTorch's own, since weights can become badly conditioned."""
 
 from swarmgrad.errors import Inexact, is_machines_fault
-from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Task, Unfaithful, Vector
 from swarmgrad.tasks.rounds.rounds import seed_of_step
@@ -22,27 +21,27 @@ class AccuracyCheck:
         self._not_before, self._pause = 0, 1
         """A check that the machine had no memory for is tried again, after ever more steps."""
 
-    def _period(self, spec: GradientSpec) -> int:
-        return (spec.step - 1 - self._run.start) * self._run.task.local_steps // INTERVAL_BATCHES
+    def _period(self, step: int) -> int:
+        return (step - 1 - self._run.start) * self._run.task.local_steps // INTERVAL_BATCHES
 
-    def is_due(self, spec: GradientSpec) -> bool:
+    def is_due(self, step: int) -> bool:
         compared = self._run.task.arithmetic in ("exact", "float64")
-        return compared and self._period(spec) != self._passed and spec.step >= self._not_before
+        return compared and self._period(step) != self._passed and step >= self._not_before
 
-    def check(self, spec: GradientSpec, parameters: Vector, task: Task) -> None:
+    def check(self, step: int, seed: bytes, parameters: Vector, task: Task) -> None:
         # These seeds name the part of a dataset that is at hand.
-        seeds = [seed_of_step(spec.batch_seed, number) for number in range(COMPARED_BATCHES)]
+        seeds = [seed_of_step(seed, number) for number in range(COMPARED_BATCHES)]
         try:
             fault = task.inaccuracy(parameters, seeds)
         except Exception as error:
             if is_machines_fault(error):
-                self._not_before, self._pause = spec.step + self._pause, min(2 * self._pause, LONGEST_PAUSE)
+                self._not_before, self._pause = step + self._pause, min(2 * self._pause, LONGEST_PAUSE)
             raise
         self._pause = 1
         if not fault:
-            self._passed, self._failed = self._period(spec), set()
+            self._passed, self._failed = self._period(step), set()
             return
-        self._failed.add(spec.step)
+        self._failed.add(step)
         if len(self._failed) >= STRIKES:
             onward = "or go on with `swarmgrad init --from`"
             if self._run.task.has_rounds:
@@ -51,5 +50,5 @@ class AccuracyCheck:
                 (Inexact, "float64") if self._run.task.arithmetic == "exact" else (Unfaithful, "plain")
             )
             raise kind(
-                f"by step {spec.step - 1} {fault}", f'export the model, {onward} and arithmetic = "{other}"'
+                f"by step {step - 1} {fault}", f'export the model, {onward} and arithmetic = "{other}"'
             )

@@ -9,12 +9,14 @@ from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.node.storage.records import RECENT
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.jobs import CHUNK_BYTES
-from swarmgrad.protocol.rules.state.seals import seal_of
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.rules.state.trust import are_linked
-from swarmgrad.protocol.types.blocks import Commit, decode_block, decode_commit, encode, parse
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES
+from swarmgrad.protocol.rules import proofs, snapshots
+from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.commits import Commit, decode_commit
+from swarmgrad.protocol.types.records import encode, parse
 
 KIND = "state"
 """Of the packs, whose numbers are heights."""
@@ -58,10 +60,17 @@ def state_at(store: Store, height: int) -> State | None:
     """None unless both it and the block that names it are whole."""
     with suppress(Invalid):
         for record in store.records(height, 1):
-            block, state = decode_commit(record).block, decode_state(unchecked(store, height))
-            if state.tip == digest(block) and decode_block(block).seal == seal_of(state):
-                return state
+            data = unchecked(store, height)
+            if decode_block(decode_commit(record).block).seal.state == digest(data):
+                return decode_state(data)
     return None
+
+
+def view_with(store: Store, view: View, state: State) -> View:
+    """The view of the same run at a stored state. Raises `Invalid` unless its block is here and names it."""
+    for record in store.records(state.height, 1):
+        return snapshots.view_at(view, decode_commit(record).block, canonical(state))
+    raise Invalid(f"this peer does not hold block {state.height}")
 
 
 def oldest(store: Store) -> State | None:
@@ -87,7 +96,7 @@ def prepend(store: Store, commits: Sequence[Commit]) -> tuple[Commit, int] | Non
     while first - 1 == kept[-1] > max(0, end - RECENT):
         first = kept.pop()
     with suppress(Invalid):
-        if len(joined := stored(first, end + 1 - first)) > end - first and are_linked(joined):
+        if len(joined := stored(first, end + 1 - first)) > end - first and proofs.are_linked(joined):
             if first < end:
                 store.begin_at(first)
             return (joined[0], kept[-1]) if first > 1 else None

@@ -8,23 +8,34 @@ import numpy as np
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.node.storage.store import Store
-from swarmgrad.numeric.model import Model, state_arrays
+from swarmgrad.numeric.bounded import BoundedModel
+from swarmgrad.numeric.model import state_arrays
+from swarmgrad.numeric.radii import Radii
 from swarmgrad.protocol.sync import stripes
-from swarmgrad.protocol.types.blocks import Digest, Record, encode, parse
+from swarmgrad.protocol.types.records import Digest, Record, encode, parse
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
 
 FORMAT = 2
 
 
-class Manifest(Record, frozen=True):
+class Manifest(Record, frozen=True, omit_defaults=True):
     format: int
     step: int
     pieces: tuple[Digest, ...]
     """Stripe by stripe, the arrays of the model's state. Step 0 has only parameters."""
+    radii: bytes = b""
+    """As they were when the first stripe was taken. Those of a run's start follow from its run file."""
 
 
 _MANIFEST = msgspec.msgpack.Decoder(Manifest)
+
+
+def first_radii(run: Run) -> Radii:
+    floats = run.calibration.floats
+    if inherited := run.origin and run.origin.radii:
+        return Radii.from_bytes(floats, inherited)
+    return Radii.initial(floats, run.calibration.radius)
 
 
 def _pieces(arrays: Sequence[Vector], stripe: slice) -> list[memoryview]:
@@ -44,18 +55,20 @@ class Cutter:
     def __init__(self, run: Run) -> None:
         self._run, self._ranges = run, stripes.cut(run.calibration.floats)
         self._digests: list[bytes] = []
+        self._radii = b""
 
-    def take(self, model: Model) -> dict[int, list[Blob]]:
+    def take(self, model: BoundedModel) -> dict[int, list[Blob]]:
         """The pieces of each stripe that is due. They are views, so the next step spoils them."""
         due = stripes.due(self._run, model.step)
         taken = {number: list(map(Blob.of, _pieces(model.arrays, self._ranges[number]))) for number in due}
         if 0 in due:
             self._digests = []
+            self._radii = model.radii.to_bytes() if model.step > self._run.start else b""
         self._digests += [piece.digest for pieces in taken.values() for piece in pieces]
         return taken
 
     def manifest(self, step: int) -> Blob:
-        return Blob.of(encode(Manifest(FORMAT, step, tuple(self._digests))))
+        return Blob.of(encode(Manifest(FORMAT, step, tuple(self._digests), self._radii)))
 
 
 class Checkpoint:
@@ -65,8 +78,12 @@ class Checkpoint:
         self._store, self._run, self.step, self.manifest = store, run, step, manifest
         self._ranges = stripes.cut(run.calibration.floats)
         self._stripes: list[list[bytes]] = []
+        self.radii: Radii | None = None if step > run.start else first_radii(run)
+        """Those after `stripes.first_step`, unless the manifest is missing."""
         if blob := store.read(manifest):
-            digests = iter(parse(_MANIFEST, bytes(blob.data)).pieces)
+            content = parse(_MANIFEST, bytes(blob.data))
+            self.radii = self.radii or Radii.from_bytes(run.calibration.floats, content.radii)
+            digests = iter(content.pieces)
             for stripe in self._ranges:
                 count = (
                     state_arrays(run.optimizer) if step and stripe.start < run.calibration.trainable else 1
@@ -81,24 +98,27 @@ class Checkpoint:
     def held(self) -> set[int]:
         return {number for number, stripe in enumerate(self._stripes) if all(map(self._store.has, stripe))}
 
-    def assemble(self, advance: Callable[[Model], bool]) -> tuple[Model, set[int]]:
+    def assemble(self, advance: Callable[[BoundedModel], bool]) -> tuple[BoundedModel, set[int]]:
         """A model, and the stripes in which it is right. `advance` applies its next step, if it can."""
         run, right, zeros = self._run, set[int](), self._store.mapper.zeros
         first, parameters = stripes.first_step(run, self.step), zeros(run.calibration.floats, np.float32)
-        model = Model(run.optimizer, run.calibration.trainable, parameters, first, zeros)
+        radii = self.radii or first_radii(run)
+        model = BoundedModel(run.optimizer, run.calibration.trainable, parameters, radii, first, zeros)
         for step in range(first, self.step + 1):
-            if step > first and not (right and advance(model)):
-                model.step, right = step, set()
+            # The radii follow every step, so no later stripe is of use once one step is missing.
+            if step > first and not (self.radii and advance(model)):
+                model.step = self.step
+                return model, set()
             right.update(number for number in stripes.due(run, step) if self._fill(model, number))
         return model, right
 
-    def load(self, advance: Callable[[Model], bool]) -> Model | None:
+    def load(self, advance: Callable[[BoundedModel], bool]) -> BoundedModel | None:
         if self.missing():
             return None
         model, right = self.assemble(advance)
         return model if len(right) == len(self._ranges) else None
 
-    def _fill(self, model: Model, number: int) -> bool:
+    def _fill(self, model: BoundedModel, number: int) -> bool:
         if not self._stripes:
             return False
         places = _pieces(model.arrays, self._ranges[number])

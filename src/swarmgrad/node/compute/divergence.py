@@ -79,11 +79,11 @@ class Watch:
         return 0 if self._since is None else step - self._since
 
     def check(self, step: int, loss: float) -> None:
-        """Raise `Diverged` if the loss has stayed blown up, or the run ends that way."""
+        """Raise `Diverged` if the loss has stayed blown up."""
         if not has_blown_up(self.run, loss):
             self._since = None
             return
         if self._since is None:
             self._since = step
-        if step >= min(self._since + PATIENCE_STEPS, self.run.steps):
+        if step >= self._since + PATIENCE_STEPS:
             raise blown_up(self.run, step, loss)

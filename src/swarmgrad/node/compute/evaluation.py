@@ -5,12 +5,11 @@ import time
 from collections.abc import Callable
 from math import inf, nan
 
-from swarmgrad.errors import UserError
 from swarmgrad.node.compute.divergence import PATIENCE_STEPS, Watch, blown_up, is_finite, require_success
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.workers import Workers
+from swarmgrad.protocol.core_jobs import Job, Queue
 from swarmgrad.protocol.effects import Milestone, Perform, Reached
-from swarmgrad.protocol.jobs import Job, Queue
 
 TIME_SHARE = 0.05
 MIN_INTERVAL_SECONDS = 0.5
@@ -45,10 +44,9 @@ class Evaluator:
         self._newest: dict[type[Evaluate], Evaluate] = {}
 
     def consider(self, reached: Reached) -> None:
-        """Between the set times it follows my gradient or my one check, which must not queue behind it."""
+        """Between the set times it follows my update, which must not queue behind it."""
         interval, milestone = self._engine.run.task.validation_steps, reached.milestone
-        few = self._engine.run.task.has_rounds or self._engine.run.rules.few_train
-        worked = milestone is Milestone.COMPUTED or (milestone is Milestone.CHECKED and few)
+        worked = milestone is Milestone.COMPUTED
         free = worked or (milestone is Milestone.APPLIED and self._idle)
         if worked or milestone is Milestone.APPLIED:
             self._idle = milestone is Milestone.APPLIED
@@ -101,9 +99,7 @@ class Evaluator:
             if self._loss is not None:
                 self._report(step=self.step, loss=self._loss, **({"metrics": others} if others else {}))
 
-    def require_success(self) -> None:
+    def require_success(self, last_step: int | None) -> None:
         """For when the peer has served the others, who need the final model however it has turned out."""
-        if self._engine.refusal:
-            raise UserError(self._engine.refusal)
-        if self._loss is not None and self.step == self._engine.run.steps:
+        if self._loss is not None and self.step == last_step:
             require_success(self._engine.run, self.step, self._loss)

@@ -10,8 +10,10 @@ from swarmgrad.node.compute import bases
 from swarmgrad.node.storage.records import CACHE
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Commit, decode_block, parse
-from swarmgrad.protocol.types.messages import MAX_COMMITS
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import Commit
+from swarmgrad.protocol.types.records import parse
+from swarmgrad.protocol.types.sync_messages import MAX_COMMITS
 
 MOST_BYTES = 1 << 18
 _COMMITS, _RECORD = msgspec.msgpack.Decoder(tuple[Commit, ...]), f"{CACHE}handovers"

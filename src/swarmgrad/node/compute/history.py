@@ -8,41 +8,33 @@ from itertools import chain, islice, zip_longest
 import msgspec
 import numpy as np
 
-from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute import bases
-from swarmgrad.node.compute.checkpoints import Checkpoint
+from swarmgrad.node.compute.checkpoints import Checkpoint, first_radii
+from swarmgrad.node.compute.updates import codec_of
 from swarmgrad.node.storage.records import CACHE, RECENT
 from swarmgrad.node.storage.store import Store
+from swarmgrad.numeric.bounded import BoundedModel
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.jobs import ANY_HEIGHT, WalRecord
-from swarmgrad.protocol.peer import RecoveredState
+from swarmgrad.protocol.core_jobs import ANY_HEIGHT, WalRecord
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state.seals import seal_of
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.sync.gaps import Gaps
+from swarmgrad.protocol.sync.memory import Memory
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import (
-    Block,
-    Commit,
-    Phase,
-    Work,
-    decode_block,
-    decode_commit,
-    encode,
-    parse,
-    require,
-)
+from swarmgrad.protocol.types.blocks import Block, StepRecord, decode_block
 from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.commits import Commit, Phase, decode_commit
+from swarmgrad.protocol.types.records import encode, parse, require
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.tasks.base import Vector
 
-SNAPSHOT = f"{CACHE}3"
+SNAPSHOT = f"{CACHE}state-7"
 """A cache of the ledger's state. A new layout of `State` takes a new name, and the ledger is replayed."""
 WAL_RECORD = "promises"
 PAGE = 256
@@ -103,6 +95,10 @@ class History:
             return end
         return found.height if found.work and found.step == step else None
 
+    def first_block_for(self, checkpoint: int) -> int | None:
+        """The height from which blocks are needed to load the checkpoint of this step."""
+        return self.find(stripes.first_step(self._run, checkpoint))
+
     def _step_at(self, height: int) -> int:
         """A block that is pruned during a search counts as older than any."""
         return next((block.step for block in self.blocks(height, 1)), -1)
@@ -112,7 +108,7 @@ class History:
         later = self.blocks(height + 1, page=1) if (height := self.find(step)) else ()
         return next((block for block in later if block.state_hash), None)
 
-    def works(self, first: int, page: int = PAGE) -> Iterator[Work]:
+    def works(self, first: int, page: int = PAGE) -> Iterator[StepRecord]:
         """That of this step and of each later one, as far as their blocks are held."""
         blocks = self.blocks(height, page) if (height := self.find(first)) else ()
         return (block.work for block in blocks if block.work)
@@ -129,14 +125,15 @@ class History:
             elif start >= self._store.first():
                 raise
 
-    def initial(self) -> Model | list[bytes]:
+    def initial(self) -> BoundedModel | list[bytes]:
         unstored = not self._run.start and not self._store.has(self._run.checkpoint)
         if unstored and (given := self._regenerate()) is not None:
             parameters = self.mapper.zeros(len(given), np.float32)
             parameters[:] = given
             del given
-            return Model(
-                self._run.optimizer, self._run.calibration.trainable, parameters, 0, self.mapper.zeros
+            run, zeros = self._run, self.mapper.zeros
+            return BoundedModel(
+                run.optimizer, run.calibration.trainable, parameters, first_radii(run), 0, zeros
             )
         stored = Checkpoint(self._store, self._run, self._run.start, self._run.checkpoint)
         return stored.load(self.replay) or stored.missing()
@@ -148,18 +145,18 @@ class History:
             manifest = block.checkpoint if block else None
         return Checkpoint(self._store, self._run, step, manifest) if manifest else None
 
-    def checkpoint(self, step: int) -> Model | None:
+    def checkpoint(self, step: int) -> BoundedModel | None:
         """The model from my checkpoint of this step, if that is whole and is the one that was published."""
         if step == self._run.start:
-            return model if isinstance(model := self.initial(), Model) else None
+            return model if isinstance(model := self.initial(), BoundedModel) else None
         return stored.load(self.replay) if (stored := self.published(step)) else None
 
     def holds(self, first: int, last: int) -> bool:
         """Whether the store lists the aggregates of these steps."""
         works = islice(self.works(first), count := max(0, last + 1 - first))
-        return sum(all(map(self._store.has, work.digests)) for work in works) == count
+        return sum(all(map(self._store.has, work.roots)) for work in works) == count
 
-    def replay(self, model: Model) -> bool:
+    def replay(self, model: BoundedModel) -> bool:
         """Apply the next step from the store, which must have its block."""
         work = next(self.works(model.step + 1, 1), None)
         return work is not None and self.advance(model, work) is not None
@@ -167,23 +164,39 @@ class History:
     def checkpoint_steps(self) -> list[int]:
         return sorted({self._run.start, *(step for step, _ in self._store.packs("checkpoint"))})
 
-    def advance(self, model: Model, work: Work, held: Sequence[Blob | None] = ()) -> bytes | None:
-        """Apply a step and return the new state hash, or None if a slice is neither `held` nor on disk."""
-        found = [blob or self._store.read(digest) for digest, blob in zip_longest(work.digests, held)]
-        slices = [blob.data for blob in found if blob]
-        if len(slices) < len(work.slices):
-            return None
-        self.tune(model)
-        return model.apply(self._codec(len(model.parameters), len(slices)), slices, work.radii)
+    def slices_of(self, work: StepRecord, held: Sequence[Blob | None] = ()) -> list[Buffer] | None:
+        """None if one is neither `held` nor on disk."""
+        found = [blob or self._store.read(root) for root, blob in zip_longest(work.roots, held)]
+        return [blob.data for blob in found if blob] if all(found) else None
 
-    def tune(self, model: Model) -> None:
-        """Give it the rates of its next step."""
-        model.spec = self.run_at(model.step + 1).optimizer
+    def advance(self, model: BoundedModel, work: StepRecord) -> bytes | None:
+        """Apply a step and return the new state hash, or None if a slice is not on disk."""
+        slices = self.slices_of(work)
+        return None if slices is None else model.take_step(self.tune(model, work), slices)
 
-    def _codec(self, floats: int, columns: int) -> Codec:
-        return Codec(floats, columns, self._run.precision)
+    def tune(self, model: BoundedModel, work: StepRecord) -> Codec:
+        """Give a model the rates of this step, and return the step's codec."""
+        model.spec, model.lag = self.run_at(work.number).optimizer, work.number - 1 - work.position
+        return codec_of(self._run, len(work.roots))
 
-    def model_at(self, step: int, *, exactly: bool = True) -> Model | None:
+    def radii_from(self, step: int) -> Iterator[tuple[StepRecord, list[Buffer], tuple[float, ...]]]:
+        """This step and each later one that is stored, with its slices and the radius of each slice.
+
+        It needs no parameters, since the radii follow from a checkpoint's manifest and the slices.
+        """
+        for start in reversed(self.checkpoint_steps()):
+            first = stripes.first_step(self._run, start)
+            if first < step and (stored := self.published(start)) and (radii := stored.radii):
+                for work in self.works(first + 1):
+                    if (slices := self.slices_of(work)) is None:
+                        return
+                    codec = codec_of(self._run, len(slices))
+                    if work.number >= step:
+                        yield work, slices, radii.published(codec, self.run_at(work.number).optimizer)
+                    radii = radii.after(codec, slices)
+                return
+
+    def model_at(self, step: int, *, exactly: bool = True) -> BoundedModel | None:
         """Replay from the nearest checkpoint. Unless `exactly`, stop early where the stored steps end."""
         for start in reversed([start for start in self.checkpoint_steps() if start <= step]):
             if model := self.checkpoint(start):
@@ -193,7 +206,7 @@ class History:
                 return model if model.step == step or not exactly else None
         return None
 
-    def models_from(self, step: int) -> Iterator[Model]:
+    def models_from(self, step: int) -> Iterator[BoundedModel]:
         """One model, at this step and then at each later one, as far as the stored steps reach."""
         if model := self.model_at(step):
             yield model
@@ -221,7 +234,7 @@ def _snapshot(store: Store) -> State | None:
     if not (data := store.get(SNAPSHOT)) or (state := bases.decode_state(data)).height > store.height():
         return None
     for block in sound_blocks(store, state.height, state.height):
-        require(block.seal == seal_of(state), "a snapshot that its block does not name")
+        require(block.seal == ledger.seal_of(state), "a snapshot that its block does not name")
     return state
 
 
@@ -238,9 +251,9 @@ def latest_view(store: Store, first: View) -> View:
     """The view after the last stored block. Blocks since the last snapshot are checked again."""
     view = first
     if state := next(_stored_states(store), None):
-        view = View(first.run, first.domain, first.verifier, state)
+        view = bases.view_with(store, first, state)
     for commit in commits(store, view.height):
-        view = ledger.accept(view, commit, vouched=True)[1]
+        view = ledger.accept(view, commit, trust_voters=True)
     require(view.height >= store.first(), "the ledger is pruned, and the state that it began with is lost")
     return view
 
@@ -248,10 +261,13 @@ def latest_view(store: Store, first: View) -> View:
 def later_addresses(store: Store) -> dict[bytes, str]:
     """A few members' addresses by key, from the cached state, which may lie beyond a damaged block."""
     with suppress(Invalid):
-        roll = bases.decode_state(store.get(SNAPSHOT) or b"").membership
-        dialable = [p for p, member in enumerate(roll.members) if member.address and p not in roll.banned]
-        dialable.sort(key=lambda peer: (peer in roll.away, -roll.seen[peer]))
-        return {roll.members[peer].key: roll.members[peer].address for peer in dialable[:LATER_CONTACTS]}
+        roll = bases.decode_state(store.get(SNAPSHOT) or b"").roll
+        profiles = roll.profiles
+        dialable = [
+            peer for peer, profile in enumerate(profiles) if profile.address and peer not in roll.banned
+        ]
+        dialable.sort(key=lambda peer: (profiles[peer].attendance != "here", -roll.heard[peer]))
+        return {roll.members[peer].key: profiles[peer].address for peer in dialable[:LATER_CONTACTS]}
     return {}
 
 
@@ -263,13 +279,13 @@ def is_of_another_run(store: Store, run_id: bytes, verifier: Verifier) -> bool:
         for state in islice(_stored_states(store), 1):
             for commit in islice(commits(store, state.height, 1), 1):
                 proof = commit.certificate
-                keys = [state.membership.members[peer].bls_key for peer in bitmap.unpack(proof.signers)]
-                vote = Domain(run_id).vote(state.height, proof.round, Phase.PRECOMMIT, state.tip)
+                keys = [state.roll.members[peer].bls_key for peer in bitmap.unpack(proof.signers)]
+                vote = Domain(run_id).vote(state.height, proof.round, Phase.PRECOMMIT, digest(commit.block))
                 return not verifier.bls_verify(keys, vote, proof.signature)
     return False
 
 
-def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> RecoveredState:
+def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memory:
     """What a starting peer knows. Its view stops before a damaged block, which it fetches again."""
     if store.created:
         _mark_lost(store)
@@ -294,7 +310,7 @@ def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Recov
     height = max(view.height, gaps.end + 1)
     if record and record.height > height:
         record = _mark_lost(store)
-    return RecoveredState(
+    return Memory(
         view, tail, record, record is not None and record.doubt >= height, gaps, pruned=store.first() > 1
     )
 

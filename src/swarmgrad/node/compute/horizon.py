@@ -1,4 +1,4 @@
-"""Pruning the ledger: how far back it stays unbroken, and which older blocks, states and exhibits stay."""
+"""Pruning the ledger: how far back it stays unbroken, and which older blocks and states stay."""
 
 from contextlib import suppress
 from itertools import pairwise
@@ -8,23 +8,21 @@ import msgspec
 
 from swarmgrad.errors import Invalid
 from swarmgrad.node.compute import bases, fingerprints
-from swarmgrad.node.compute.history import History, commits, sound_blocks
+from swarmgrad.node.compute.history import SNAPSHOT, History, commits
 from swarmgrad.node.compute.lowest import Lowest
-from swarmgrad.node.compute.sentences import Sentence, sentences
 from swarmgrad.node.storage.records import CACHE
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state import roll, trust
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.trials import cases, evidence
-from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.rules import ledger, snapshots
+from swarmgrad.protocol.rules.proofs import TRUST_DAYS, signers_needed
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import parse
+from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.records import parse
 from swarmgrad.protocol.types.run import Run
 
 RECENT_BLOCKS, RECENT_BYTES = 1024, 3 << 20
 """So many stay without their aggregates, or a quick swarm would prune a state while a newcomer fetched it."""
+TRUST_SECONDS = TRUST_DAYS * 24 * 3600
 MOST_HOPS = 8
 HOP_SLACK = 1.1
 """A returning member's state lies between two bases, so its roll may differ from both."""
@@ -49,24 +47,20 @@ _TRAIL, _TRAIL_RECORD = msgspec.msgpack.Decoder(_Trail), f"{CACHE}hops"
 class Horizon:
     def __init__(self, store: Store, run: Run, history: History) -> None:
         self._store, self._run, self._history = store, run, history
-        self._sentences: dict[int, list[Sentence]] = {}
-        """By the height of each ban."""
 
     def advance(self, view: View, checkpoint: int, lowest: Lowest) -> None:
         """Delete what only checkpoints before this one need. `view` is that after a stored block."""
         store, base = self._store, self._base(view.state.height, checkpoint)
-        step = stripes.first_step(self._run, self._history.block(base).hashed_step) if base else 0
-        first = self._history.find(step) if base else None
+        first = self._history.first_block_for(self._history.block(base).hashed_step) if base else None
         if store.gaps or not first or first <= store.first() or not bases.state_at(store, base):
             return
         hops = self._hops(view, base)
-        trials, exhibits = self._evidence(view)
+        bans = view.state.roll.banned.values()
+        # The cached state must lie after the pruned blocks too, in case the bases are lost.
+        store.put(SNAPSHOT, canonical(view.state))
         fingerprints.keep(store, store.first(), first)
-        store.prune(first, {*hops, *(hop + 1 for hop in hops), *trials, *self._island(lowest)})
+        store.prune(first, {*hops, *(hop + 1 for hop in hops), *bans, *self._island(lowest)})
         store.delete_packs(bases.KIND, base, hops)
-        packs = (number for number, _ in store.packs("evidence"))
-        needed = {number for number in packs if exhibits.intersection(store.pack_digests("evidence", number))}
-        store.delete_packs("evidence", first - cases.LIMITATION_BLOCKS, needed)
         store.compact()
 
     def _base(self, tip: int, checkpoint: int) -> int:
@@ -87,28 +81,17 @@ class Horizon:
         last = history.publisher(lowest.step) if first else None
         return range(first, (last.height if last else first) + 1) if first else range(0)
 
-    def _evidence(self, view: View) -> tuple[set[int], set[bytes]]:
-        """The heights and the exhibits of all bans and open cases."""
-        store, bans = self._store, set(view.state.membership.banned_at.values())
-        for height in bans - self._sentences.keys():
-            blocks = sound_blocks(store, height, height)
-            self._sentences[height] = [found for block in blocks for found in sentences(store, block)]
-        made = [(found.opened, found.accusation) for height in bans for found in self._sentences[height]]
-        made += [(case.opened, cases.accusation_of(case)) for case in view.state.trials.cases.values()]
-        names = {name for _, accusation in made for name, _ in evidence.exhibits(view, accusation)}
-        return bans.union(opened for opened, _ in made), names
-
     def _hops(self, view: View, base: int) -> set[int]:
         """A base is kept if the next would be out of reach of some state since the last that was kept."""
         store, trail = self._store, self._trail(view)
         passed = [height for height in bases.heights(store) if trail.through < height <= base]
         for height, following in pairwise(passed):
             if state := bases.state_at(store, height):
-                own = self._from(state, (*trail.hops, (height, state.clock)))
+                own = self._from(bases.view_with(store, view, state), (*trail.hops, (height, state.clock)))
                 known, needed = trail.known & own.known, max(trail.needed, own.needed)
                 reached = len(known.intersection(self._signers(following + 1))) >= int(HOP_SLACK * needed)
                 trail = _Trail(height, trail.hops, known, needed) if reached else own
-        fresh = [hop for hop in trail.hops if hop[1] > view.state.clock - trust.TRUST_DAYS * roll.DAY_SECONDS]
+        fresh = [hop for hop in trail.hops if hop[1] > view.state.clock - TRUST_SECONDS]
         trail = trail._replace(hops=tuple(fresh[-MOST_HOPS:]))
         store.put(_TRAIL_RECORD, msgspec.msgpack.encode(trail))
         return {height for height, _ in trail.hops}
@@ -116,13 +99,11 @@ class Horizon:
     def _trail(self, view: View) -> _Trail:
         with suppress(Invalid):
             return parse(_TRAIL, self._store.get(_TRAIL_RECORD) or b"")
-        return self._from(ledger.genesis(self._run, view.domain.run_id, view.verifier).state, ())
+        return self._from(ledger.genesis(view.founded, view.domain.run_id, view.verifier), ())
 
-    def _from(self, state: State, hops: tuple[tuple[int, int], ...]) -> _Trail:
-        known = trust.trust_in(self._run.rules, state)
-        return _Trail(
-            state.height, hops, frozenset(bitmap.unpack(known.signers)), trust.signers_needed(known)
-        )
+    def _from(self, view: View, hops: tuple[tuple[int, int], ...]) -> _Trail:
+        known = snapshots.trust_in(view)
+        return _Trail(view.last_height, hops, frozenset(bitmap.unpack(known.signers)), signers_needed(known))
 
     def _signers(self, height: int) -> list[int]:
         with suppress(Invalid):

@@ -13,7 +13,7 @@ from swarmgrad.node.storage.records import LOWEST_LOSS
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.amendments import Amended, decode_change
-from swarmgrad.protocol.types.blocks import parse
+from swarmgrad.protocol.types.records import parse
 from swarmgrad.protocol.types.run import Run
 
 

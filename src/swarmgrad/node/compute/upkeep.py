@@ -1,7 +1,6 @@
 """Keeping a peer's history in order: writing checkpoints, completing them from older ones, and pruning."""
 
 import threading
-from collections.abc import Callable, Set
 from contextlib import suppress
 from math import ceil
 
@@ -10,19 +9,16 @@ from swarmgrad.errors import Invalid
 from swarmgrad.node.compute.checkpoints import Checkpoint, Cutter
 from swarmgrad.node.compute.history import History
 from swarmgrad.node.compute.horizon import Horizon
-from swarmgrad.node.compute.leftovers import Leftovers
+from swarmgrad.node.compute.librarian import Librarian
 from swarmgrad.node.compute.lowest import Contest, read_lowest, save_lowest
 from swarmgrad.node.storage.store import Store
-from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.numeric.bounded import BoundedModel
+from swarmgrad.protocol.rules.steps import checkpoint_is_due
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.run import Run
 
 HISTORY_STEPS = 1024
 """Older history goes even if there is room, since each pack costs memory, and time at a start."""
-DISPUTED = "disputed"
-"""The kind of pack with the parameters that an open case needs."""
 
 
 def first_needed(run: Run, checkpoint: int) -> dict[str, int]:
@@ -31,14 +27,15 @@ def first_needed(run: Run, checkpoint: int) -> dict[str, int]:
 
 
 class Keeper:
-    def __init__(self, store: Store, run: Run, history: History, disk_bytes: int | None) -> None:
-        """`disk_bytes` is None for an archive."""
+    def __init__(
+        self, store: Store, run: Run, history: History, disk_bytes: int | None, librarian: Librarian
+    ) -> None:
+        """`disk_bytes` is None for an archive. No block is pruned until `librarian` has saved one."""
         self._store, self._run, self._history, self.disk_bytes = store, run, history, disk_bytes
         self._cutter = Cutter(run)
-        self.leftovers = Leftovers(store)
+        self._librarian = librarian
+        self._leftovers = librarian.leftovers
         self._horizon = Horizon(store, run, history)
-        self.saved: View | None = None
-        """After the last block that this process has stored."""
         self._unsaved: tuple[int, list[Blob]] | None = None
         self._latest = run.start
         """The checkpoint that I am writing or fetching."""
@@ -58,12 +55,12 @@ class Keeper:
                 save_lowest(self._store, lowest)
                 self._recorded = lowest
 
-    def take(self, model: Model) -> bytes | None:
+    def take(self, model: BoundedModel) -> bytes | None:
         """Call after each step. Returns the manifest's digest if this one completes a checkpoint."""
         blobs = [piece for pieces in self._cutter.take(model).values() for piece in pieces]
-        if complete := ledger.checkpoint_is_due(self._run, model.step):
+        if complete := checkpoint_is_due(self._run, model.step):
             blobs.append(self._cutter.manifest(model.step))
-            self.leftovers.published(model.step, blobs[-1].digest)
+            self._leftovers.published(model.step, blobs[-1].digest)
         if blobs:
             self._latest = stripes.next_checkpoint(self._run, model.step)
             self._unsaved = self._latest, blobs
@@ -73,37 +70,12 @@ class Keeper:
         """Write what was taken, while the model stands still. Pruning goes first, since it makes room."""
         with self._pruning:
             self._keep_from = keep_from
-            self.leftovers.expire()
+            self._leftovers.expire()
             self._prune(keep_from)
-            self._drop_disputed(keep_from)
         self._record_lowest()
         if self._unsaved:
             self._store.write_pack("checkpoint", *self._unsaved)
             self._unsaved = None
-
-    def retain(self, steps: Set[int], origin_of: Callable[[int], Blob | None]) -> None:
-        """Within my limit, the parameters of disputed steps come before all history that I can spare."""
-        store = self._store
-        with self._pruning, suppress(OSError):
-            kept = {step for step, _ in store.packs(DISPUTED)}
-            store.delete_packs(DISPUTED, max(kept, default=0) + 1, steps)
-            for step in sorted(steps - kept):
-                if self.disk_bytes is not None and (origin := origin_of(step)):
-                    if self._keep_from is not None:
-                        self._prune(self._keep_from, origin.size)
-                    if not self._lacks_room(origin.size):
-                        store.write_pack(DISPUTED, step, [origin])
-
-    def _lacks_room(self, more: int = 0) -> bool:
-        return self.disk_bytes is not None and self._store.size() + self._coming() + more > self.disk_bytes
-
-    def _drop_disputed(self, keep_from: int) -> None:
-        """Those that a restart has left behind, and the latest while my limit needs their room."""
-        steps = [step for step, _ in self._store.packs(DISPUTED)]
-        if steps:
-            self._store.delete_packs(DISPUTED, keep_from + 1)
-        while steps and self._lacks_room():
-            self._store.delete_packs(DISPUTED, steps.pop() + 1, steps)
 
     def give_way(self) -> None:
         """The disk is full within my limit, so I take half as much until I restart. Call from any thread."""
@@ -111,22 +83,15 @@ class Keeper:
             if self.disk_bytes is not None and self._keep_from is not None:
                 self.disk_bytes = min(self.disk_bytes, self._store.size() // 2)
                 self._prune(self._keep_from)
-                self._drop_disputed(self._keep_from)
 
-    def _prune(self, keep_from: int, more: int = 0) -> None:
+    def _prune(self, keep_from: int) -> None:
         """Drop the oldest history first, a checkpoint's worth at a time, until the next writes fit too.
 
-        No wrong round counts, whether or not it is tried. So in a run of rounds the volunteer's limit comes
-        before `keep_from`, and only the last two checkpoints are sure to stay. The step with the lowest
-        loss always stays, and so does my last model until a download has replaced it.
+        The step with the lowest loss stays, and so does my last model until a download has replaced it.
         """
         if self.disk_bytes is None:
             return
-        store, run, coming = self._store, self._run, self._coming() + more
-        if run.task.has_rounds:
-            keep_from = max(
-                [keep_from, *(step for step, _ in store.packs("checkpoint") if step < self._latest)]
-            )
+        store, run, coming = self._store, self._run, self._coming()
         steps = [step for step, _ in store.packs("checkpoint")]
         kept = {kind: set(packs) for kind, packs in self._contest.lowest.packs(run).items()}
         whole = next(filter(self._is_whole, reversed(steps)), None) if self._downloading else None
@@ -140,13 +105,13 @@ class Keeper:
         for step in (step for step in steps if aged <= step <= keep_from):
             if step > aged and store.size() + coming <= self.disk_bytes:
                 return
-            delete = store.delete_packs if step == aged else self.leftovers.prune
+            delete = store.delete_packs if step == aged else self._leftovers.prune
             for kind, below in first_needed(run, step).items():
                 delete(kind, below, kept[kind])
-            if self.saved and (whole is None or step <= whole):
+            if (saved := self._librarian.saved) and (whole is None or step <= whole):
                 # On a full disk, the packs that go next make the room that this takes.
                 with suppress(OSError, Invalid):
-                    self._horizon.advance(self.saved, step, self._contest.lowest)
+                    self._horizon.advance(saved, step, self._contest.lowest)
 
     def _is_whole(self, step: int) -> bool:
         with suppress(Invalid):
@@ -161,10 +126,10 @@ class Keeper:
         aggregate = sum(size for _, size in self._store.packs("aggregate")[-1:])
         return sum(len(blob.data) for blob in unsaved) + steps * aggregate
 
-    def restore(self, step: int, manifest: bytes) -> Model | list[bytes]:
+    def restore(self, step: int, manifest: bytes) -> BoundedModel | list[bytes]:
         """The model, or the pieces that the store lacks for it: none, if it lacks only aggregates."""
         self._unsaved, self._latest = None, step
-        self.leftovers.published(step, manifest)
+        self._leftovers.published(step, manifest)
         target = Checkpoint(self._store, self._run, step, manifest)
         # First, since it is the load that finds a damaged piece.
         model = target.load(self._history.replay)

@@ -13,8 +13,8 @@ from typing import Any
 
 from swarmgrad.errors import DiskError
 from swarmgrad.protocol.containment import result_of
+from swarmgrad.protocol.core_jobs import Job, Queue
 from swarmgrad.protocol.effects import Perform
-from swarmgrad.protocol.jobs import Job, Queue
 
 RETRY_SECONDS = 1.0
 POLL_SECONDS = 0.05

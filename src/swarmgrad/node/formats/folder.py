@@ -2,8 +2,10 @@
 
 from abc import ABC, abstractmethod
 from pathlib import Path
+from typing import Any
 
 from swarmgrad.node.formats.damage import Damage, height_reached
+from swarmgrad.node.formats.hand_on import HandOn, Roll
 from swarmgrad.node.formats.records import require
 from swarmgrad.node.storage.store import DATABASE
 
@@ -13,6 +15,8 @@ class OldFolder(ABC):
 
     path: Path
     run_id: bytes
+    fields: dict[str, Any]
+    """The whole run file as plain values."""
     format: int
     blocks: int
     steps: int
@@ -22,6 +26,13 @@ class OldFolder(ABC):
 
     @abstractmethod
     def close(self) -> None: ...
+
+    @abstractmethod
+    def roll(self) -> Roll: ...
+
+    @abstractmethod
+    def hand_on(self, step: int) -> HandOn:
+        """What a new run takes over if it starts after this step."""
 
     def check_ledger(self) -> None:
         """Raises `Invalid` for the damage that opening has passed over."""

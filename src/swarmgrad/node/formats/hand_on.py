@@ -1,33 +1,24 @@
-"""What a run hands on to a new one, in plain values that depend on no run format."""
+"""What a run of an earlier format hands on to a new one, in plain values."""
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from math import inf
-from typing import Any, NamedTuple
 
-import numpy as np
-from numpy.typing import NDArray
-
-
-class Heir(NamedTuple):
-    """A member, which keeps its keys and its number in the new run."""
-
-    key: bytes
-    bls_key: bytes
-    bls_proof: bytes
-    address: str
+from swarmgrad.node.formats.records import Member
 
 
 @dataclass(frozen=True, kw_only=True)
 class Roll:
     """The members, as of the source's last block. The other fields name them by their place in `members`."""
 
-    members: Sequence[Heir]
+    members: Sequence[Member]
     banned: Sequence[int] = ()
     absent: Sequence[int] = ()
     """On the roll but without a seat, the latest to leave first."""
     former: Sequence[int] = ()
     """Off the roll and not banned: they have left, expired, or not yet been given a vote."""
+    waiting: Sequence[int] = ()
+    """Those of the former who were invited, and waited for a vote until more of the invited had come."""
     admitted: int = 0
     """How many invitations have been used, in the source and in the runs before it."""
     invited: int = 0
@@ -43,27 +34,29 @@ def latest_first(peers: Iterable[int], since: Mapping[int, int], seated: Collect
 
 @dataclass(frozen=True, kw_only=True)
 class HandOn:
+    """All but the model. The members and their credit are those of the last block, whatever the step."""
+
     run_id: bytes
     ancestors: Sequence[tuple[bytes, int]] = ()
     """The runs before the source, newest first, each with the step that it handed on."""
     step: int
-    arrays: Sequence[NDArray[np.float32]]
-    """The parameters after that step, and then the optimizer's arrays. The step's hash follows from them."""
     roll: Roll
     data_since: int = 0
     """The step after which the present data began."""
     dealt: int = 0
     """How many shards of the data have been dealt, over all epochs."""
-    unused: bytes = b""
-    """The batches that were dealt and not used: zlib of the gaps between their sorted numbers, as `>u4`."""
+    unused: Sequence[int] = ()
+    """The numbers of the batches that were dealt and not used, in ascending order."""
     place_step: int | None = None
     """The step whose place in the data `dealt` and `unused` give, if the source cannot tell that of `step`.
 
     If it is earlier, the batches of the steps in between are dealt again. If it is later, they are left out.
     """
-    credit: bytes = b""
-    """For each member, the batches that it has trained on, as `<f8`."""
-    checked: bytes = b""
+    credit: Sequence[float] = ()
+    """For each member, the batches that it has trained on. A round counts one for each local step."""
+    checked: Sequence[float] = ()
     """Likewise, the batches that it has checked."""
-    records: Mapping[str, Any] = field(default_factory=dict)
-    """What else the source knew of each member, such as `names`, `marks` and `probation`."""
+    names: Mapping[int, str] = field(default_factory=dict)
+    teams: Mapping[int, str] = field(default_factory=dict)
+    marked: Sequence[int] = ()
+    """The members that have been convicted and not banned."""

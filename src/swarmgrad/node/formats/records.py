@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Struct
 
 from swarmgrad.errors import Invalid
+from swarmgrad.numeric.specs import Precision
 
 
 class Record(Struct, frozen=True, array_like=True):
@@ -23,6 +24,16 @@ class Calibration(Struct, frozen=True):
     floats: int
     trainable: int
     initial_digest: bytes
+
+
+class Bits(Struct, frozen=True):
+    """A run's precision. A reader needs only that of the slices."""
+
+    slice_bits: int
+
+    @property
+    def for_codec(self) -> Precision:
+        return Precision(input_bits=self.slice_bits, slice_bits=self.slice_bits)
 
 
 class Signed(Record, tag="signed", frozen=True):

@@ -1,6 +1,5 @@
 """Each member's credit in a ledger of an earlier format, whose state kept none."""
 
-import struct
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
@@ -23,9 +22,9 @@ class Tally:
         for peer in set(auditors):
             self._audited[peer] += 1
 
-    def packed(self, members: int, local_steps: int) -> list[bytes]:
-        """For training and for checking, as a successor's run file holds them."""
+    def credit(self, members: int, local_steps: int) -> list[list[float]]:
+        """For training and for checking, each by member."""
         return [
-            struct.pack(f"<{members}d", *(earned[peer] * local_steps for peer in range(members)))
+            [earned[peer] * local_steps for peer in range(members)]
             for earned in (self._trained, self._audited)
         ]

@@ -15,7 +15,7 @@ from swarmgrad.node.storage.packs import Packs, check_packs
 from swarmgrad.node.storage.records import cast_suspicion
 from swarmgrad.node.storage.shelf import is_right
 from swarmgrad.node.storage.store import DATABASE, EARLIER
-from swarmgrad.protocol.types.blocks import require
+from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import Run
 
 _GAPS = ("repaired", "pruned")

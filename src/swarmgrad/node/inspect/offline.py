@@ -15,10 +15,10 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.storage.store import READY, Store
-from swarmgrad.numeric.model import Model
+from swarmgrad.numeric.bounded import BoundedModel
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import require
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Task
 from swarmgrad.tasks.registry import founding_threads
@@ -31,9 +31,15 @@ T = TypeVar("T")
 
 class Latest(NamedTuple):
     view: View
-    model: Model
+    model: BoundedModel
     saved_step: int
     """The last that the peer is known to have saved. Damaged or missing files leave the model behind it."""
+
+
+def hashed_step(view: View) -> int:
+    """The last step whose state hash has been published."""
+    published = view.state.training.published
+    return published[0] if published else view.run.start
 
 
 def refuse_unfinished_swap(home: Home) -> None:
@@ -71,7 +77,7 @@ class Reader:
 
     def follow(self, view: View) -> View:
         """Learn of its amendments."""
-        if (known := (view.state.height, view.state.training.step)) > self._known:
+        if (known := (view.last_height, view.step)) > self._known:
             self.run, self._known = view.run, known
         return view
 
@@ -81,7 +87,10 @@ class Reader:
         return self.run.at(step)
 
     def task_at(self, step: int) -> Task:
-        spec = self.run_at(step).task
+        return self.task_of(self.run_at(step))
+
+    def task_of(self, run: Run) -> Task:
+        spec = run.task
         if (data := (spec.dataset, spec.shards)) not in self._tasks:
             self._tasks[data] = Shelf(self._shards).load_task(spec, founding_threads(spec))
         return retune(self._tasks[data], spec)
@@ -147,45 +156,45 @@ class Reader:
         for _ in range(TRIES):
             model, listed = None, self.history.checkpoint_steps()
             with suppress(UserError):
-                if (model := self.latest_model(view)).step == view.state.training.step:
-                    return Latest(view, model, view.state.training.step)
+                if (model := self.latest_model(view)).step == view.step:
+                    return Latest(view, model, view.step)
             later = self.view()
             self._list_packs_again()
             if set(listed) <= set(self.history.checkpoint_steps()):
                 break
             view = later
         del model
-        return Latest(view, self.latest_model(view), view.state.training.step)
+        return Latest(view, self.latest_model(view), view.step)
 
     def _list_packs_again(self) -> None:
         self.store.close()
         self._open()
 
-    def latest_model(self, view: View) -> Model:
+    def latest_model(self, view: View) -> BoundedModel:
         """The last step that the stored aggregates reach, checked against the ledger's state hash.
 
-        The newest step has no published hash until the next block. It is then one certified
+        The newest step has no published hash until a later block. It is then one certified
         aggregate away from a step that has.
         """
-        state, history = view.state, self.history
-        model = history.model_at(max(state.training.hashed_step, self.run.start), exactly=False)
+        history = self.history
+        model = history.model_at(hashed_step(view), exactly=False)
         if model is None:
             raise UserError(f"{self.home.path} holds no model yet: let the peer run until it has caught up")
         # A peer that has gone on from a later state may lack the block after its old ledger's last.
         if model.step == self.run.start or history.publisher(model.step) or history.find(model.step + 1):
             self.check_published(model)
-        if model.step == state.training.step - 1 and (work := next(history.works(model.step + 1, 1), None)):
+        if model.step == view.step - 1 and (work := next(history.works(model.step + 1, 1), None)):
             history.advance(model, work)
         return model
 
-    def model_at(self, step: int) -> Model:
+    def model_at(self, step: int) -> BoundedModel:
         """Checked like the latest one."""
         view = self.despite_damage(self.view)
         self._list_packs_again()
-        if step > (last := view.state.training.step):
+        if step > (last := view.step):
             raise UserError(f"{self.home.path} has reached only step {last}")
         if step == last:
-            model: Model | None = self.latest_model(view)
+            model: BoundedModel | None = self.latest_model(view)
         else:
             # Like the newest, the last step before a hole is one certified aggregate from a published hash.
             hashed = step if step <= self.run.start or self.history.publisher(step) else step - 1
@@ -200,14 +209,14 @@ class Reader:
         nearest = "" if after is None else f", and the next that it holds is {after}"
         raise UserError(f"{self.home.path} lacks step {step}{nearest}: only an archive keeps every step")
 
-    def model(self, step: int) -> Model | None:
+    def model(self, step: int) -> BoundedModel | None:
         """The last one up to that step which the packs reach, checked against its hash if it has one yet."""
         model = self.history.model_at(step, exactly=False)
         if model and (model.step == self.run.start or self.history.publisher(model.step)):
             self.check_published(model)
         return model
 
-    def check_published(self, model: Model) -> None:
+    def check_published(self, model: BoundedModel) -> None:
         published: bytes | None = self.run.calibration.initial_digest
         if model.step > self.run.start:
             block = self.history.publisher(model.step)

@@ -4,11 +4,13 @@ from contextlib import closing, suppress
 
 from swarmgrad.errors import DiskError, Invalid, UserError
 from swarmgrad.node.compute.history import History
+from swarmgrad.node.compute.librarian import Librarian
 from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.storage.overflow import Overflow
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.rules.trials.cases import oldest_needed
+from swarmgrad.protocol.rules import steps
 
 
 def shrink(home: Home, disk_bytes: int) -> None:
@@ -19,6 +21,8 @@ def shrink(home: Home, disk_bytes: int) -> None:
             held = filter(None, map(history.published, reversed(history.checkpoint_steps())))
             whole = next((checkpoint.step for checkpoint in held if not checkpoint.missing()), run.start)
         with closing(Store(home.path)) as store:
-            keeper = Keeper(store, run, History(store, run, lambda: None), disk_bytes)
-            keeper.saved = view
-            keeper.tidy(oldest_needed(view.state, whole))
+            history = History(store, run, lambda: None)
+            librarian = Librarian(Overflow(store), history)
+            librarian.saved = view
+            keeper = Keeper(store, run, history, disk_bytes, librarian)
+            keeper.tidy(min(whole, steps.oldest_needed(view, view.step)))

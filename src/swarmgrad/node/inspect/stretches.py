@@ -4,15 +4,16 @@ from bisect import bisect_left
 from collections.abc import Iterator
 
 from swarmgrad.crypto.hashing import digest
+from swarmgrad.errors import Invalid
 from swarmgrad.node.compute.history import commits, sound_blocks
-from swarmgrad.node.compute.sentences import sentences
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.rules.parts.grid import quorum
-from swarmgrad.protocol.rules.state.state import Case, LedgerEvent
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.trials import cases
+from swarmgrad.protocol.quorums import quorum
+from swarmgrad.protocol.rules import evidence
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Commit, Equivocation, Phase, decode_block, require
+from swarmgrad.protocol.types.blocks import Block, decode_block
+from swarmgrad.protocol.types.commits import Commit, Phase
+from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import PeerId
 
 
@@ -28,32 +29,30 @@ def held(store: Store, last: int) -> Iterator[tuple[int, Commit]]:
 
 
 def check_signed(latest: View, height: int, commit: Commit, parent: Commit | None) -> Block:
-    """Members keep their keys, so the `latest` view has them. Only a `parent` tells who could vote."""
+    """Members keep their keys, so the `latest` view has them. Only a `parent` proves who could vote."""
     block, certificate = decode_block(commit.block), commit.certificate
     signers = bitmap.unpack(certificate.signers)
     require(block.height == height, "a block out of order")
-    require(signers and signers[-1] < len(latest.state.membership.members), "a stranger's vote")
+    require(signers and signers[-1] < len(latest.state.roll.members), "a stranger's vote")
     vote = latest.domain.vote(height, certificate.round, Phase.PRECOMMIT, digest(commit.block))
     latest.certificates.check_bls(signers, vote, certificate.signature)
     if parent:
         require(block.parent == digest(parent.block), "the wrong parent")
-        voters = set(bitmap.unpack(seal.voters if (seal := decode_block(parent.block).seal) else b""))
-        require(len(voters.intersection(signers)) >= quorum(len(voters)), "too few votes")
+        require(
+            block.certifiers == decode_block(parent.block).seal.voters, "other voters than its parent names"
+        )
+    voters = set(bitmap.unpack(block.certifiers))
+    require(len(voters.intersection(signers)) >= quorum(len(voters)), "too few votes")
     return block
 
 
-def old_ban(store: Store, latest: View, peer: PeerId, height: int) -> LedgerEvent | None:
-    """As its blocks tell it, if they are stored."""
+def check_old_ban(store: Store, latest: View, peer: PeerId, height: int) -> bool:
+    """Checks the member's signature on the wrong result. Returns whether the ban's block is stored."""
     for block in sound_blocks(store, height, height):
-        require(block.seal and bitmap.contains(block.seal.banned, peer), f"block {height} lacks its ban")
-        for entry in block.entries:
-            if isinstance(entry, Equivocation) and entry.first.signer == peer:
-                latest.check_signed(entry.first)
-                latest.check_signed(entry.second)
-                return LedgerEvent("banned", peer, cases.EQUIVOCATION)
-        for found in sentences(store, block):
-            if peer in found.culprits:
-                made, accused = found.accusation, (found.accusation.statement.signer,)
-                case = Case(found.signed, made.charge, made.gross, accused, block.step, found.opened)
-                return LedgerEvent("banned", peer, found.reason, case)
-    return None
+        tally = evidence.behind_ban(latest.state, peer, block)
+        if tally is None or not bitmap.contains(block.seal.banned, peer):
+            raise Invalid(f"block {height} lacks the ban of peer {peer}")
+        share = latest.domain.share(tally.try_number, tally.job, tally.result)
+        latest.certificates.check_bls(tally.signed.signers, share, tally.signed.signature)
+        return True
+    return False

@@ -5,31 +5,28 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from swarmgrad.crypto.hashing import digest
-from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute import bases
 from swarmgrad.node.compute.checkpoints import Checkpoint, Cutter
 from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD
 from swarmgrad.node.events import lost_until
-from swarmgrad.node.formats.format6.folder import Folder
-from swarmgrad.node.formats.format6.seals import Link
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import holdings, stretches
-from swarmgrad.node.inspect.offline import TRIES, Reader
-from swarmgrad.node.inspect.retrial import Ban, retry
+from swarmgrad.node.inspect.bans import Ban, Dispute, recompute
+from swarmgrad.node.inspect.offline import TRIES, Reader, hashed_step
 from swarmgrad.node.storage.numbers import ENDED, read_number
 from swarmgrad.node.storage.packs import check_packs
 from swarmgrad.node.storage.pruning import pruned_below
 from swarmgrad.node.storage.records import Records
 from swarmgrad.node.storage.store import DATABASE, Store
-from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.jobs import WalRecord
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state.seals import seal_of
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import Block, Commit, Work, decode_block, parse, require
+from swarmgrad.numeric.bounded import BoundedModel
+from swarmgrad.protocol.core_jobs import WalRecord
+from swarmgrad.protocol.rules import ledger, steps
+from swarmgrad.protocol.rules.events import Conviction
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Block, StepRecord, decode_block
+from swarmgrad.protocol.types.commits import Commit
+from swarmgrad.protocol.types.records import parse, require
 from swarmgrad.protocol.types.run import FORMAT, format_of
 
 _UNEXCUSED = f"is missing, and no file {DATABASE}.pruned-* covers it"
@@ -39,6 +36,7 @@ _UNEXCUSED = f"is missing, and no file {DATABASE}.pruned-* covers it"
 class Report:
     name: str
     run_id: bytes
+    start: int
     blocks: int = 0
     ruled: list[int] = field(default_factory=list)
     """The heights of the blocks that were checked by the rules."""
@@ -52,8 +50,8 @@ class Report:
     bans: list[Ban] = field(default_factory=list)
     unseen_bans: dict[int, int] = field(default_factory=dict)
     """By peer, the height of each ban whose blocks the folder never had."""
-    earlier: list[Link] = field(default_factory=list)
-    """The last of each earlier run of today's format."""
+    earlier: list["Report"] = field(default_factory=list)
+    """On the ledger of each earlier run of today's format."""
     obstacle: str = ""
     """Why the initial parameters could not be computed here."""
 
@@ -74,16 +72,20 @@ def _check_present(home: Home, tries: int = TRIES) -> Report:
 
 
 def verify(home: Home) -> Report:
-    report = _check_present(home)
+    return with_earlier_runs(home, _check_present(home))
+
+
+def with_earlier_runs(home: Home, report: Report) -> Report:
+    """Check the runs that the folder keeps, and add them to the report on its own run."""
     for folder in holdings.earlier_runs(home):
         try:
-            report.files += _check_earlier(folder, report)
+            report.files += _check_earlier(folder, home, report)
         except (Invalid, UserError) as error:
             raise Invalid(f"the earlier run in {folder.path} is not whole: {error}") from error
     return report
 
 
-def _check_earlier(folder: Home, report: Report) -> int:
+def _check_earlier(folder: Home, home: Home, report: Report) -> int:
     """Its ledger and its files, whose number is returned. Older ledgers have a reader of their own."""
     blob = folder.run_blob()
     require(folder.path.name.startswith(blob.digest.hex()[:12]), f"{folder.run_file} is damaged")
@@ -93,9 +95,9 @@ def _check_earlier(folder: Home, report: Report) -> int:
         require(ended <= last, f"the ledger ends at block {last}, but had reached block {ended}")
     if format_of(bytes(blob.data)) != FORMAT:
         return check_packs(folder.packs)
-    with closing(Folder(folder.path, verifier=Verifier())) as old:
-        old.check_ledger()
-        report.earlier.append(old.link)
+    with closing(Reader(folder, home.shards)) as reader:
+        (earlier := _Verification(reader, [])).check_ledger()
+    report.earlier.append(earlier.report)
     return holdings.check_files(folder, folder.run())
 
 
@@ -108,7 +110,7 @@ def _voted_after(store: Store) -> int:
 class _Verification:
     def __init__(self, reader: Reader, log: list[holdings.Milestone], rotated: range = range(0)) -> None:
         self._reader, self._log, self._run, self._store = reader, log, reader.run, reader.store
-        self._report = Report(reader.run.name, reader.run_id)
+        self.report = Report(reader.run.name, reader.run_id, reader.run.start)
         self._step_at = {0: reader.run.start}
         self._hashes = {reader.run.start: reader.run.calibration.initial_digest}
         self._manifests = {reader.run.start: reader.run.checkpoint}
@@ -117,13 +119,13 @@ class _Verification:
 
     def run(self) -> Report:
         view = self._reader.follow(self.check_ledger())
-        self._check_log(view.state)
-        self._report.files = holdings.check_files(self._reader.home, view.run)
-        self._replay(view)
-        return self._report
+        self._check_log(view)
+        self.report.files = holdings.check_files(self._reader.home, view.run)
+        self._replay()
+        return self.report
 
     def check_ledger(self) -> View:
-        store, report, genesis = self._store, self._report, self._reader.genesis()
+        store, report, genesis = self._store, self.report, self._reader.genesis()
         snapshot = bases.decode_state(data) if (data := store.get(SNAPSHOT)) else None
         voted, report.blocks = _voted_after(store), store.height()
         self._require_height(max(snapshot.height if snapshot else 0, voted))
@@ -141,8 +143,8 @@ class _Verification:
                     block = stretches.check_signed(known, height, commit, last.get(height - 1))
                     report.signed.append(height)
                     state = bases.state_at(store, height) or cached
-                    if state and (state.tip, seal_of(state)) == (digest(commit.block), block.seal):
-                        view = View(view.run, view.domain, view.verifier, state)
+                    if state and ledger.seal_of(state) == block.seal:
+                        view = bases.view_with(store, view, state)
             except Invalid as error:
                 raise Invalid(f"block {height} is not valid: {error}") from error
             require(
@@ -152,11 +154,11 @@ class _Verification:
             last = {height: commit}
         require(view.state.height == report.blocks, "the ledger has lost the state that it began with")
         self._add_old_bans(view)
-        report.steps = view.state.training.step
+        report.steps = view.step
         return view
 
     def _check_members(self, view: View) -> None:
-        members, founders = view.state.membership.members, self._run.founders
+        members, founders = view.state.roll.members, self._run.founders
         keys = [member.bls_key for member in members]
         require(len(set(keys)) == len(keys), "two members share a key")
         require(keys[: len(founders)] == [member.bls_key for member in founders], "a state of other founders")
@@ -165,11 +167,11 @@ class _Verification:
             require(proved, f"member {peer} has no proof of its key")
 
     def _accept(self, before: View, commit: Commit) -> tuple[Block, View]:
-        block, view = ledger.accept(before, commit)
-        before.children.clear()  # Or the first view would keep every later one in memory.
-        banned = (news for news in view.news if news.event == "banned")
-        self._report.bans += [Ban(news, block.height, before.state) for news in banned]
-        self._report.ruled.append(block.height)
+        block, view = decode_block(commit.block), ledger.accept(before, commit)
+        for event in view.events:
+            if isinstance(event, Conviction) and event.banned:
+                self.report.bans.append(Ban(event.member, block.height, Dispute.of(event, before, view)))
+        self.report.ruled.append(block.height)
         return block, view
 
     def _note(self, block: Block) -> None:
@@ -181,37 +183,36 @@ class _Verification:
         self._step_at[block.height] = block.step
 
     def _add_old_bans(self, view: View) -> None:
-        report, replayed = self._report, {ban.news.peer for ban in self._report.bans}
-        for peer, height in view.state.membership.banned_at.items():
-            if peer in replayed:
+        report, replayed = self.report, {ban.peer for ban in self.report.bans}
+        for peer, height in view.state.roll.banned.items():
+            if peer in replayed or not height:  # A ban from an earlier run has no block here.
                 continue
-            if news := stretches.old_ban(self._store, view, peer, height):
-                report.bans.append(Ban(news, height, view.state))
+            if stretches.check_old_ban(self._store, view, peer, height):
+                report.bans.append(Ban(peer, height))
             else:
                 report.unseen_bans[peer] = height
         report.bans.sort(key=lambda ban: ban.height)
 
     def _require_height(self, height: int) -> None:
-        last = self._report.blocks
+        last = self.report.blocks
         require(
             0 <= height <= last, f"the ledger ends at block {last}, but this peer has saved block {height}"
         )
 
-    def _check_log(self, state: State) -> None:
+    def _check_log(self, view: View) -> None:
         for entry in (entry for entry in self._log if not entry.unsaved):
             self._require_height(entry.height)
             require(
-                entry.step <= state.training.step,
-                f"the ledger ends at step {state.training.step}, "
-                f"but events.jsonl has reached step {entry.step}",
+                entry.step <= view.step,
+                f"the ledger ends at step {view.step}, but events.jsonl has reached step {entry.step}",
             )
             if entry.event == "finished":
                 require(
-                    entry.step <= state.training.hashed_step,
+                    entry.step <= hashed_step(view),
                     "the ledger has lost the block that ended the run",
                 )
         path = self._reader.home.events_file
-        last = self._step_at.get(lost_until(path), 0) - 1 if path.exists() else state.training.hashed_step
+        last = self._step_at.get(lost_until(path), 0) - 1 if path.exists() else hashed_step(view)
         unlogged = range(self._run.start + 1, last + 1)
         self._duty = holdings.duty_of(
             self._log, lambda height: self._step_at.get(height, -1), unlogged, self._rotated
@@ -223,29 +224,29 @@ class _Verification:
         logged = self._duty.hashes.get(step, state_hash.hex())
         require(logged == state_hash.hex(), f"events.jsonl has the wrong state hash for step {step}")
 
-    def _replay(self, view: View) -> None:
+    def _replay(self) -> None:
         """One pass, which takes up the next held checkpoint wherever the aggregates break off."""
         bans: dict[int | None, list[Ban]] = {}
-        for ban in self._report.bans:
-            bans.setdefault(ban.needs_step, []).append(ban)
+        for ban in self.report.bans:
+            bans.setdefault(ban.dispute.step if ban.dispute else None, []).append(ban)
         model = self._initial()
-        for _, commit in stretches.held(self._store, self._report.blocks):
+        for _, commit in stretches.held(self._store, self.report.blocks):
             if (block := decode_block(commit.block)).work:
                 model = model if model and model.step == block.step - 1 else None
                 for ban in bans.pop(block.step - 1, ()):
-                    retry(ban, self._reader, view, model)
+                    recompute(ban, self._reader, model)
                 model = self._checkpoint(self._step(model, block.step, block.work), block.step)
         for step, remaining in bans.items():
             for ban in remaining:
-                retry(ban, self._reader, view, model if model and model.step == step else None)
+                recompute(ban, self._reader, model if model and model.step == step else None)
 
-    def _initial(self) -> Model | None:
+    def _initial(self) -> BoundedModel | None:
         if self._duty.checkpoints and not self._run.task.portable_initial:
             require(self._store.packs("initial"), "the pack with the initial parameters is missing")
         try:
             model = self._reader.history.checkpoint(self._run.start)
         except UserError as error:
-            self._report.obstacle = str(error)
+            self.report.obstacle = str(error)
             return None
         if model:
             require(
@@ -253,7 +254,7 @@ class _Verification:
             )
         return model
 
-    def _step(self, model: Model | None, step: int, work: Work) -> Model | None:
+    def _step(self, model: BoundedModel | None, step: int, work: StepRecord) -> BoundedModel | None:
         state_hash = self._reader.history.advance(model, work) if model else None
         if state_hash is None:
             if step in self._duty.aggregates and not all(map(self._store.has, work.digests)):
@@ -262,13 +263,13 @@ class _Verification:
         published = self._hashes.get(step, state_hash)
         require(state_hash == published, f"replaying step {step} does not give its published state hash")
         self._compare_with_log(step, state_hash)
-        self._report.replayed.append(step)
+        self.report.replayed.append(step)
         return model
 
-    def _checkpoint(self, model: Model | None, step: int) -> Model | None:
+    def _checkpoint(self, model: BoundedModel | None, step: int) -> BoundedModel | None:
         if model:
             self._cutter.take(model)
-        if not ledger.checkpoint_is_due(self._run, step):
+        if not steps.checkpoint_is_due(self._run, step):
             return model
         if model:
             name = self._cutter.manifest(step).digest
@@ -283,7 +284,7 @@ class _Verification:
         else:
             return None
         if held:
-            self._report.checkpoints.append(step)
+            self.report.checkpoints.append(step)
         elif step in self._duty.checkpoints:
             require(self._was_pruned("checkpoint", step), f"the checkpoint of step {step} {_UNEXCUSED}")
         return model

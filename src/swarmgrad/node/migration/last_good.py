@@ -4,56 +4,44 @@ from contextlib import closing, suppress
 
 from swarmgrad.errors import Diverged, UserError
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.offline import Reader, refuse_unfinished_swap
 from swarmgrad.node.inspect.salvage import course_of
-from swarmgrad.node.migration.from_format3 import Format3
-from swarmgrad.node.migration.old_models import course_of_old, open_models
+from swarmgrad.node.migration.old_runs import OldRun
+from swarmgrad.node.migration.procedure import needs_migration, open_old, open_source
 from swarmgrad.node.succession.lineage import held_ancestors, lineage_of
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.types.run import format_of
 from swarmgrad.tasks.base import Task
 
+Stored = Reader | OldRun
+"""A folder's own run, which may still have an earlier format."""
 
-def last_good_model(reader: Reader, latest: Model, task: Task | None) -> tuple[bytes, Model]:
+
+def open_stored(home: Home) -> Stored:
+    """Each model is checked against its hash, so a damaged page of other blocks does no harm."""
+    refuse_unfinished_swap(home)
+    return open_old(home, home) if needs_migration(home) else Reader(home, every_page=False)
+
+
+def last_good_model(reader: Stored, latest: Model, task: Task | None) -> tuple[bytes, Model]:
     """With the id of its run, which is an earlier one if the folder's own holds no good step."""
     try:
-        return reader.run_id, course_of(reader, task).last_good(latest)
+        course = reader.course(task) if isinstance(reader, OldRun) else course_of(reader, task)
+        return reader.run_id, course.last_good(latest)
     except Diverged:
         for folder in held_ancestors(reader.home):
-            with suppress(UserError):
-                return folder.run_blob().digest, _best_of(folder, reader, task)
+            with suppress(UserError), closing(open_source(folder, reader.home)) as source:
+                return folder.run_blob().digest, source.best_model(task, reader.run.calibration.initial_loss)
         raise
 
 
-def model_of_step(reader: Reader, step: int) -> tuple[bytes, Model]:
+def model_of_step(reader: Stored, step: int) -> tuple[bytes, Model]:
     """With the id of its run. A step that a successor has left out is not this run's."""
     kept = lineage_of(reader.home)
     for folder in held_ancestors(reader.home) if step < reader.run.start else ():
-        run_id = folder.run_blob().digest
-        if step <= kept.get(run_id, -1) and (model := _step_of(folder, reader, step)) and model.step == step:
-            return run_id, model
-    return reader.run_id, reader.model_at(step)
-
-
-def _step_of(folder: Home, reader: Reader, step: int) -> Model | None:
-    run, number = reader.run, format_of(bytes(folder.run_blob().data))
-    if number == Format3.format:
-        with closing(Format3(folder, reader.home.shards)) as oldest:
-            state = oldest.state_at(step)
-        return (
-            Model(run.optimizer, run.calibration.trainable, state.parameters, state.step) if state else None
-        )
-    with open_models(folder.path, number, reader.home.shards) as models:
-        return models.latest(step)
-
-
-def _best_of(folder: Home, reader: Reader, task: Task | None) -> Model:
-    run, number = reader.run, format_of(bytes(folder.run_blob().data))
-    first_loss = run.calibration.initial_loss  # One that came from format 3 has none of its own.
-    if number == Format3.format:
-        with closing(Format3(folder, reader.home.shards)) as oldest:
-            state = oldest.course(first_loss).best()
-        return Model(run.optimizer, run.calibration.trainable, state.parameters, state.step)
-    with open_models(folder.path, number, reader.home.shards) as models:
-        last = max(models.published.aggregates, default=models.start)
-        return course_of_old(models, task, run.seed, first_loss, last).best()
+        if step <= kept.get(run_id := folder.run_blob().digest, -1):
+            with closing(open_source(folder, reader.home)) as source:
+                if model := source.model_at(step):
+                    return run_id, model
+    if (model := reader.model_at(step)) is None:
+        raise UserError(f"{reader.home.path} lacks step {step}: only an archive keeps every step")
+    return reader.run_id, model

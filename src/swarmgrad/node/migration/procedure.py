@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, suppress
 from functools import partial
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -11,9 +12,13 @@ from swarmgrad.node.amending.consent import as_accepted
 from swarmgrad.node.formats.folder import OldFolder
 from swarmgrad.node.formats.format3 import folder as format3
 from swarmgrad.node.formats.format4 import folder as format4
+from swarmgrad.node.formats.format6 import folder as format6
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.holdings import check_files
+from swarmgrad.node.inspect.offline import refuse_unfinished_swap
+from swarmgrad.node.inspect.verification import Report, with_earlier_runs
 from swarmgrad.node.migration.from_format3 import Format3
-from swarmgrad.node.migration.from_format4 import Format4
+from swarmgrad.node.migration.from_formats4to6 import Formats4To6
 from swarmgrad.node.migration.old_runs import FOLLOW, ModelIsBehind, OldRun
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.files import sync_directory
@@ -23,11 +28,16 @@ from swarmgrad.node.succession.lineage import held_runs
 from swarmgrad.node.succession.room import make_room
 from swarmgrad.node.succession.source import Current, Source
 from swarmgrad.node.succession.swap import exclusive, is_pending, swap
-from swarmgrad.protocol.types.run import format_of
+from swarmgrad.protocol.types.records import require
+from swarmgrad.protocol.types.run import Run, format_of
 from swarmgrad.terminal import say
 
-_READERS: dict[int, Callable[[Home, Path], OldRun]] = {3: Format3, 4: Format4, 5: Format4}
-_FOLDERS: dict[int, Callable[[Path], OldFolder]] = {3: format3.Folder, 4: format4.Folder, 5: format4.Folder}
+_FOLDERS: dict[int, Callable[[Path], OldFolder]] = {
+    3: format3.Folder,
+    4: format4.Folder,
+    5: format4.Folder,
+    6: format6.Folder,
+}
 
 
 class Checked(NamedTuple):
@@ -40,21 +50,29 @@ def _format(home: Home) -> int:
     return format_of(bytes(home.run_blob().data))
 
 
-def open_old(folder: Home, home: Home) -> OldRun:
-    """The run in `folder`, with the data that `home` holds."""
-    return _READERS[_format(folder)](folder, home.shards)
+def _as_accepted(home: Home, run: Run, run_id: bytes) -> Run:
+    if len(run.versions) == 1:
+        return run
+    return as_accepted(home, home.settings() if home.settings_file.exists() else Settings(), run, run_id)
+
+
+def open_old(folder: Home, home: Home, lender: Home | None = None) -> OldRun:
+    """The run in `folder`, which belongs to the peer in `home`. A `lender` may give the data."""
+    shards = (lender or home).shards
+    if _format(folder) == format3.Folder.format:
+        return Format3(folder, shards)
+    return Formats4To6(folder, shards, partial(_as_accepted, home))
 
 
 def open_source(folder: Home, home: Home) -> Source:
     """Likewise, for a run of any format."""
     if needs_migration(folder):
         return open_old(folder, home)
-    settings = home.settings() if home.settings_file.exists() else Settings()
-    return Current(folder, home, partial(as_accepted, home, settings))
+    return Current(folder, home, partial(_as_accepted, home))
 
 
 def needs_migration(home: Home) -> bool:
-    return _format(home) in _READERS
+    return _format(home) in _FOLDERS
 
 
 def migrate(
@@ -77,7 +95,9 @@ def migrate(
         if followed and followed != home.run_blob().data:
             follow(home, followed, consent, at_step=at_step, trusted=trusted, open_source=open_source)
         elif needs_migration(home):
-            _found(home, at_step, max([home, *lenders], key=lambda each: file_bytes(each.shards, "*")))
+            _found(
+                home, consent, at_step, max([home, *lenders], key=lambda each: file_bytes(each.shards, "*"))
+            )
         elif not followed and at_step not in (None, start := home.run().start):
             raise UserError(
                 f"{home.path} needs no migration, so --at-step cannot move its start from step {start:,}"
@@ -87,17 +107,22 @@ def migrate(
     return True
 
 
-def _found(home: Home, at_step: int | None, lender: Home) -> None:
-    with closing(open_old(home, lender)) as old:
-        if old.damage:
+def _found(home: Home, consent: Consent, at_step: int | None, lender: Home) -> None:
+    with closing(open_old(home, home, lender)) as old:
+        if damage := old.folder.damage:
             raise ModelIsBehind(
-                f"block {old.damage.block:,} of the ledger in {home.path} is damaged: {FOLLOW}, "
+                f"block {damage.block:,} of the ledger in {home.path} is damaged: {FOLLOW}, "
                 "or first found a successor with the earlier release"
             )
         run, first_checkpoint = old.successor(at_step)
+        unaccepted, place_step = old.unaccepted(run), old.folder.hand_on(run.start).place_step
     if at_step not in (None, run.start):
         advice = "run `swarmgrad migrate`, and leave out --at-step"
         raise UserError(f"the migration would start after step {run.start}: {advice}")
+    if unaccepted:
+        consent(["it keeps amendments that you have not accepted", *unaccepted])
+    if place_step is not None:
+        say(_about_place(place_step, run.start))
     if run.start < old.steps:
         say(f"The loss has blown up, so the new run {lacked_steps(run.start, old.steps)}.")
     for line in old.end_of_rounds(run):
@@ -109,6 +134,13 @@ def _found(home: Home, at_step: int | None, lender: Home) -> None:
     swap(home, run.encode(), first_checkpoint)
 
 
+def _about_place(known: int, start: int) -> str:
+    first, last = sorted([known, start])
+    steps = f"steps {first + 1:,} to {last:,}" if last > first + 1 else f"step {last:,}"
+    fate = "are dealt again" if known < start else "count as used"
+    return f"The folder has stored its place in the data at step {known:,}, so the batches of {steps} {fate}."
+
+
 def migrate_together(homes: Sequence[Home], at_step: int | None = None) -> None:
     """Give all of a swarm's folders the successor of the one whose ledger is longest.
 
@@ -116,7 +148,7 @@ def migrate_together(homes: Sequence[Home], at_step: int | None = None) -> None:
     """
 
     def length(home: Home) -> tuple[int, int]:
-        return max(((old.steps, old.blocks) for _, old in _old_runs(home)), default=(0, 0))
+        return max(((old.steps, old.blocks) for old in _old_ledgers(home)), default=(0, 0))
 
     for home in homes:
         with exclusive(home):
@@ -131,7 +163,7 @@ def migrate_together(homes: Sequence[Home], at_step: int | None = None) -> None:
     migrate(first, at_step=at_step)
     # A folder that is a few steps behind may not show that the run has diverged.
     origin = first.run().origin
-    saved = {folder.run_blob().digest: old.steps for folder, old in _old_runs(first)}
+    saved = {old.run_id: old.steps for old in _old_ledgers(first)}
     at_step = origin.step if origin and origin.step < saved.get(origin.run_id, 0) else None
     for home in homes:
         migrate(home, bytes(first.run_blob().data), at_step=at_step, trusted=True)
@@ -140,14 +172,36 @@ def migrate_together(homes: Sequence[Home], at_step: int | None = None) -> None:
 def check_old_ledgers(home: Home) -> list[Checked]:
     """Check the certificates of each ledger of an earlier format in the folder."""
     checked = []
-    for folder in filter(needs_migration, (home, *held_runs(home))):
-        with closing(_FOLDERS[_format(folder)](folder.path)) as old:
-            old.check_ledger()
+    for old in _old_ledgers(home):
+        old.check_ledger()
         checked.append(Checked(old.format, old.steps, old.blocks))
     return sorted(checked)
 
 
-def _old_runs(home: Home) -> Iterator[tuple[Home, OldRun]]:
+def verify_unmigrated(home: Home) -> Report:
+    """Check a folder whose own run has an earlier format, and recompute the steps that it holds."""
+    refuse_unfinished_swap(home)
+    with closing(open_old(home, home)) as old:
+        old.folder.check_ledger()
+        require(
+            old.saved == old.steps, f"the ledger ends at step {old.steps}, but had reached step {old.saved}"
+        )
+        report = Report(old.run.name, old.run_id, old.start, old.folder.blocks, steps=old.steps)
+        report.files = check_files(home, old.run)
+        course, reached = old.course(None, inf), -1
+        for checkpoint in course.checkpoints:
+            try:
+                steps = (
+                    [model.step for model in course.models_from(checkpoint)] if checkpoint > reached else []
+                )
+            except UserError as error:  # The task, which computes the first parameters, does not load here.
+                steps, report.obstacle = [], str(error)
+            report.replayed += steps[1:]
+            reached = max([reached, *steps])
+    return with_earlier_runs(home, report)
+
+
+def _old_ledgers(home: Home) -> Iterator[OldFolder]:
     for folder in filter(needs_migration, (home, *held_runs(home))):
-        with closing(open_old(folder, home)) as old:
-            yield folder, old
+        with closing(_FOLDERS[_format(folder)](folder.path)) as old:
+            yield old

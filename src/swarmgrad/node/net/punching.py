@@ -21,7 +21,7 @@ from swarmgrad.node.net.dialer import anonymous
 from swarmgrad.node.net.failures import Cause, LinkError
 from swarmgrad.node.net.link import FRAMES_PER_S, Endpoint, Hub, Link
 from swarmgrad.node.net.pacing import Pace
-from swarmgrad.protocol.types.messages import MAX_ENDPOINTS
+from swarmgrad.protocol.types.net_messages import MAX_ENDPOINTS
 
 FRESH_S, LIFE_S = 3.0, 20.0
 """How long a port is given to further members, and how long it stays open."""

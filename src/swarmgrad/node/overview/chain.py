@@ -1,52 +1,47 @@
 """Follows a stored ledger, and describes the swarm that it implies."""
 
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterable
 from contextlib import suppress
-from math import hypot
-
-from msgspec import Struct
+from statistics import fmean
+from typing import NamedTuple
 
 from swarmgrad.crypto.keys import TrustingVerifier
 from swarmgrad.errors import Invalid
-from swarmgrad.node.compute.history import History, commits, latest_view, sound_blocks
+from swarmgrad.node.compute import bases
+from swarmgrad.node.compute.history import commits, latest_view
 from swarmgrad.node.overview.bans import BanFinder
+from swarmgrad.node.overview.idleness import is_suspended
 from swarmgrad.node.overview.log import RECENT_STEPS
-from swarmgrad.node.overview.report import Audits, OpenCase, PeerRow, Radius, Standing, Team
+from swarmgrad.node.overview.report import Crews, PeerRow, Standing, Team
 from swarmgrad.node.storage.store import Store
-from swarmgrad.numeric.braking import widening
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.parts.radius import bounds
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import credit
-from swarmgrad.protocol.rules.trials.juries import votes_needed
-from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Work
+from swarmgrad.protocol.rules import ledger, roll, tallies
+from swarmgrad.protocol.rules.state import Try
 from swarmgrad.protocol.types.run import PeerId, Run
 
-REPLAY_BLOCKS = 2000
-"""Further behind than this, jump to the peer's snapshot of its state."""
+RECENT_BLOCKS, MOST_BLOCKS = 256, 2000
+"""A replay that is far behind begins at a stored state, which lies between so many blocks before the end."""
+AVERAGED_STEPS = 20
 
 
-class _Summary(Struct):
-    step: int
-    radius: float
-    shares: dict[PeerId, float]
-    """Of the step's slices that took each peer's gradient."""
-    audited: list[PeerId]
-    due: set[PeerId]
-    """Those who had a place, and were to train."""
+class _Step(NamedTuple):
+    number: int
+    batches: int
+    full: int
+    """The batches of a full step."""
+    dealt: frozenset[PeerId]
+    """The members that had a job."""
+    counted: frozenset[PeerId]
+    """Those of them who signed a result that the step has used."""
 
 
-def _summarize(block: Block, work: Work, due: Iterable[PeerId]) -> _Summary:
-    used = Counter(peer for result in work.slices for peer in bitmap.unpack(result.contributors))
-    shares = {peer: count / len(work.slices) for peer, count in used.items()}
-    audited = work.confirmed
-    return _Summary(block.step, hypot(*work.radii), shares, audited, {*due, *audited})
-
-
-def _trained(view: View) -> float:
-    return float(credit.batches(view.state.training.credit, len(view.state.membership.members)).sum())
+def _step_of(attempt: Try, number: int) -> _Step | None:
+    if attempt.phase != "stepped" or attempt.plan is None:
+        return None
+    works = [work for work in attempt.works if not work.is_trial]
+    used = {update.job for update in attempt.plan.updates}
+    signers = (tallies.signers_of(work, work.certified) for work in works if work.job in used)
+    dealt = frozenset(member for work in works for member in work.crew)
+    return _Step(number, len(attempt.plan.batches), attempt.plan.divisor, dealt, frozenset().union(*signers))
 
 
 def teams(peers: list[PeerRow]) -> list[Team]:
@@ -54,142 +49,102 @@ def teams(peers: list[PeerRow]) -> list[Team]:
     for row in peers:
         if row.team and row.standing != "banned":
             members[row.team].append(row)
-    found = (
-        Team(name, len(rows), sum(row.batches for row in rows), sum(row.checked for row in rows))
-        for name, rows in members.items()
-    )
-    return sorted(found, key=lambda team: -team.batches - team.checked)
+    found = (Team(name, len(rows), sum(row.batches for row in rows)) for name, rows in members.items())
+    return sorted(found, key=lambda team: -team.batches)
 
 
 class Chain:
     def __init__(self, run: Run, run_id: bytes) -> None:
         self.view = ledger.genesis(run, run_id, TrustingVerifier())
         self.bans = BanFinder()
-        self.step_batches = 0.0
-        """The mean of the steps that were last read."""
-        self.juries: dict[int, int] = {}
-        """The size of the jury that banned each peer, where the replay saw it."""
-        self.votes_needed: dict[int, int] = {}
-        self._recent: deque[_Summary] = deque(maxlen=RECENT_STEPS)
-        self._due: dict[int, set[PeerId]] = {}
-        """For the recent steps that the replay saw."""
+        self._recent: deque[_Step] = deque(maxlen=RECENT_STEPS)
 
     def refresh(self, store: Store) -> None:
-        before = self.view.state.height
-        if store.height() - before > REPLAY_BLOCKS or before + 1 < store.first():
-            view = latest_view(store, self.view)
-        else:
-            try:
-                view = self._replay(store)
-            except Invalid:
-                # The peer does not need an old block that has gone bad, and fetches it again.
-                view = latest_view(store, self.view)
-        start = max(before + 1, self._first_recent(store, view))
-        parent = None
-        for block in sound_blocks(store, start, view.state.height):
-            if block.work:
-                due = self._due.get(block.step) or self._voters_after(parent or block)
-                self._recent.append(_summarize(block, block.work, due))
-            parent = block
-        if steps := view.state.training.step - self.view.state.training.step:
-            self.step_batches = (_trained(view) - _trained(self.view)) / steps
-        self.view = view
+        try:
+            self._skip_old_blocks(store)
+            self._replay(store)
+        except Invalid:
+            # The peer does not need an old block that has gone bad, and fetches it again.
+            self.view = latest_view(store, self.view)
         with suppress(Invalid):
-            self.bans.refresh(store, view)
+            self.bans.refresh(store, self.view)
 
-    def _voters_after(self, block: Block) -> Iterable[PeerId]:
-        """After a jump, only the seals tell who was due."""
-        return bitmap.unpack(block.seal.voters) if block.seal and not self.view.few_train else ()
+    def _skip_old_blocks(self, store: Store) -> None:
+        first, end, height = store.first(), store.height(), self.view.last_height
+        if first <= height + 1 and end - height <= RECENT_BLOCKS:
+            return
+        stored = [
+            each for each in bases.heights(store) if max(first, height, end - MOST_BLOCKS) <= each <= end
+        ]
+        older = [each for each in stored if each <= end - RECENT_BLOCKS]
+        states = filter(None, (bases.state_at(store, each) for each in older[-1:] or stored[:1]))
+        if state := next(states, None):
+            self.view = bases.view_with(store, self.view, state)
+        elif first > height + 1 or end - height > MOST_BLOCKS:
+            self.view = latest_view(store, self.view)
 
-    @staticmethod
-    def _first_recent(store: Store, view: View) -> int:
-        """Most blocks of a slow run have no step."""
-        with suppress(Invalid):
-            step = view.state.training.step + 1 - RECENT_STEPS
-            return max(History(store, view.run, lambda: None).height_of(step), store.first())
-        return max(store.first(), view.height - REPLAY_BLOCKS)
+    def _replay(self, store: Store) -> None:
+        for commit in commits(store, self.view.height):
+            before, self.view = self.view, ledger.apply(self.view, commit.block, is_committed=True)
+            self.bans.observe(self.view)
+            attempt = self.view.state.training.previous
+            if self.view.step > before.step and attempt and (step := _step_of(attempt, self.view.step)):
+                self._recent.append(step)
 
-    def _replay(self, store: Store) -> View:
-        view = self.view
-        for commit in commits(store, view.height):
-            previous, view = view, ledger.extend(view, commit.block)
-            previous.children.clear()
-            if (step := view.state.training.step) > previous.state.training.step:
-                self._due[step] = previous.grid.place.keys() - previous.dues.idle
-                self._due.pop(step - RECENT_STEPS, None)
-            for news in view.news:
-                if news.event == "banned" and news.case:
-                    self.juries[news.peer] = len(news.case.panels[-1])
-                    self.votes_needed[news.peer] = votes_needed(news.case, news.case.panels[-1])
-        return view
+    @property
+    def _latest(self) -> list[_Step]:
+        return list(self._recent)[-AVERAGED_STEPS:]
 
-    def gradients(self) -> float | None:
-        return sum(self._recent[-1].shares.values()) if self._recent else None
+    @property
+    def step_batches(self) -> float:
+        """The mean of the last few steps. Each local step of a round reads one."""
+        mean = fmean(step.batches for step in self._latest) if self._recent else 0.0
+        return mean * self.view.run.task.local_steps
 
-    def radius(self) -> Radius:
-        calibration = bounds(self.view.run.calibration, raised=self.view.state.follows(2))
-        recent = [(summary.step, summary.radius) for summary in self._recent]
-        measured = self.view.state.training.radii.whole, calibration.radius_floor, calibration.radius_cap
-        now, floor, cap = (widening(self.view.run.optimizer) * each for each in measured)
-        return Radius(now, floor, cap, recent)
-
-    def audits(self) -> Audits:
-        passed = sum(len(summary.audited) for summary in self._recent)
-        return Audits(len(self._recent), passed, self.view.lines.confirming.lead)
+    def crews(self) -> Crews:
+        training = self.view.state.training
+        attempt = training.current or (training.previous if training.ending else None)
+        sizes = [len(crew) for crew in attempt.crews] if attempt else []
+        return Crews(
+            count=len(sizes),
+            smallest=min(sizes, default=0),
+            largest=max(sizes, default=0),
+            full_step=self.view.rules.workload.step_batches,
+            last_step=training.last_step.batches if training.last_step else None,
+            counted_share=fmean(step.batches / step.full for step in self._latest) if self._recent else None,
+            recent_shares=[(step.number, step.batches / step.full) for step in self._recent],
+            failed_tries=training.setbacks,
+        )
 
     def _standing(self, peer: PeerId) -> Standing:
         state = self.view.state
-        if peer in state.membership.banned:
+        if peer in state.roll.banned:
             return "banned"
-        if peer in state.membership.away:
-            return "away" if peer in state.membership.away_since else "gone"
-        if peer in self.view.grid.voters:
-            return "voting"
-        return "probation" if peer in state.membership.probation else "unseated"
+        if peer in state.roll.former:
+            return "gone"
+        if not roll.is_here(state, peer):
+            return "away"
+        return "voting" if peer in self.view.voters else "joining"
 
     def peers(self) -> list[PeerRow]:
-        state, recent = self.view.state, self._recent
-        batches = credit.batches(state.training.credit, len(state.membership.members)).tolist()
-        checked = credit.batches(state.training.checked, len(batches)).tolist()
-        audited = Counter(peer for summary in recent for peer in summary.audited)
-        due, used = Counter(peer for summary in recent for peer in summary.due), [0.0] * len(batches)
-        for summary in recent:
-            for peer, share in summary.shares.items():
-                if peer < len(used):
-                    used[peer] += share
-        roles = {role: state.suspended(role) for role in state.trials.suspensions}
+        view, listed = self.view, self.view.state.roll
+        jobs = Counter(peer for step in self._latest for peer in step.dealt)
+        counted = Counter(peer for step in self._latest for peer in step.counted)
+        crew_of = {peer: number for number, crew in enumerate(view.crews, 1) for peer in crew}
         return [
             PeerRow(
-                peer,
-                state.membership.members[peer].key.hex(),
-                state.membership.members[peer].address,
-                self._standing(peer),
-                self.view.grid.place.get(peer),
-                {
-                    role: state.trials.suspensions[role][peer].until + state.beats
-                    for role in roles
-                    if peer in roles[role]
-                },
-                min(used[peer] / due[peer], 1) if due[peer] else None,
-                audited[peer],
-                batches[peer],
-                state.membership.names.get(peer, ""),
-                checked[peer],
-                state.membership.teams.get(peer, ""),
+                peer=peer,
+                key=listed.members[peer].key.hex(),
+                address=profile.address,
+                standing=self._standing(peer),
+                crew=crew_of.get(peer),
+                suspended=peer not in listed.banned and is_suspended(view, peer),
+                batch_seconds=profile.batch_ms / 1000 or None,
+                jobs=jobs[peer],
+                used=counted[peer] / jobs[peer] if jobs[peer] else None,
+                batches=view.state.workers.credit.get(peer, 0) * view.run.task.local_steps,
+                name=profile.name,
+                team=profile.team,
             )
-            for peer in map(PeerId, range(len(state.membership.members)))
-        ]
-
-    def cases(self) -> list[OpenCase]:
-        return [
-            OpenCase(
-                key.hex(),
-                case.charge.name.lower(),
-                case.accused,
-                case.accuser,
-                case.opened,
-                len(case.panels[-1]) if case.panels else 0,
-                votes_needed(case, case.panels[-1]) if case.panels else 0,
-            )
-            for key, case in self.view.state.trials.cases.items()
+            for peer, profile in zip(map(PeerId, range(len(listed.profiles))), listed.profiles, strict=True)
         ]

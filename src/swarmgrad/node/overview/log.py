@@ -19,7 +19,7 @@ from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import Condition, Happening, Resources, Step
 from swarmgrad.node.overview.timing import Stopwatch
 from swarmgrad.node.sectors import open_despite_errors
-from swarmgrad.protocol.consensus.beats import BEAT_SECONDS
+from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 
 RECENT_STEPS = 120
 CURVE_POINTS = 600
@@ -30,16 +30,16 @@ DETAILED_BYTES = 1 << 20
 CHUNK_BYTES = 4 << 20
 STALL_SECONDS, STALL_STEPS = 10, 3
 """A wait is a stall once it is this long, and this many times the usual step."""
-SILENT_SECONDS = STALL_STEPS * BEAT_SECONDS
+SILENT_SECONDS = 60
 """However slow its steps, a healthy ledger gets a block well within this time."""
 USUAL_STEPS = 20
 LACK_SECONDS = 12
 """A peer that still waits for data says so twice in this time."""
-MISSED_BLOCKS = 4
-"""A slow peer is often too late for a block. Only after more in a row is it said to be catching up."""
-FETCHING, STALLED = "fetching a checkpoint", "no block has been committed"
+LAGGING_STEPS = 4
+"""A slow peer's model is often a little behind its ledger. Only beyond this is it said to be catching up."""
+FETCHING, STALLED = "fetching a checkpoint", "no step has come"
 
-_ROUTINE = ("applied", "replayed", "committed", "computed", "checked", "abstained", "round", "downloaded")
+_ROUTINE = ("applied", "replayed", "committed", "computed", "planned", "phases", "round", "downloaded")
 _NOT_ROUTINE = re.compile(rb'\n(\{"event":"(?!%b).*)' % "|".join(_ROUTINE).encode())
 _CONDITIONS: dict[str, Condition] = {
     "started": "starting",
@@ -83,14 +83,15 @@ class Log:
         self._path, self._watching = path, watching
         self._inode: int | None = None
         self._offset = 0
-        self._stopwatch = Stopwatch(watching=watching)
+        self._stopwatch = Stopwatch()
         self._condition: tuple[Condition, str] = "starting", ""
         self._paused = ""
         self._lack = "", 0.0
         """The data that it has last said it waits for, and when."""
-        self._progress_time = 0.0
-        self._catching_up = self._has_waited = False
-        self._missed = 0
+        self._block_time = self._step_time = 0.0
+        """When its ledger last got a block and a step, unless it has begun to take part since."""
+        self._step = self._applied = 0
+        self._has_waited = False
         self.own_work, self.alarms = OwnWork(), Alarms()
         self.pid: int | None = None
         """The process that wrote the latest lines."""
@@ -107,8 +108,6 @@ class Log:
         self.happenings: deque[Happening] = deque(maxlen=HAPPENINGS)
         self.resources: Resources | None = None
         self.last_commit_time: float | None = None
-        self.juries: dict[int, int] = {}
-        """The size of the jury that banned each peer."""
 
     def condition(self, now: float, *, resting: bool = False) -> tuple[Condition, str]:
         """What the peer last said of itself. A run that is `resting` needs no blocks."""
@@ -123,9 +122,9 @@ class Log:
         if self._paused:
             return "paused", self._paused
         # Voters that are frozen or overloaded keep their links, so the peer does not miss them.
-        waited = now - self._progress_time
+        waited = now - self._step_time
         following = self._condition[0] == "training" or (self._watching and not self.fetching)
-        if following and not resting and (self._is_stall(waited) or waited > SILENT_SECONDS):
+        if following and not resting and (self._is_stall(waited) or now > self._block_time + SILENT_SECONDS):
             return "paused", f"{STALLED} for {waited:.0f} seconds"
         return self._condition
 
@@ -180,7 +179,7 @@ class Log:
             self._offset += len(whole)
             yield b"\n".join(_NOT_ROUTINE.findall(b"\n" + whole)) if old else whole
             if old:
-                self._stopwatch = Stopwatch(watching=self._watching)
+                self._stopwatch = Stopwatch()
             if len(whole) < len(data):
                 return
 
@@ -209,17 +208,12 @@ class Log:
             self._lack = str(event.get("reason", "")), float(event["time"])
         if name == "loaded" and self.fetching:
             self._condition = "starting", "catching up"
-        if name in ("committed", "resumed"):
-            self._progress_time = float(event["time"])
+        if name == "resumed":
+            self._block_time = self._step_time = float(event["time"])
+        if name in ("applied", "replayed", "loaded", "resumed"):
+            self._applied = int(event["step"])
         if name == "committed":
-            self._has_waited |= float(event["time"]) > (self.last_commit_time or inf) + STALL_SECONDS
-            self.last_commit_time = float(event["time"])
-            self._catching_up = not event["marks"]
-            self._missed = self._missed + 1 if self._catching_up else 0
-            if self._catching_up and self._condition[0] != "training":
-                self._condition = "starting", self._condition[1] if self.fetching else "catching up"
-            else:
-                self._condition = "training", "catching up" if self._missed > MISSED_BLOCKS else ""
+            self._on_block(int(event["step"]), float(event["time"]))
         if step := self._stopwatch.observe(event):
             self.steps.append(replace(step, paused=step.paused or self._is_stall(step.seconds)))
         if name == "downloaded":
@@ -227,12 +221,21 @@ class Log:
         if name == "applied":
             self.resources = msgspec.convert(event, Resources)
         elif name not in _ROUTINE:
-            reason = event.get("reason") or event.get("charge") or ""
+            reason = event.get("reason") or ""
             # The ledger's news follows its block's "committed" line, and both name the height.
-            old = {"time": None} if self._catching_up and "height" in event and "peer" in event else {}
+            is_live = self._condition == ("training", "") or (self._watching and self.is_live)
+            old = {"time": None} if not is_live and "height" in event and "peer" in event else {}
             self._note(msgspec.convert({"peer": None} | event | {"reason": reason} | old, Happening))
-            if name == "banned" and event.get("jury"):
-                self.juries[event["peer"]] = int(event["jury"])
+
+    def _on_block(self, step: int, time: float) -> None:
+        self._has_waited |= time > (self.last_commit_time or inf) + MIN_TICK_SECONDS / 2
+        self.last_commit_time = self._block_time = time
+        if step != self._step:
+            self._step, self._step_time = step, time
+        if self._condition[0] == "training":
+            self._condition = "training", "catching up" if step > self._applied + LAGGING_STEPS else ""
+        elif self._condition[0] != "finished" and not self.fetching:
+            self._condition = "starting", "catching up"
 
     def _change_run(self, start: int, event: Event) -> None:
         """A successor shares only the steps up to its start with the run before, and not how that ended."""

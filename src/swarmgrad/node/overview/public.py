@@ -4,20 +4,20 @@ from msgspec.structs import replace
 
 from swarmgrad.node.amending.notices import PAUSED
 from swarmgrad.node.overview.log import STALLED
-from swarmgrad.node.overview.report import Ban, Overview
+from swarmgrad.node.overview.report import Overview
 from swarmgrad.tasks.registry import BUILT_IN
 
 _FIELDS = """
-    name run_id ledger_id floats about batch_tokens running condition time last_commit_time
+    name run_id checkpoint floats about batch_tokens running condition time last_commit_time
     step steps height loss losses metrics step_seconds seconds_left batches_a_second phases recent_steps
-    radius audits rows columns quorum roll hostile fewest_voters dialable dialable_wanted invitations_left
-    gradients cases missing teams amendments standstill watching evaluates
+    crews quorum roll hostile fewest_voters dialable invitations_left
+    bans missing teams amendments standstill watching evaluates
 """
-_NEWS = "joined", "promoted", "left", "evicted", "expired", "readmitted", "accused", "suspended", "banned"
+_NEWS = "joined", "left", "returned", "expired", "convicted", "banned"
 
 
 def published(seen: Overview) -> Overview:
-    """Reasons can name paths and addresses, and so can a custom task's name and a signed statement."""
+    """Reasons can name paths and addresses, and so can a custom task's name."""
     return Overview(
         **{name: getattr(seen, name) for name in _FIELDS.split()},
         task=seen.task if seen.task in BUILT_IN else "custom",
@@ -27,7 +27,6 @@ def published(seen: Overview) -> Overview:
         resources=None,
         reason=_reason(seen),
         peers=[replace(row, address="") for row in seen.peers],
-        bans=[_without_contents(ban) for ban in seen.bans],
         happenings=[replace(news, reason="") for news in seen.happenings if news.event in _NEWS],
         public=True,
     )
@@ -43,7 +42,3 @@ def _reason(seen: Overview) -> str:
     if seen.missing:
         return "the peer behind this page reaches too few voters"
     return "the peer behind this page is not following the run, which may be going on"
-
-
-def _without_contents(ban: Ban) -> Ban:
-    return replace(ban, statements=[replace(quote, fields={}) for quote in ban.statements])

@@ -1,16 +1,16 @@
 """What an overview holds. `status --json` prints exactly this. Digests and keys are hexadecimal."""
 
-from typing import Any, Literal
+from typing import Literal
 
 from msgspec import Struct
 
 from swarmgrad.node.amending.notices import Notice
-from swarmgrad.node.usage.record import Usage
+from swarmgrad.node.usage import Usage
 
-FORMAT = 1
+FORMAT = 2
 
 Condition = Literal["starting", "waiting", "training", "paused", "finished", "banned", "failed", "stopped"]
-Standing = Literal["voting", "probation", "unseated", "away", "gone", "banned"]
+Standing = Literal["voting", "joining", "away", "gone", "banned"]
 IF_ENDED = "If the run has ended meanwhile, ask a member to serve its model with `swarmgrad join --stay`."
 """For a member that finds nobody."""
 
@@ -29,13 +29,11 @@ class Shares(Struct, frozen=True):
     """Of this machine's time in its recent steps. They add up to 1."""
 
     training: float
-    checking: float
-    """Repeating others' gradients, for their lines or as a juror."""
     waiting: float
     """All the rest, which includes the exchange and the optimizer."""
 
     def __str__(self) -> str:
-        return f"{self.training:.0%} training, {self.checking:.0%} checking, {self.waiting:.0%} waiting"
+        return f"{self.training:.0%} training, {self.waiting:.0%} exchanging and waiting"
 
 
 class Team(Struct, frozen=True):
@@ -43,18 +41,17 @@ class Team(Struct, frozen=True):
 
     name: str
     members: int
-    batches: float
-    checked: float
+    batches: int
 
 
 class Contribution(Struct, frozen=True):
     """This machine's recent work."""
 
     used: float
-    """The share of it that the swarm used."""
+    """The share of its recent jobs that a step has used, with its signature."""
     steps: int
-    """How many steps that covers."""
-    gradient_seconds: float | None
+    """In how many of the recent steps it had a job."""
+    batch_seconds: float | None
     advice: str
     """Why the share is low, and what to do. Empty if it is not."""
 
@@ -66,6 +63,8 @@ class Resources(Struct, frozen=True):
     memory_bytes: int
     uploaded_bytes: int
     cpu_seconds: float
+    radius: float | None = None
+    """The clipping radius for the whole vector."""
 
 
 class Happening(Struct, frozen=True):
@@ -77,64 +76,44 @@ class Happening(Struct, frozen=True):
     step: int | None = None
 
 
-class PeerRow(Struct, frozen=True):
+class PeerRow(Struct, frozen=True, kw_only=True):
     peer: int
     key: str
     address: str
     """Empty for a peer that cannot be dialled."""
     standing: Standing
-    seat: tuple[int, int] | None
-    """Its row and column."""
-    suspended: dict[str, int]
-    """The height at which it regains each role that it has lost."""
+    crew: int | None
+    """Its crew in the present step, counting from 1."""
+    suspended: bool
+    """It has signed a wrong result, and may not train for a while."""
+    batch_seconds: float | None
+    """What it says that it needs for a batch. It is None if it does not offer to train."""
+    jobs: int
+    """In how many of the recent steps it had a job."""
     used: float | None
-    """The share of recent slices that took its gradient, since it first contributed."""
-    audited: int
-    """Its recent gradients that their checkers confirmed."""
-    batches: float
-    """Its batches in all committed steps."""
-    name: str = ""
+    """The share of those jobs that a step has used, with its signature."""
+    batches: int
+    """Its credit: the batches of all such jobs, in the whole run."""
+    name: str
     """Its own choice, so it may be anything and need not be unique."""
-    checked: float = 0.0
-    """Others' batches that it has repeated for those steps."""
-    team: str = ""
+    team: str
 
 
-class Audits(Struct, frozen=True):
-    steps: int
-    """How many steps count as recent."""
-    passed: int
-    """The gradients that were confirmed in those steps."""
-    checkers: int
-    """The fewest who must repeat each gradient of the next step."""
+class Crews(Struct, frozen=True, kw_only=True):
+    """All members of a crew compute the same batches, and must get the same result."""
 
-
-class Radius(Struct, frozen=True):
-    now: float
-    floor: float
-    cap: float
-    recent: list[tuple[int, float]]
-
-
-class OpenCase(Struct, frozen=True):
-    case: str
-    charge: str
-    accused: tuple[int, ...]
-    accuser: int
-    opened: int
-    jury: int
-    """Zero while the case waits in line."""
-    votes_needed: int
-
-
-class Quote(Struct, frozen=True):
-    """A signed statement, decoded for reading."""
-
-    kind: str
-    signer: int
-    digest: str
-    signature: str
-    fields: dict[str, Any]
+    count: int
+    smallest: int
+    largest: int
+    full_step: int
+    """The batches of a full step."""
+    last_step: int | None
+    """Those that counted in the last step."""
+    counted_share: float | None
+    """Of a full step, as the mean of the last few steps."""
+    recent_shares: list[tuple[int, float]]
+    failed_tries: int
+    """The attempts at the next step that have failed."""
 
 
 class Ban(Struct, frozen=True, kw_only=True):
@@ -142,26 +121,21 @@ class Ban(Struct, frozen=True, kw_only=True):
     height: int
     step: int
     reason: str
-    statements: list[Quote]
-    """What the peer signed. For a false accusation, that accusation and the statement that it attacked."""
-    # The rest is empty for two versions of one message, which needs no trial.
-    case: str | None = None
-    charge: str | None = None
-    accuser: int | None = None
-    accused: int | None = None
-    exhibits: list[str] = []
-    jury: int | None = None
-    """No block records a jury's size, so it is unknown if neither the log nor a short replay has it."""
-    votes_needed: int | None = None
-    signers: list[int] = []
+    job: str
+    wrong_result: str
+    right_result: str
+    """The one that enough other members have signed. It is empty if the ban is too old to be replayed."""
+    signers: list[int]
+    """The members whose signatures on the wrong result add up to `signature`."""
+    signature: str
 
 
 class Overview(Struct, frozen=True, kw_only=True):
     format: int = FORMAT
     name: str
     run_id: str
-    ledger_id: str
-    """The digest of the block with the first step, or empty before it. Members of one ledger share it."""
+    checkpoint: tuple[int, str]
+    """The step and the digest of the last checkpoint. Members of one ledger have the same."""
     task: str
     about: str
     """What is being trained, in words."""
@@ -172,6 +146,8 @@ class Overview(Struct, frozen=True, kw_only=True):
     """In a whole batch, for a task on text."""
     me: int | None
     contribution: Contribution | None
+    idle: str = ""
+    """Why this member is in no crew, although the run is training."""
     time_shares: Shares | None = None
     running: bool
     condition: Condition
@@ -191,6 +167,7 @@ class Overview(Struct, frozen=True, kw_only=True):
 
     step: int
     steps: int
+    """The last step. A run by epochs takes more if some of its steps are not full."""
     height: int
     loss: float | None
     losses: list[tuple[int, float]]
@@ -204,19 +181,14 @@ class Overview(Struct, frozen=True, kw_only=True):
     batches_a_second: float | None
     phases: dict[str, float]
     recent_steps: list[Step]
-    gradients: float | None
-    """In the last step, as a mean over its slices."""
-    radius: Radius
-    audits: Audits
+    crews: Crews
     resources: Resources | None
     shards: int = 0
     """Those of the present data."""
     shards_held: int = 0
     usage: Usage = Usage()
-    """Which batches the run has used and left out. Its failures are those that this peer has met."""
+    """Which batches the run has used and left out."""
 
-    rows: int
-    columns: int
     quorum: int
     roll: int
     """The members that the run counts, awake or not."""
@@ -225,22 +197,19 @@ class Overview(Struct, frozen=True, kw_only=True):
     fewest_voters: int
     dialable: int
     """The voters that take calls. More than `hostile` are sure to include an honest one."""
-    dialable_wanted: int
-    """So many give each column of a full grid an honest owner."""
     invitations_left: int
     """How many more members the organizer can admit."""
     peers: list[PeerRow]
     teams: list[Team] = []
     """Those that have given most come first."""
-    cases: list[OpenCase]
     bans: list[Ban]
     happenings: list[Happening]
     missing: list[int] = []
-    """In a pause, the voters that this peer cannot reach."""
+    """In a pause, the members that the run waits for."""
     public: bool = False
     """All that concerns this machine has been left out, and every address."""
     check: str = "swarmgrad verify HOME"
-    """The command that tries the bans again. A dashboard names the folder only to its own machine."""
+    """The command that checks the bans. A dashboard names the folder only to its own machine."""
     amendments: list[Notice] = []
     objection: str = ""
     """Why this peer does not consent to the last of them."""

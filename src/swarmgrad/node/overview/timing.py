@@ -1,76 +1,55 @@
-"""Where a step's time goes, from the marks of "committed" events."""
-
-from math import inf
+"""Where a step's time goes, from the times of a peer's events."""
 
 from swarmgrad.node.events import Event
 from swarmgrad.node.overview.report import Step
 
-_ENDING_MARKS = {
-    "gradient": "gradient",
-    "tiles": "plan",
-    "slices": "proposal",
-    "audit": "prepared",
-    "agreement": "commit",
-}
-PHASES = ("apply", *_ENDING_MARKS)
+_ENDED_BY = {"apply": "applied", "compute": "computed", "wait": "planned"}
+PHASES = (*_ENDED_BY, "exchange")
 
 
 def split(seconds: float, marks: dict[str, float]) -> dict[str, float]:
-    """Parts that add up to `seconds`.
+    """Parts that add up to `seconds`. `marks` has the seconds from the last step's block to each event.
 
-    A peer may skip a mark, or reach it late, as when its gradient misses the step. So the phases are cut from
-    the end, each no later than the next, and one without a mark passes its time on to the next.
+    A peer may skip an event, or reach it late, as when its gradient misses the step. So the phases are cut
+    from the end, each no later than the next, and one without a mark passes its time on to the next.
     """
-    ends: dict[str, float] = {}
-    end = seconds
-    for phase, mark in reversed(_ENDING_MARKS.items()):
+    ends, end = {"exchange": seconds}, seconds
+    for phase, mark in reversed(_ENDED_BY.items()):
         if mark in marks:
-            ends[phase] = end = min(end, marks[mark])
+            ends[phase] = end = max(0.0, min(end, marks[mark]))
     phases, start = {}, 0.0
-    for phase in _ENDING_MARKS:
+    for phase in PHASES:
         end = ends.get(phase, start)
         phases[phase], start = end - start, end
-    return {"apply": seconds - start} | phases
+    return phases
 
 
 class Stopwatch:
-    """Times the steps that the peer took part in. Blocks that it fetched later carry no marks."""
+    """Times a step if the peer had applied the one before, since old blocks arrive all at once."""
 
-    def __init__(self, *, watching: bool = False) -> None:
-        """A watcher fetches every block. It times a step if it had applied the one before."""
-        self._watching, self._applied = watching, -1
-        self._step: int | None = None
-        self._since: float | None = None
-        self._excused = 0
+    def __init__(self) -> None:
+        self._step, self._since = -1, 0.0
+        """The last step in this process's ledger, and when its block came."""
+        self._marks: dict[str, float] = {}
         self._paused = False
-        self._computed = inf
-        """The seconds that this peer's last gradient took."""
 
     def observe(self, event: Event) -> Step | None:
-        if event["event"] == "started":
-            self._step = self._since = None
-        elif event["event"] == "abstained":
-            self._excused = event["step"]
-        elif event["event"] in ("applied", "replayed"):
-            self._applied = event["step"]
-        elif event["event"] in ("paused", "amended"):  # An amendment may hold the run up for a while.
-            self._paused = True
-        elif event["event"] == "computed":
-            self._computed = float(event["seconds"])
-        elif event["event"] == "resumed":
-            self._step, self._since, self._paused = event["step"], event["time"], False
-        elif event["event"] == "committed" and (event["step"] != self._step or event["step"] == 0):
-            since, self._step, self._since = self._since, event["step"], event["time"]
-            paused, self._paused = self._paused, False
-            abreast = event["marks"] or (self._watching and self._applied == event["step"] - 1)
-            if since is not None and abreast and event["step"]:
-                seconds = max(0.0, event["time"] - since)
-                if event["step"] == 1 and max(seconds, 1) < self._computed < inf:
-                    return None  # It began before the last beat, which looks like one of waiting for peers.
-                return Step(event["step"], seconds, self._phases(event, seconds), paused)
+        match event["event"]:
+            case "started":
+                self._step = -1
+            case "paused" | "amended":  # An amendment may hold the run up for a while.
+                self._paused = True
+            case "applied" | "replayed" if event["step"] == self._step:
+                self._marks["applied"] = event["time"] - self._since
+            case "computed" | "planned" if event["step"] == self._step + 1:
+                self._marks[event["event"]] = event["time"] - self._since
+            case "committed" if event["step"] != self._step:
+                return self._end_step(event["step"], event["time"])
         return None
 
-    def _phases(self, event: Event, seconds: float) -> dict[str, float]:
-        # Without a mark, the gradient was not ready by the commit, or the link was still busy with the last.
-        unmarked = {} if event["step"] == self._excused else {"gradient": min(seconds, self._computed)}
-        return split(seconds, unmarked | event["marks"])
+    def _end_step(self, step: int, time: float) -> Step | None:
+        is_timed = step == self._step + 1 and "applied" in self._marks
+        seconds = max(0.0, time - self._since)
+        timed = Step(step, seconds, split(seconds, self._marks), self._paused) if is_timed else None
+        self._step, self._since, self._marks, self._paused = step, time, {}, False
+        return timed

@@ -6,27 +6,24 @@ from statistics import fmean, median
 from typing import NamedTuple
 
 import psutil
-from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.amending.answers import read_answers
 from swarmgrad.node.amending.consent import objection
 from swarmgrad.node.amending.notices import PAUSED, news_of_rules, notices
 from swarmgrad.node.home import Home
-from swarmgrad.node.overview.chain import Chain, teams
-from swarmgrad.node.overview.log import Log
-from swarmgrad.node.overview.report import IF_ENDED, Ban, Condition, Overview
+from swarmgrad.node.overview import bans
+from swarmgrad.node.overview.chain import AVERAGED_STEPS, Chain, teams
+from swarmgrad.node.overview.log import STALLED, Log
+from swarmgrad.node.overview.own_work import contribution
+from swarmgrad.node.overview.report import IF_ENDED, Condition, Overview
 from swarmgrad.node.overview.timing import PHASES
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
-from swarmgrad.node.usage.format6 import usage_of
-from swarmgrad.protocol.rules.membership.membership import cause_of_wait, lack_of_members
-from swarmgrad.protocol.rules.membership.shortage import cause_of_shortage
-from swarmgrad.protocol.rules.parts.grid import committee_count, fewest_voters
-from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.types.run import TaskSpec
-
-AVERAGED_STEPS = 20
+from swarmgrad.node.usage import Usage, expected_steps, usage_of
+from swarmgrad.protocol.quorums import fewest_voters
+from swarmgrad.protocol.rules import roll, stalls
+from swarmgrad.protocol.types.run import PeerId, TaskSpec
 
 
 class _Process(NamedTuple):
@@ -119,31 +116,18 @@ class Watcher:
             self._refresh()
         return self._describe(find_process(self._home))
 
-    @property
-    def _last_step(self) -> int:
-        """`swarmgrad local` may go on past the steps that the run was founded with."""
-        view = self._chain.view
-        last, pending = view.run.last_step(self._settings.stop_at), view.state.amendments.pending
-        if pending and pending.passed and pending.motion.then == "end":
-            last = min(last, pending.at or last)
-        return max(last, view.state.training.step)
-
-    @property
-    def _standstill(self) -> str:
-        """A member logs these causes by itself, but a watcher has only the ledger."""
-        view = self._chain.view
-        return cause_of_wait(view) or lack_of_members(view) or cause_of_shortage(view, ())
-
-    def _condition(self, process: _Process | None, me: int | None) -> tuple[Condition, str]:
+    def _condition(self, process: _Process | None, me: PeerId | None, usage: Usage) -> tuple[Condition, str]:
         view = self._chain.view
         condition, reason = self._log.condition(time.time(), resting=bool(view.state.amendments.paused_at))
         if process and self._log.pid not in (None, process.pid):
             condition, reason = "starting", ""
         if condition == "failed":
             return condition, reason
-        if me is not None and me in self._chain.bans.found:
-            return "banned", self._chain.bans.found[me].reason
-        if view.state.training.step >= self._last_step:
+        if me in view.state.roll.banned:
+            return "banned", bans.REASON
+        if usage.gave_up:
+            return "failed", "the task fails on batch after batch"
+        if usage.ended:
             return "finished", ""
         if process is None:
             return "stopped", ""
@@ -151,63 +135,49 @@ class Watcher:
             return "paused", "its process was suspended by a signal"
         if trouble := self._home.trouble():
             return "paused", trouble
-        if condition in ("starting", "training") and not self._log.fetching:
-            if view.state.amendments.paused_at:
+        is_stalled = condition == "paused" and reason.startswith(STALLED)
+        if (is_stalled or condition in ("starting", "training")) and not self._log.fetching:
+            if view.paused:
                 return "paused", PAUSED
-            if self._settings.watching:
-                if standstill := self._standstill:
-                    return "waiting" if lack_of_members(view) else "paused", standstill
-                return "training" if self._log.is_live else "starting", "it only watches"
-            if me is None and self._key:
+            if me is None and self._key and not self._settings.watching:
                 return "waiting", self._log.refusal or "it has not been admitted yet"
-            if lack := lack_of_members(view):
-                return "waiting", lack
-            if me in view.state.membership.waiting and me not in view.grid.place:
-                needed = roll.planned_voters(view.run.rules, view.state)
-                return (
-                    "waiting",
-                    f"newcomers take turns until there are {needed} members; now {view.joined}",
-                )
-            if me is not None and me not in view.grid.place:
-                return "waiting", "it has no seat yet"
+            if cause := stalls.cause(view).reason:
+                return "paused" if view.state.training.last_step else "waiting", cause
+            if self._settings.watching and not is_stalled:
+                return "training" if self._log.is_live else "starting", "it only watches"
         return condition, reason
-
-    def _with_trial(self, ban: Ban) -> Ban:
-        jury = self._chain.juries.get(ban.peer, self._log.juries.get(ban.peer))
-        accused = next(quote.signer for quote in ban.statements if quote.kind != "Accusation")
-        return replace(ban, accused=accused, jury=jury, votes_needed=self._chain.votes_needed.get(ban.peer))
 
     def _describe(self, process: _Process | None) -> Overview:
         chain, log, view = self._chain, self._log, self._chain.view
-        me = next(
-            (peer for peer, member in enumerate(view.state.membership.members) if member.key == self._key),
-            None,
-        )
-        condition, reason = self._condition(process, me)
+        keys = (PeerId(peer) for peer, each in enumerate(view.state.roll.members) if each.key == self._key)
+        me, peers, settings = next(keys, None), chain.peers(), self._settings
+        # `swarmgrad local` may stop at another step than the run was founded with.
+        usage = usage_of(view, [self._home], settings.stop_at or None)
+        last_step, stall = expected_steps(view, settings.stop_at), stalls.cause(view)
+        condition, reason = self._condition(process, me, usage)
         steps = [step for step in log.steps if not step.paused][-AVERAGED_STEPS:]
         usual = median(step.seconds for step in steps) if steps else None
         seconds = fmean(step.seconds for step in steps) if steps else None
-        contribution = log.own_work.summary(usual, self._settings, benched=me in view.benched)
-        if contribution and condition == "banned":
-            contribution = replace(contribution, advice="")  # No advice can help it any more.
+        takes_part = condition in ("training", "waiting", "paused")
         phases = PHASES if steps and not self._settings.watching else ()  # A watcher sees only whole steps.
-        voters, answers = len(view.grid.voters), read_answers(self._home, view.domain.run_id)
+        answers = read_answers(self._home, view.domain.run_id)
         return Overview(
             name=view.run.name,
             run_id=view.domain.run_id.hex(),
-            ledger_id=view.state.first_step.hex(),
+            checkpoint=(view.checkpoint[0], view.checkpoint[1].hex()),
             task=view.run.task.name,
             about=_about(view.run.task),
             floats=view.run.calibration.floats,
             libraries=view.run.libraries,
             batch_tokens=view.run.task.batch_tokens,
             me=me,
-            contribution=contribution,
+            contribution=None if me is None else contribution(peers[me], settings),
+            idle=log.own_work.idleness(view, me, settings) if me is not None and takes_part else "",
             time_shares=log.own_work.time_shares(),
             running=process is not None,
             condition=condition,
             reason=reason,
-            standstill=self._standstill,
+            standstill=stall.reason,
             watching=self._settings.watching,
             evaluates=self._settings.evaluate,
             advice=IF_ENDED if log.alone and me is not None and condition in ("paused", "waiting") else "",
@@ -215,42 +185,36 @@ class Watcher:
             time=time.time(),
             last_commit_time=log.last_commit_time,
             step=view.state.training.step,
-            steps=self._last_step,
+            steps=last_step,
             height=view.state.height,
             loss=log.loss,
             losses=log.curve.points(),
             metrics={name: points for name, curve in log.metrics.items() if (points := curve.points())},
             step_seconds=seconds,
             batches_a_second=chain.step_batches / seconds if seconds else None,
-            seconds_left=usual and usual * (self._last_step - view.state.training.step),
+            seconds_left=usual and usual * (last_step - view.state.training.step),
             phases={phase: fmean(step.phases[phase] for step in steps) for phase in phases},
             recent_steps=list(log.steps),
-            gradients=chain.gradients(),
-            radius=chain.radius(),
-            audits=chain.audits(),
+            crews=chain.crews(),
             resources=log.resources,
             shards=len(shards := {name.hex() for name in view.run.task.shard_names}),
             shards_held=len(shards.intersection(path.name for path in self._home.shards.glob("*"))),
-            usage=usage_of(view, [self._home], self._last_step),
-            rows=view.grid.rows,
-            columns=view.grid.columns,
+            usage=usage,
             quorum=view.quorum,
-            roll=roll.size(view.state),
+            roll=len(roll.members(view.state)),
             hostile=view.hostile,
             fewest_voters=fewest_voters(view.hostile),
-            dialable=len(view.dialable & view.grid.voters - view.state.membership.away),
-            dialable_wanted=view.hostile + committee_count(voters, voters, view.hostile),
-            invitations_left=view.run.invitations - len(view.state.membership.invitations),
-            peers=(peers := chain.peers()),
+            dialable=len(view.dialable & view.voters - view.quiet),
+            invitations_left=roll.room(view.rules, view.state),
+            peers=peers,
             teams=teams(peers),
-            cases=chain.cases(),
-            bans=[self._with_trial(ban) for ban in chain.bans.found.values()],
+            bans=list(chain.bans.found.values()),
             happenings=list(log.happenings),
-            missing=log.missing if condition == "paused" else [],
+            missing=(log.missing or sorted(stall.missing)) if condition in ("paused", "waiting") else [],
             amendments=notices(view),
             objection=""
             if self._key == view.run.inviter
             else objection(self._home, self._settings, answers, view),
-            revision=view.state.revision.number,
+            revision=view.revision,
             upgrade=news_of_rules(view),
         )

@@ -15,8 +15,9 @@ from swarmgrad.node.net.backoff import SEARCHING_S
 from swarmgrad.node.net.failures import Cause, LinkError
 from swarmgrad.node.net.transport import Transport
 from swarmgrad.node.settings import Contact, Pass
-from swarmgrad.protocol.types.blocks import encode
-from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, Apply, Lack, Refusal, Want, decode_message
+from swarmgrad.protocol import wire
+from swarmgrad.protocol.types.net_messages import MAX_MESSAGE_BYTES, Apply, Lack, Refusal, Want
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.run import FORMAT, format_of
 from swarmgrad.protocol.types.signing import Domain
 
@@ -93,7 +94,7 @@ class _Caller:
         if blob and blob.digest == self._run_id and not self.answer.done():
             self.answer.set_result(bytes(blob.data))
         with suppress(Invalid):
-            match decode_message(header):
+            match wire.decode_message(header):
                 case Refusal(reason):
                     self.refusals[key] = reason
                 case Lack() if key not in self._shown:

@@ -15,42 +15,32 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.compute import leftovers
 from swarmgrad.node.events import ROTATE_BYTES
 from swarmgrad.node.settings import Settings
-from swarmgrad.node.setup import ledger_size, lines
+from swarmgrad.node.setup import ledger_size
 from swarmgrad.node.setup.task_memory import activation_bytes, frozen_bytes, library_bytes
+from swarmgrad.node.setup.workload import expected_peers
 from swarmgrad.node.storage.mounts import IN_MEMORY, file_system
 from swarmgrad.node.storage.shelf import footprint
 from swarmgrad.node.storage.store import file_bytes
-from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.codec import Codec, Stage
 from swarmgrad.numeric.model import moment_bytes
-from swarmgrad.numeric.specs import FITTED_BITS
-from swarmgrad.protocol.rules.state.batches import hand_bytes
-from swarmgrad.protocol.rules.trials.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.run import MAX_SHARD_BYTES, Run
 from swarmgrad.tasks.founding.calibrate import CONTROL_BATCHES
 
 FOUNDING_BYTES = 20
-"""For each float, as are the next seven. journal/memory.md has the measurements."""
-VERSIONS_BYTES = 8
-"""The next parameters, and a trial's."""
+"""For each float, as are the next five. journal/memory.md has the measurements."""
+VERSIONS_BYTES = 4
+"""The parameters of the step before, for a trial."""
 GRADIENT_BYTES = 4.3
 """A gradient or a round's distance, and its packed form. A small GPU leaves less than that on the host."""
 SUM_BYTES = 4
-"""The sum of a trainer's batches."""
+"""The sum of a job's batches."""
 FLOAT64_BYTES = 16
 """The weights and their gradient in float64."""
 ROUND_BYTES = 12
 """A round's own point, gradient and moments."""
-BUNDLE_BYTES, FITTED_BUNDLE_BYTES = 6, 3
-"""The inputs and carries of tiles."""
-EXCHANGE_BYTES, ROUND_EXCHANGE_BYTES = 6, 4
-"""The other inputs, and tiles, slices and residues. Only some members send a round, and in fewer bits."""
-ATTESTED_COPIES = 3
-"""An attester keeps a bundle for two heights, and the busiest attests half as many again as is usual."""
-OWNED_COPIES = 3
-"""An owner holds a bundle and its inputs, and may still be sending the last one."""
-BUSIEST = 1.15
-"""A member that owns several tiles has taken this many times the memory."""
+HELD_TRIES = 2
+"""A member holds its update, its column's inputs and all slices, and still serves those of the last try."""
 ESTIMATE_SLACK = 1.2
 """A real peer has taken this many times the estimate of its whole memory."""
 ROOMY = 1.25
@@ -59,6 +49,8 @@ FREE_DISK_SHARE = 0.5
 """The most that a peer takes unasked."""
 LEAST_LEDGER_ROOM, USUAL_LEDGER_ROOM = 16_000_000, 4 * ROTATE_BYTES
 """Within those, the ledger and the log get half of what a limit has to spare."""
+LARGE_MODEL = 10**9
+"""Larger ones go by proportion, since a run file may name more floats than a codec takes."""
 WRITEBACK_SECONDS = 30
 OWN_CGROUPS, CGROUPS = Path("/proc/self/cgroup"), Path("/sys/fs/cgroup")
 SYSTEMD = Path("/run/systemd/system")
@@ -73,39 +65,38 @@ def _state_bytes(run: Run) -> int:
     return 4 * run.calibration.floats + moment_bytes(run.optimizer) * run.calibration.trainable
 
 
-def _bundle_bytes(run: Run) -> int:
-    fitted = run.precision.input_bits == FITTED_BITS
-    return (FITTED_BUNDLE_BYTES if fitted else BUNDLE_BYTES) * run.calibration.floats
-
-
-def mapped_bytes(run: Run, settings: Settings) -> tuple[int, int]:
-    """The files of a peer that is short of memory: for the state with a trial's version, and for bundles."""
+def _packed_bytes(run: Run, stage: Stage) -> int:
     floats = run.calibration.floats
-    return (_state_bytes(run) + 4 * floats, _bundle_bytes(run)) if settings.mapped else (0, 0)
+    sample = min(floats, LARGE_MODEL)
+    return Codec(sample, 1, run.precision).size(stage) * floats // sample
 
 
-def _line_bytes(run: Run, peers: int) -> int:
-    """The bundles that a member attests in single steps, beyond the one that a small swarm gives it."""
-    if run.task.has_rounds or run.rules.few_train:
-        return 0
-    further = lines.length(run.rules, peers, run.steps - run.start) - 1
-    return ATTESTED_COPIES * further * lines.bundle_bytes(run.calibration.floats, run.precision, peers)
+def _exchange_bytes(run: Run) -> int:
+    return HELD_TRIES * (2 * _packed_bytes(run, "input") + _packed_bytes(run, "slice"))
 
 
-def memory_needed(run: Run, settings: Settings, peers: int | None = None) -> int:
-    """By default, among as many `peers` as are expected."""
+def mapped_bytes(run: Run, settings: Settings) -> int:
+    """The files in which a peer that is short of memory keeps its model."""
+    return _state_bytes(run) + VERSIONS_BYTES * run.calibration.floats if settings.mapped else 0
+
+
+def job_bytes(run: Run) -> int:
+    """A member holds the batches of its present job in memory, and those of its next."""
+    sizes = run.rules.workload
+    return 2 * min(sizes.job_batches, sizes.step_batches) * run.task.batch_bytes
+
+
+def memory_needed(run: Run, settings: Settings) -> int:
     floats = run.calibration.floats
     computing = ROUND_BYTES if run.task.has_rounds and settings.device == "cpu" else GRADIENT_BYTES
     computing += FLOAT64_BYTES * (run.task.arithmetic == "float64" and settings.device == "cpu")
-    computing += SUM_BYTES * bool(run.rules.few_train and not run.task.has_rounds)
-    unmapped = 0 if settings.mapped else _state_bytes(run) + VERSIONS_BYTES * floats + _bundle_bytes(run)
-    exchanging = ROUND_EXCHANGE_BYTES if run.task.has_rounds else EXCHANGE_BYTES
-    attested = _line_bytes(run, peers or lines.expected_peers(run))
-    return unmapped + attested + ceil((computing + exchanging) * floats)
+    computing += SUM_BYTES * (run.rules.workload.job_batches > 1)
+    unmapped = 0 if settings.mapped else _state_bytes(run) + VERSIONS_BYTES * floats
+    return unmapped + _exchange_bytes(run) + job_bytes(run) + ceil(computing * floats)
 
 
 def peak_memory(run: Run, settings: Settings) -> float:
-    return BUSIEST * memory_needed(run, settings, lines.most_peers(run)) + leftovers.MOST_BYTES
+    return memory_needed(run, settings) + leftovers.MOST_BYTES
 
 
 def whole_memory(run: Run, settings: Settings) -> str:
@@ -116,29 +107,16 @@ def whole_memory(run: Run, settings: Settings) -> str:
     return f"about {amount(ESTIMATE_SLACK * size)}{unknown}"
 
 
-def lone_relay_bytes(run: Run) -> int:
-    """The memory that comes on top for a peer that owns the tiles of all expected members."""
-    peers = lines.expected_peers(run)
-    bundle = lines.bundle_bytes(run.calibration.floats, run.precision, peers, owners=1)
-    return OWNED_COPIES * (peers - 1) * bundle
-
-
-def history_needed(run: Run, settings: Settings, *, whole: bool = False) -> int:
-    """The initial state, mapped files, exhibits, and the checkpoints and aggregates that must stay.
-
-    In a run of rounds a peer may keep less than the `whole` of the time for which work can be accused.
-    """
+def history_needed(run: Run, settings: Settings) -> int:
+    """The initial state, mapped files, and the checkpoints and aggregates that must stay."""
     floats, interval, length = run.calibration.floats, run.rules.checkpoint_steps, run.steps - run.start
-    reach = 0 if run.task.has_rounds and not whole else LIMITATION_BLOCKS
     # Until its first checkpoint a successor holds its start, and the last checkpoint of the run before.
     # The lowest loss keeps one more, with the steps in which that was taken and those up to the next.
-    checkpoints = min(length // interval + 2 * run.start_is_prunable, ceil(reach / interval) + 3)
+    checkpoints = min(length // interval + 2 * run.start_is_prunable, 3)
     lowest = run.start + 2 * interval - stripes.first_step(run, run.start + interval)
-    aggregates = min(length, reach + 2 * interval + 1 + lowest) * Codec(floats, 1, run.precision).size(
-        "slice"
-    )
+    aggregates = min(length, 2 * interval + 1 + lowest) * _packed_bytes(run, "slice")
     initial = 0 if run.task.portable_initial else _state_bytes(run) if run.start else 4 * floats
-    unprunable = initial + sum(mapped_bytes(run, settings)) + _bundle_bytes(run)
+    unprunable = initial + mapped_bytes(run, settings)
     return unprunable + checkpoints * _state_bytes(run) + aggregates
 
 
@@ -147,9 +125,10 @@ def needs(run: Run) -> tuple[str, str]:
     least = Settings(mapped=True)
     disk, less = (amount(least_disk(run, each)) for each in (least, Settings()))
     roomy = amount(ROOMY * memory_needed(run, Settings()) + frozen_bytes(run.task))
+    choice = f", or {less} if it has {roomy} of memory free" * (less != disk)
     return (
         f"In memory, a peer without a GPU will take {whole_memory(run, least)}.",
-        f"It needs {disk} of disk, or {less} if it has {roomy} of memory free.",
+        f"It needs {disk} of disk{choice}.",
     )
 
 
@@ -196,31 +175,23 @@ def _own_data(run: Run) -> int:
     return min(total, plain + 2 * (total - plain) // dataset.shards)
 
 
-def data_wanted(run: Run) -> int:
-    """With this much, a member has each of its own batches before it is drawn."""
-    return data_needed(run) + (hand_bytes(run, run.task.dataset) if run.task.dataset else 0)
-
-
 def ledger_needed(run: Run) -> int:
-    return max(LEAST_LEDGER_ROOM, ledger_size.most_bytes(run, lines.expected_peers(run)))
+    return max(LEAST_LEDGER_ROOM, ledger_size.most_bytes(run, expected_peers(run)))
 
 
 def spare_steps(run: Run, settings: Settings) -> int:
     """How much longer than usual the ledger may be."""
     room = max(settings.disk_bytes - history_needed(run, settings), 0) + settings.ledger_bytes
-    return max(room - ledger_needed(run), 0) // ledger_size.kept_bytes(run, lines.expected_peers(run))
+    return max(room - ledger_needed(run), 0) // ledger_size.kept_bytes(run, expected_peers(run))
 
 
 def written_bytes(run: Run, settings: Settings) -> int:
-    """In a step: its aggregate, data, the ledger, a part of a checkpoint, and mapped files."""
-    floats, peers = run.calibration.floats, lines.expected_peers(run)
-    bundle = lines.bundle_bytes(floats, run.precision, peers)
-    history = Codec(floats, 1, run.precision).size("slice") + _state_bytes(run) // run.rules.checkpoint_steps
-    data = run.task.batch_bytes
-    mapped = _state_bytes(run) + 2 * bundle if settings.mapped else 0
+    """In a step: its aggregate, the ledger, a part of a checkpoint, and mapped files."""
+    history = _packed_bytes(run, "slice") + _state_bytes(run) // run.rules.checkpoint_steps
+    mapped = _state_bytes(run) if settings.mapped else 0
     # The kernel lets a changed page wait, so that quick steps share one write.
     mapped = ceil(mapped * min(1, (run.step_seconds or inf) / WRITEBACK_SECONDS))
-    return history + data + mapped + ledger_size.written_bytes(run, peers)
+    return history + mapped + ledger_size.written_bytes(run, expected_peers(run))
 
 
 def least_disk(run: Run, settings: Settings) -> int:
@@ -230,11 +201,11 @@ def least_disk(run: Run, settings: Settings) -> int:
 def with_disk_limit(settings: Settings, run: Run, limit: int | None = None, room: float = inf) -> Settings:
     """Share a volunteer's disk between history, data and ledger. The default grows if there is `room`."""
     history, data = history_needed(run, settings), data_needed(run)
-    whole, least = history_needed(run, settings, whole=True), ledger_needed(run)
+    least = ledger_needed(run)
     most = max(least, USUAL_LEDGER_ROOM)
     if limit is None:
-        usual, wanted = Settings().disk_bytes, data_wanted(run)
-        limit = max(usual, min(2 * max(whole, wanted), whole + wanted + usual))
+        usual = Settings().disk_bytes
+        limit = max(usual, min(2 * max(history, data), history + data + usual))
         limit = max(history + data + 2 * most, int(min(limit, FREE_DISK_SHARE * room)))
     if limit < least_disk(run, settings):
         raise UserError(
@@ -243,7 +214,7 @@ def with_disk_limit(settings: Settings, run: Run, limit: int | None = None, room
         )
     ledger = min(max((limit - history - data) // 2, least), most)
     limit -= ledger
-    share = max(data_wanted(run), min(limit // 2, limit - whole))
+    share = max(data, min(limit // 2, limit - history))
     data = min(_all_data(run), limit - history, share)
     return replace(settings, disk_bytes=limit - data, data_bytes=data, ledger_bytes=ledger)
 

@@ -10,28 +10,18 @@ from swarmgrad.node.setup import capacity
 from swarmgrad.node.setup.forecast import FEWEST_ROUNDS, UNCERTAINTY, Forecast
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.specs import FITTED_BITS, Precision
-from swarmgrad.protocol.rules.parts.lines import FEWEST_TRAINERS
 from swarmgrad.protocol.types.run import MAX_BATCH_BYTES
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.founding.arithmetic import may_be_exact
 from swarmgrad.tasks.registry import founding_threads, is_from_scratch, least_floats, load_task
 from swarmgrad.tasks.shards import regrouped
+from swarmgrad.tasks.sources import count
 from swarmgrad.terminal import stages
 
 LONGEST_CHOSEN_ROUND = 128
 """It stays near what has been measured."""
-
-
-def bits_of(single: Forecast, given: Precision) -> Precision:
-    return given.for_single_steps(few_train=bool(single.rules.few_train))
-
-
-def with_best_crews(forecast: Forecast, steps: int, precision: Precision) -> Forecast:
-    """For single steps. They learn the same whether all train or few. `precision` is the organizer's."""
-    ways = (
-        dataclasses.replace(forecast, rules=replace(forecast.rules, few_train=few)) for few in (False, True)
-    )
-    return min(ways, key=lambda way: way.step_seconds(1, steps, bits_of(way, precision)))
+FEWEST_JOINED_ROUNDS = 3
+"""Batches that are so small that a step would have fewer rounds are left to single steps."""
 
 
 def best_length(forecast: Forecast, gradients: int) -> int:
@@ -39,13 +29,12 @@ def best_length(forecast: Forecast, gradients: int) -> int:
     longest, rounds = min(LONGEST_CHOSEN_ROUND, gradients // FEWEST_ROUNDS), forecast.with_joined_batches()
     if dataset := forecast.task.dataset:
         longest = min(longest, MAX_BATCH_BYTES // (forecast.joined * dataset.batch_bytes))
-    too_few = forecast.joined > 1 and rounds.trainers() < FEWEST_TRAINERS
+    too_few = forecast.joined > 1 and rounds.step_batches < FEWEST_JOINED_ROUNDS
     if longest < 2 or too_few or not forecast.gradient_seconds:
         return 1
-    fitted = Precision(FITTED_BITS, FITTED_BITS, FITTED_BITS)
+    fitted = Precision(FITTED_BITS, FITTED_BITS)
     worth, length = max((rounds.worth(n, gradients // n, fitted), n) for n in range(2, longest + 1))
-    crews = with_best_crews(forecast, gradients, Precision())
-    single = crews.worth(1, gradients, bits_of(crews, Precision()))
+    single = forecast.worth(1, gradients, Precision(8, 8))
     return length if worth >= UNCERTAINTY * single else 1
 
 
@@ -65,21 +54,21 @@ def with_best_rounds(
         if length == 1 or not may_be_exact(spec, task):
             return given
     chosen = given.with_joined_batches()
-    _explain_rounds(length, chosen.trainers(gradients // length), given, report)
+    _explain_rounds(length, chosen.workload(length).step_batches, given, report)
     dataset = spec.dataset and regrouped(spec.dataset, shards, length * given.joined)
     spec = replace(chosen.task, local_steps=length, dataset=dataset, counts_gradients=True)
     return dataclasses.replace(chosen, task=spec)
 
 
-def _explain_rounds(length: int, trainers: int, given: Forecast, report: Callable[[str], None]) -> None:
+def _explain_rounds(length: int, rounds: int, given: Forecast, report: Callable[[str], None]) -> None:
     report(
         f"Single steps would reach a loss later, so peers will take {length} of this file's steps "
         "for each exchange. To overrule that, set local_steps under [task]."
     )
-    if trainers < given.peers or given.joined > 1:
-        larger = f", each on {given.joined} of this file's batches at a time," * (given.joined > 1)
-        report(
-            f"Of {given.peers:,} peers, {trainers} will train in a round{larger} and the rest will check. "
-            f"They will read {trainers * given.joined / given.peers:.0%} of the data that single steps would."
-        )
+    larger = f", each on {given.joined} of this file's batches at a time" * (given.joined > 1)
+    share = rounds * given.joined / given.workload(1).step_batches
+    report(
+        f"A step will have {count(rounds, 'such round')}{larger}. "
+        f"The run will read {share:.0%} of the data that single steps would."
+    )
     report("Rounds learn less from the same data. For the same loss, allow up to half as much more.")

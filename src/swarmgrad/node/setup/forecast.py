@@ -2,30 +2,27 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from math import ceil, inf, log
+from math import ceil, inf
 from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct, structs
 
 from swarmgrad.node.settings import Network
-from swarmgrad.node.setup import learning, lines
+from swarmgrad.node.setup import learning, workload
 from swarmgrad.node.setup.turnout import Turnout
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.muon import ITERATIONS
 from swarmgrad.numeric.specs import Precision, TensorSpec
-from swarmgrad.protocol.rules.parts.grid import most_hostile
-from swarmgrad.protocol.rules.parts.lines import turns
-from swarmgrad.protocol.rules.parts.pledges import Account
-from swarmgrad.protocol.rules.parts.ways import Way
-from swarmgrad.protocol.step.coin import PLEDGE_ROUND_TRIPS
-from swarmgrad.protocol.types.run import Rules, TaskSpec
+from swarmgrad.protocol.types.run import Rules, Run, TaskSpec, Workload
 from swarmgrad.tasks.founding.stopwatch import Stopwatch
 from swarmgrad.tasks.registry import is_from_scratch
 
 UPLINK_MBIT: dict[Network, float] = {"internet": 20, "private": 1000, "machine": 10_000}
 ROUND_TRIP_SECONDS: dict[Network, float] = {"internet": 0.15, "private": 0.002, "machine": 0.002}
-ROUND_TRIPS = 5
-"""In a step."""
+ROUND_TRIPS = 8
+"""In a step, which takes two blocks."""
+UPLINK_USE = 0.7
+"""The share of an exchange for which a member's uplink is busy."""
 STEP_SECONDS, FLOAT_SECONDS = 0.03, 1.5e-8
 """Of a peer's processor besides its gradients: in any step, and for each float of the vector."""
 SHORTEST_GRADIENT_SECONDS = 0.01
@@ -41,9 +38,9 @@ UNCERTAINTY = 1.3
 """The worth is no better than this."""
 FEWEST_ROUNDS = 20
 FEWEST_TOKENS = 1024
-"""In a trainer's batch. With half as many on more trainers, rounds fell far behind single steps."""
+"""In a local step's batch. With half as many in more rounds, a run fell far behind single steps."""
 MOST_TOKENS_GAIN = 1.5
-"""Trainers who take on the others' batches read at most so many times the tokens of all the members."""
+"""Rounds on joined batches read at most so many times the tokens that single steps would."""
 
 
 class Device(NamedTuple):
@@ -112,6 +109,14 @@ class Forecast:
     tensors: Sequence[TensorSpec]
     optimizer: str = "adamw"
     """That of single steps."""
+    step_batches: int = 0
+    job_batches: int = 0
+    """These two are chosen for the expected members if they are 0."""
+
+    @classmethod
+    def of(cls, run: Run, expected: Expectation, network: Network) -> "Forecast":
+        sizes = run.rules.workload.step_batches, run.rules.workload.job_batches
+        return cls(expected, network, run.rules, run.task, run.task.tensors, run.optimizer.name, *sizes)
 
     @property
     def peers(self) -> int:
@@ -135,9 +140,17 @@ class Forecast:
         options = self.task.options
         return options["batch"] * options["context"] if self.task.name in ("text", "hf") else None
 
-    def trainers(self, steps: int = FEWEST_ROUNDS) -> int:
-        """A longer run has longer lines, and so fewer."""
-        return lines.trainers(self.rules, self.peers, steps)
+    def workload(self, length: int) -> Workload:
+        """For rounds of this `length`, or for single steps if it is 1."""
+        turnout = self.expected.turnout(self.rules)
+        plan = workload.of_rounds if length > 1 else workload.of_single_steps
+        awake = max(1, int(turnout.awake)) if turnout else None
+        chosen = plan(self.rules, self.peers, awake, self.step_batches)
+        return structs.replace(chosen, job_batches=self.job_batches or chosen.job_batches)
+
+    @property
+    def crews(self) -> int:
+        return workload.crews(self.rules, self.peers, self.peers)
 
     @property
     def joined(self) -> int:
@@ -145,15 +158,16 @@ class Forecast:
         return ceil(FEWEST_TOKENS / (self.tokens or FEWEST_TOKENS))
 
     def with_joined_batches(self) -> "Forecast":
-        """Fewer members train on larger batches, and the rest check. The dataset is yet to be regrouped."""
+        """A step then has fewer rounds, on larger batches. The dataset is yet to be regrouped."""
         if (joined := self.joined) == 1:
             return self
         most, seconds = int(MOST_TOKENS_GAIN * self.peers / joined), self.expected.gradient_seconds
+        rounds = min(max(most, 1), self.workload(2).step_batches)
         options = self.task.options | {"batch": self.task.options["batch"] * joined}
         return replace(
             self,
             expected=structs.replace(self.expected, gradient_seconds=seconds and seconds * joined),
-            rules=structs.replace(self.rules, trainers=most) if most < self.trainers() else self.rules,
+            step_batches=self.step_batches or rounds,
             task=structs.replace(self.task, options=options),
         )
 
@@ -180,49 +194,36 @@ class Forecast:
         seconds = self.gradient_seconds or 0
         if length > 1 and seconds and self._has_muon(length) and not self.expected.gradient_seconds:
             seconds += self._muon_seconds(DEVICES[self.expected.device].operations)
-        return (2 if self.peers == 1 else 1) * length * seconds  # A lone peer is its own checker.
+        return length * seconds
 
-    def _authors(self, length: int, steps: int) -> tuple[int, int]:
-        """How many send a vector in a step, and how many gradients or rounds each vector holds."""
-        if length > 1:
-            return self.trainers(steps), 1
-        crews = lines.crews(Way(bool(self.rules.few_train), 0), self.rules, self.peers, steps)
-        return crews if crews.batches > 1 else (self.peers, 1)
+    def _job_batches(self, length: int) -> int:
+        sizes = self.workload(length)
+        return min(ceil(sizes.step_batches / self.crews), sizes.job_batches)
 
-    def upload_bytes(self, length: int, steps: int, precision: Precision) -> int:
-        """A peer sends its input, tiles and slices of that size, and its tile's bundle to each attester.
+    def counted_batches(self, length: int) -> int:
+        """In a step. They are fewer than a full step's if the crews cannot take so many."""
+        return min(self.workload(length).step_batches, self.crews * self._job_batches(length))
 
-        Where few train, there are no tiles, and a member sends from two vectors among 16 to 4.5 among 1,800.
-        """
-        size = Codec(self.floats, 1, precision).size
-        if length > 1 or self._authors(length, steps)[0] < self.peers:
-            return round((size("input") + size("slice")) * (1 + log(self.peers)) * 0.265)
-        bundles = lines.length(self.rules, self.peers, steps) * lines.bundle_bytes(
-            self.floats, precision, self.peers
-        )
-        return bundles + (size("input") + size("tile") + size("slice")) * (self.peers - 1) // self.peers
+    def upload_bytes(self, length: int, precision: Precision) -> int:
+        """A member passes on as much as it gets: other crews' inputs to its column, and their slices."""
+        size, jobs = Codec(self.floats, 1, precision).size, min(self.crews, self.counted_batches(length))
+        return round((size("input") * jobs / self.crews + size("slice")) * (1 - 1 / self.crews))
 
-    def step_seconds(self, length: int, steps: int, precision: Precision) -> float:
-        """With rounds of this `length`. Others' work is checked during the exchange."""
-        authors, each = self._authors(length, steps)
-        computing = each * self.computing_seconds(length)
-        sending = self.upload_bytes(length, steps, precision) * 8e-6 / self.mbit
-        checking = turns(self.peers, authors, steps) * computing
-        if length == each == 1:
-            late = 1 + Account().lead(self.peers, most_hostile(self.peers, self.rules.hostile_percent))
-            checking = min(checking, late * computing + PLEDGE_ROUND_TRIPS * self.round_trip_seconds)
+    def step_seconds(self, length: int, precision: Precision) -> float:
+        computing = self._job_batches(length) * self.computing_seconds(length)
+        sending = self.upload_bytes(length, precision) * 8e-6 / (UPLINK_USE * self.mbit)
         muon = self._muon_seconds(SHARED_MUON_OPERATIONS) if length == 1 and self._has_muon(1) else 0
         besides = ROUND_TRIPS * self.round_trip_seconds + STEP_SECONDS + FLOAT_SECONDS * self.floats + muon
-        return max(computing + sending, checking) + besides
+        return computing + sending + besides
 
     def worth(self, length: int, steps: int, precision: Precision) -> float:
         """How many times as long one such machine would take to the run's loss, in plain PyTorch."""
-        (authors, each), tokens = self._authors(length, steps), self.tokens or FEWEST_TOKENS
-        excess = learning.excess_of_rounds(authors, steps) if length > 1 else 1
+        counted, tokens = self.counted_batches(length), self.tokens or FEWEST_TOKENS
+        excess = learning.excess_of_rounds(counted, steps) if length > 1 else 1
         if is_from_scratch(self.task) and not self._has_muon(length):
             excess *= learning.ADAMW_EXCESS
-        batches = learning.taught(steps * length, authors * each * tokens, excess) / tokens
+        batches = learning.taught(steps * length, counted * tokens, excess) / tokens
         share = self.expected.plain_share or PLAIN_SHARES.get(self.task.arithmetic or "exact", 1)
         alone = batches * (self.gradient_seconds or 0) * share
         slowdown = BUSY_SLOWDOWN if self.expected.device == "cpu" else 1
-        return alone / (slowdown * steps * self.step_seconds(length, steps, precision))
+        return alone / (slowdown * steps * self.step_seconds(length, precision))

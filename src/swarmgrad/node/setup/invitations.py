@@ -7,6 +7,7 @@ Base32 has no punctuation for a shell or a chat's markup to act on, and survives
 
 import base64
 import binascii
+import dataclasses
 import re
 import secrets
 import time
@@ -14,7 +15,7 @@ from typing import Annotated, NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.crypto.keys import Identity, Verifier
@@ -23,13 +24,14 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.net.addresses import run_network
 from swarmgrad.node.settings import Contact, Network, Pass, Settings
 from swarmgrad.node.storage.files import write_durably
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.rules.state.trust import trust_in
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import Count, Delegation, Digest, Invitation, encode, parse
-from swarmgrad.protocol.types.messages import Trust
+from swarmgrad.protocol.rules.snapshots import trust_in
+from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.joining import Delegation, Invitation
+from swarmgrad.protocol.types.records import Count, Digest, encode, parse
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import Domain, is_granted
+from swarmgrad.protocol.types.sync_messages import Roll, Trust
 from swarmgrad.terminal import say
 
 FORMAT = 1
@@ -187,8 +189,7 @@ def check_admission(invite: Invite, run: Run) -> None:
     """What can be known without the ledger, which alone says whether a pass has been used."""
     if given := invite.secret:
         shown = Invitation(Identity(given.seed).key, given.grant, b"", *given[2:])
-        run_ids = invite.run_id, *(earlier.run_id for earlier in run.passes)
-        if not any(is_granted(shown, run.inviter, Domain(run_id), Verifier()) for run_id in run_ids):
+        if not is_granted(shown, run.inviter, Domain(invite.run_id), Verifier()):
             raise UserError("the run's organizer did not sign this invitation for it: ask them for one")
     elif run.rules.admission != "open":
         raise UserError("this run admits peers by invitation only: ask its organizer for one")
@@ -199,29 +200,36 @@ def terms(run: Run) -> str:
     rules = run.rules
     who = f"The organizer can admit at most {rules.max_invitations:,} members."
     if rules.admission == "open":
-        who = "Anybody can join this run, on probation."
+        who = f"Anybody can join this run, up to {rules.sign_ups_per_day:,} new members a day."
     who += " With a quorum's consent, the organizer can amend its rates, length and data."
     return f"{who} The run is safe while at most {rules.hostile_percent}% of its members are hostile."
 
 
-def choose_contacts(state: State, me: bytes, my_address: str) -> tuple[tuple[bytes, str], ...]:
+def choose_contacts(view: View, me: bytes, my_address: str) -> tuple[tuple[bytes, str], ...]:
     """The members that are most likely to answer: those seen lately, and of them the longest-serving."""
-    ranked = sorted(
-        range(len(state.membership.members)),
-        key=lambda peer: (peer in state.membership.away, -state.membership.seen[peer]),
-    )
-    members = [state.membership.members[peer] for peer in ranked if peer not in state.membership.banned]
+    roll = view.membership
+    ranked = sorted(range(len(roll.members)), key=lambda peer: (peer in roll.away, -roll.seen[peer]))
+    members = [roll.members[peer] for peer in ranked if peer not in roll.banned]
     others = [(member.key, member.address) for member in members if member.address and member.key != me]
     # My own address may be newer than the ledger's, and I am the one contact that the volunteer knows.
     mine = [(me, my_address)] if my_address else []
     return (*mine, *others)[:MAX_CONTACTS]
 
 
+def _trust(view: View, base: State | None) -> Trust:
+    """It begins with the roll of the last signed state, so that a newcomer can prove that state too."""
+    first, last = trust_in(dataclasses.replace(view, state=base or view.state)), trust_in(view)
+    return (
+        first
+        if replace(last, height=first.height) == first
+        else replace(first, later=Roll(*astuple(last)[:-1]))
+    )
+
+
 def blank_for(view: View, base: State | None, me: bytes, settings: Settings) -> Invite:
     """An invitation that has no pass yet."""
-    state = view.state
-    if not (contacts := choose_contacts(state, me, settings.address)):
+    if not (contacts := choose_contacts(view, me, settings.address)):
         raise UserError("no member can be dialled: start a peer with --address, and invite again")
-    anchor = (state.height, state.tip) if state.height else None
-    network, trust = run_network(settings, view.run), trust_in(view.run.rules, state, base)
-    return Invite(view.domain.run_id, network, contacts, None, anchor, trust, int(time.time()))
+    anchor = (view.last_height, view.tip) if view.last_height else None
+    network = run_network(settings, view.run)
+    return Invite(view.domain.run_id, network, contacts, None, anchor, _trust(view, base), int(time.time()))

@@ -7,11 +7,11 @@ FEWEST_STEPS = 100
 ADAMW_EXCESS = 1.5
 """From scratch, AdamW needs so many times Muon's tokens."""
 ROUND_KNEE, LOST_ROUNDS = 8, 7
-"""R trainers need 1 + R / ROUND_KNEE times the tokens, and about LOST_ROUNDS more rounds."""
+"""R rounds in a step need 1 + R / ROUND_KNEE times the tokens, and about LOST_ROUNDS more steps."""
 
 
-def excess_of_rounds(trainers: int, rounds: int) -> float:
-    return (1 + trainers / ROUND_KNEE) * (1 + LOST_ROUNDS / rounds)
+def excess_of_rounds(rounds: int, steps: int) -> float:
+    return (1 + rounds / ROUND_KNEE) * (1 + LOST_ROUNDS / steps)
 
 
 def taught(steps: int, batch: float, excess: float = 1) -> float:

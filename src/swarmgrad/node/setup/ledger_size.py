@@ -1,37 +1,35 @@
 """How large a run's blocks and states get, and so an ordinary peer's ledger, however old the run is.
 
-The constants are rounded up from `benchmarks/signed_state.py`.
+The constants are rounded up from simulated runs. journal/step-size.md has the figures.
 """
 
 from math import ceil
 
 from swarmgrad.node.compute.horizon import MOST_HOPS, RECENT_BYTES
 from swarmgrad.node.events import SUMMARY_BYTES, VOLUNTEERS_BYTES
-from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS
-from swarmgrad.protocol.rules.trials.cases import LIMITATION_BLOCKS
+from swarmgrad.node.setup import workload
+from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.types.run import Run
 
 FIXED_BYTES = 2 * VOLUNTEERS_BYTES + SUMMARY_BYTES + (2 << 20)
 """The event log, and the database's own log."""
 SYNCED_BYTES = 64 << 10
 """The whole pages that a block and its votes dirty, however small they are."""
-PLEDGE_BYTES = 120
 PAGES_FILLED = 0.75
 
 
 def state_bytes(run: Run, peers: int) -> int:
-    return peers * (5100 if run.task.dataset else 900)
+    return 2000 + 450 * peers + 15 * run.rules.workload.step_batches
 
 
 def _blocks_per_step(run: Run) -> int:
-    return 1 + int(run.step_seconds // MIN_TICK_SECONDS)
+    return 2 + int(run.step_seconds // MIN_TICK_SECONDS)
 
 
 def step_bytes(run: Run, peers: int) -> int:
-    """A step's own block, its pledges, and the blocks that keep the clock while it lasts."""
-    own = 600 + 80 * min(peers, 100) + 38 * peers
-    pledges = 0 if run.task.has_rounds else PLEDGE_BYTES * peers
-    return own + pledges + _blocks_per_step(run) * (400 + 5 * peers // 8)
+    """A step's blocks, with each crew's certificates for its job and its slice."""
+    certificates = 250 * workload.crews(run.rules, peers, peers) + 6 * peers
+    return certificates + _blocks_per_step(run) * (500 + 5 * peers // 8)
 
 
 def kept_bytes(run: Run, peers: int) -> int:
@@ -42,12 +40,11 @@ def kept_bytes(run: Run, peers: int) -> int:
 def most_bytes(run: Run, peers: int) -> int:
     """Without the evidence of bans."""
     interval = run.rules.checkpoint_steps
-    spans = ceil(LIMITATION_BLOCKS / interval) + 2
-    # The lowest loss keeps another span, and the first stripes of two checkpoints a quarter each.
-    steps = min(run.steps - run.start, LIMITATION_BLOCKS + 3.5 * interval)
+    # Two intervals stay, the lowest loss keeps a third, and two checkpoints' stripes a quarter each.
+    steps = min(run.steps - run.start, 3.5 * interval)
     blocks = max(2 * RECENT_BYTES, ceil(steps * step_bytes(run, peers) / PAGES_FILLED))
     # The cached state is in the database twice as it is replaced, and in its log.
-    return FIXED_BYTES + blocks + (spans + MOST_HOPS + 3) * state_bytes(run, peers)
+    return FIXED_BYTES + blocks + (MOST_HOPS + 5) * state_bytes(run, peers)
 
 
 def written_bytes(run: Run, peers: int) -> int:

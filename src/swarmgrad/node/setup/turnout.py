@@ -5,9 +5,9 @@ from dataclasses import dataclass, replace
 from math import ceil, floor, log, sqrt
 from statistics import NormalDist
 
-from swarmgrad.protocol.rules.membership.admission import MAX_MEMBERS
-from swarmgrad.protocol.rules.parts.grid import fewest_voters, most_hostile, quorum
+from swarmgrad.protocol.quorums import fewest_voters, most_hostile, quorum
 
+MOST_PEERS = 10_000
 MARGIN = 4
 """In standard deviations. No seat changes in a pause, so a dip of minutes can stop a run for days."""
 
@@ -64,6 +64,6 @@ class Turnout:
             *first(
                 "set hostile_percent = {} under [rules]", percents, lambda n: replace(self, hostile_percent=n)
             ),
-            *first("find {:,} peers", range(self.peers + 1, MAX_MEMBERS), lambda n: replace(self, peers=n)),
+            *first("find {:,} peers", range(self.peers + 1, MOST_PEERS), lambda n: replace(self, peers=n)),
             *first("have them awake for {} hours", hours, lambda n: replace(self, hours_awake=n)),
         ]

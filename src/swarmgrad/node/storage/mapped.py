@@ -5,14 +5,12 @@ import mmap
 import os
 import tempfile
 import weakref
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.node.storage.files import disk_errors
 from swarmgrad.numeric.model import resident_zeros
 
@@ -41,10 +39,3 @@ class Mapper:
                 os.posix_fallocate(file.fileno(), 0, size)
             self._maps.add(mapped := mmap.mmap(file.fileno(), size))
         return np.frombuffer(mapped, kind)
-
-    def joined(self, parts: Sequence[Buffer]) -> memoryview:
-        if (size := sum(map(len, parts))) > self._room:
-            return memoryview(b"".join(parts))
-        whole = self.zeros(size, np.uint8)
-        np.concatenate([np.frombuffer(part, np.uint8) for part in parts], out=whole)
-        return whole.data.toreadonly()

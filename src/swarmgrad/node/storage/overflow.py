@@ -44,7 +44,7 @@ class Overflow(Store):
     """It is `disk` itself, except between `hold` and `release`. A crash loses whatever is held."""
 
     def __init__(self, disk: Store) -> None:
-        self._disk, self.mapper, self.bundles = disk, disk.mapper, disk.bundles
+        self._disk, self.mapper = disk, disk.mapper
         self.has_memory: Callable[[int], bool] = lambda _: True
         """Whether so many more bytes may be held. Otherwise a write waits for the disk."""
         self._lock, self._holding, self._held = threading.RLock(), False, _Held()

@@ -15,7 +15,7 @@ from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import UserError
 from swarmgrad.node.storage.files import disk_errors, write_whole
-from swarmgrad.protocol import jobs
+from swarmgrad.protocol import core_jobs
 from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, TaskSpec
 from swarmgrad.tasks.base import Machine, Task
 from swarmgrad.tasks.custom.files import Stamp, stamp
@@ -65,7 +65,6 @@ class Shelf:
         self._recent: OrderedDict[bytes, Buffer] = OrderedDict()
         """Single batches, which are fetched for one gradient and so stay off the disk."""
         self._awaited: dict[bytes, Future[Buffer]] = {}
-        self._own: Collection[bytes] = ()
         self._spares: Collection[bytes] = ()
         self._elsewhere: Collection[bytes] = ()
         self._in_use: Collection[bytes] = ()
@@ -135,18 +134,18 @@ class Shelf:
         return frozenset(self._task.shard_names if self._task else ())
 
     @disk_errors()
-    def perform(self, job: jobs.Job[object]) -> set[bytes] | list[bytes]:
-        if isinstance(job, jobs.LayOut):
+    def perform(self, job: core_jobs.Job[object]) -> set[bytes] | list[bytes]:
+        if isinstance(job, core_jobs.LayOut):
             self._in_use = job.in_use
             return [name for name in job.names if not self._lay_out(name)]
-        assert isinstance(job, jobs.Shelve | jobs.ListData)
+        assert isinstance(job, core_jobs.Shelve | core_jobs.ListData)
         with self._lock:
             self._spares = job.spares
             if job.task and job.task is not self._task:
                 self._task = job.task
                 self.__dict__.pop("_present", None)
-            if isinstance(job, jobs.Shelve):
-                self._own, self._elsewhere, self._in_use = job.own, job.elsewhere, job.in_use
+            if isinstance(job, core_jobs.Shelve):
+                self._elsewhere, self._in_use = job.elsewhere, job.in_use
                 return self._put(job.blob.digest, job.blob.data, job.needed)
             self._files.update(self._listing())
             if job.trim:
@@ -286,7 +285,7 @@ class Shelf:
         part = merkle.part_named(name)
         if part and part.level == 0:
             self._remember(name, data)
-            if not (needed or name in self._own or name in self._spares):
+            if not (needed or name in self._spares):
                 return [name]
         return self._write(name, data, forced=name in self._for_tests and self._is_earlier(name))
 
@@ -378,9 +377,7 @@ class Shelf:
         yield from (bulk[at : at + several] for at in range(0, len(bulk), several))
         yield from ([name] for name in files)
         copies = [name for name in self._files if name in self._elsewhere and name not in self._spares]
-        yield from ([name] for name in copies if name not in self._own and not self._is_vital(name))
-        if newcomer in self._spares or newcomer not in self._own:
-            yield from ([name] for name in copies if not self._is_vital(name))
+        yield from ([name] for name in copies if not self._is_vital(name))
         if newcomer in self._spares or not merkle.part_named(newcomer):
             singles = {name: shard for name in others if (shard := self._shard_of(name)) in self._present}
             yield from (

@@ -37,13 +37,13 @@ class Store:
         self,
         directory: Path,
         readonly: bool = False,
-        mapped_bytes: tuple[int, int] = (0, 0),
+        mapped_bytes: int = 0,
         *,
         every_page: bool = True,
     ) -> None:
-        """`mapped_bytes` of the disk are set aside for the model's arrays, and for bundles and residues."""
+        """`mapped_bytes` of the disk are set aside for the model's arrays."""
         self._directory = directory
-        self.mapper, self.bundles = (Mapper(directory, limit) for limit in mapped_bytes)
+        self.mapper = Mapper(directory, mapped_bytes)
         self._readonly = readonly
         database, packs = directory / DATABASE, directory / "packs"
         with ExitStack() as opened:
@@ -189,7 +189,7 @@ class Store:
     def size(self) -> int:
         """Bytes on disk, with the log beside the store, earlier runs, and the room for mapped arrays."""
         others = file_bytes(self._directory, "*") + earlier_bytes(self._directory)
-        return self._packs.size() + self.mapper.limit + self.bundles.limit + others
+        return self._packs.size() + self.mapper.limit + others
 
     def close(self) -> None:
         self._opened.close()

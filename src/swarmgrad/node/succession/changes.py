@@ -1,36 +1,25 @@
 """What a successor or an amendment changes, in words, for a volunteer who must decide on it."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import takewhile
 from math import isfinite
 from operator import eq
 from typing import Any
 
 import msgspec
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
-from swarmgrad.errors import Invalid, UserError
-from swarmgrad.node.formats.hand_on import Roll
-from swarmgrad.node.succession.origin import hostile_bound
+from swarmgrad.numeric.radii import Radii
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.plugins import helpers_in
-from swarmgrad.protocol.rules import amending, ledger
-from swarmgrad.protocol.rules.membership.inheritance import bequest, inherited
-from swarmgrad.protocol.rules.state.state import State, Suspension
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import credit
-from swarmgrad.protocol.types.amendments import Motion
-from swarmgrad.protocol.types.run import Calibration, Dataset, Run, TaskSpec, name_peers
+from swarmgrad.protocol.rules import inheritance, roll
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.amendments import Edition, Motion, with_edition
+from swarmgrad.protocol.types.run import Calibration, Dataset, Member, Origin, Run, TaskSpec, name_peers
 
-_LOOSENESS = {
-    "radius_floor": "the least clipping radius",
-    "radius_cap": "the largest clipping radius",
-}
-REMEASURED = 4
-"""A founder measures those again, and may find them so many times larger without anybody being told."""
-SHRUNK = 100
-"""Likewise for a smaller radius, since gradients shrink as a model learns."""
+REMEASURED, SHRUNK = 4, 100
+"""A founder measures the radius and the first loss again. Only a change by such a factor is named."""
 CORPUS_SHARDS = 2
 """A language model's held-out text and its index. Any shards before them hold the model."""
 SHORT_VALUE = 80
@@ -38,26 +27,22 @@ SHORT_VALUE = 80
 
 _WORDED = """
     inviter task.options task.shards task.dataset task.code_digest task.configuration task.tensors
-    calibration.radius calibration.radius_floor calibration.radius_cap calibration.initial_loss
-    origin.data_since
+    calibration.radius calibration.initial_loss
 """
 """`changed_settings` has sentences for these."""
-_DERIVED = """
-    format checkpoint founders optimizer.spans calibration.initial_digest
-    origin.run_id origin.step origin.banned origin.former origin.ancestors origin.admitted origin.passes
-    origin.state origin.height
-"""
+_DERIVED = "format revision checkpoint founders origin optimizer.spans calibration.initial_digest"
 """A member holds these against the other settings, or against its own ledger."""
 _EXEMPT = {
-    "advice": "libraries step_seconds nonce expected_peers task.obstacle",
+    "advice": """
+        libraries step_seconds nonce expected_peers task.obstacle calibration.radius_floor
+        calibration.radius_cap
+    """,
     "room on the disk": "task.folder_bytes task.data_bytes task.plain_bytes",
-    "what the run's end is judged by, whose steps are shown": "task.epochs",
     "for reading later files, whose changes are shown": "task.script_optimizer task.counts_gradients",
-    "tests of a machine, of which `changed_records` names the weakened": """
+    "tests of a machine, of which `changed_settings` names the weakened": """
         task.variables task.names_read task.needed_files
         calibration.references calibration.examples calibration.small_references
     """,
-    "they stay on the roll, and are seated when they come": "origin.absent",
 }
 UNLISTED = frozenset(" ".join([_WORDED, _DERIVED, *_EXEMPT.values()]).split())
 """Any other field of a run, such as a new one, is listed with both its values."""
@@ -67,17 +52,17 @@ _CORRECTIONS = {
     "task.sorts_listings": "its task finds a folder's files in the order of their names, like newer runs",
 }
 """Founding turns these on by itself, so their names would mean nothing to a volunteer."""
-_TABLES = "task", "calibration", "optimizer", "precision", "rules", "origin"
+_TABLES = "task", "calibration", "optimizer", "precision", "rules", "rules.workload"
 
 
 def settings_of(run: Run) -> dict[str, Any]:
     """The listed fields, by their names in an organizer's file where they have any."""
     flat = msgspec.to_builtins(
-        {name: getattr(run, name) for name in Run.__struct_fields__ if name != "origin"}
+        {name: getattr(run, name) for name in Run.__struct_fields__ if name not in UNLISTED}
     )
-    flat["origin"] = run.origin and asdict(run.origin)
     for title in _TABLES:
         flat |= {f"{title}.{key}": value for key, value in (flat.pop(title) or {}).items()}
+    flat = {key.replace("rules.workload.", "rules."): value for key, value in flat.items()}
     options, local = flat["task.options"], flat.pop("task.local_optimizer")
     flat = {key: value for key, value in flat.items() if key not in UNLISTED}
     if local:
@@ -103,6 +88,10 @@ def flaws(run: Run) -> Iterator[str]:
         yield "it rounds trained weights to 0 or 1, as if they were flags"
     if run.task.tensors and optimizer.spans != with_spans(optimizer, run.task.tensors).spans:
         yield "its optimizer's spans are not those of its groups and tensors"
+    try:
+        _ = run.origin and run.origin.radii and Radii.from_bytes(measured.floats, run.origin.radii)
+    except ValueError:
+        yield "its clipping radii do not fit its model"
 
 
 def _difference(key: str, was: Any, becomes: Any) -> str:
@@ -115,12 +104,8 @@ def _difference(key: str, was: Any, becomes: Any) -> str:
 
 
 def _changed_measures(old: Calibration, new: Calibration) -> Iterator[str]:
-    for name, words in _LOOSENESS.items():
-        was, becomes = getattr(old, name), getattr(new, name)
-        if not becomes <= REMEASURED * was:
-            yield f"{words} grows from {was:.3g} to {becomes:.3g}"
-    if not new.radius <= REMEASURED * max(old.radius, old.radius_cap):
-        yield f"the first clipping radius grows from {old.radius:.3g} to {new.radius:.3g}"
+    if not old.radius / SHRUNK <= new.radius <= REMEASURED * old.radius:
+        yield f"the first clipping radius goes from {old.radius:.3g} to {new.radius:.3g}"
     was, becomes = old.initial_loss, new.initial_loss
     if isfinite(was) and not becomes <= REMEASURED * abs(was):
         yield f"the first loss, by which a divergence is told, grows from {was:.3g} to {becomes:.3g}"
@@ -156,8 +141,8 @@ def changed_settings(old: Run, new: Run) -> Iterator[str]:
     yield from _changed_measures(old.calibration, new.calibration)
     if new.origin and new.origin != old.origin:
         yield from flaws(new)
-        if (since := new.origin.data_since) not in (new.start, *(run.data_since for run in old.versions)):
-            yield f"it counts its data's epochs from step {since:,}"
+        if weaker := _weaker_tests(old, new):
+            yield f"it tests machines less strictly, by its {' and '.join(weaker)}"
     if old.inviter != new.inviter:
         yield "it has another organizer"
 
@@ -169,7 +154,8 @@ def changes_by(view: View, motion: Motion) -> list[str]:
         "pause": "the run pauses" * (not paused),
         "end": "the run ends",
     }
-    changes = [*changed_settings(view.run, amending.proposed(view, motion)), course[motion.then]]
+    proposed = with_edition(view.run, Edition(motion.number, view.step, motion.change))
+    changes = [*changed_settings(view.run, proposed), course[motion.then]]
     return list(filter(None, changes)) or ["nothing changes"]
 
 
@@ -179,23 +165,6 @@ def dropped_amendment(view: View, last_step: int) -> Iterator[str]:
     if pending and (last_step <= view.state.training.step or last_step < (pending.at or 0)):
         changes = "; ".join(changes_by(view, pending.motion))
         yield f"it drops amendment {pending.motion.number}, which was pending: {changes}"
-
-
-def _first_state(run: Run) -> State:
-    try:
-        return ledger.first_state(run, b"")
-    except Invalid as error:
-        raise UserError(f"{error}: do not follow it") from error
-
-
-def _entries(record: dict[Any, Any]) -> set[tuple[Any, ...]]:
-    """Each begins with its member. Suspensions go by role, and their ages by where a ledger stops."""
-    roles = {role: each for role, each in record.items() if isinstance(role, str)} or {"": record}
-    return {
-        (peer, role, value.count if isinstance(value, Suspension) else value)
-        for role, each in roles.items()
-        for peer, value in each.items()
-    }
 
 
 def _weaker_tests(old: Run, new: Run) -> list[str]:
@@ -212,57 +181,46 @@ def _weaker_tests(old: Run, new: Run) -> list[str]:
     return [name for name, is_weaker in weaker.items() if is_weaker]
 
 
-def changed_records(old: Run, new: Run, own: State) -> Iterator[str]:
-    """How the successor differs from one that this peer would have founded. It refuses one with flaws."""
-    if not new.origin:
-        return
-    if flaw := next(flaws(new), None):
-        raise UserError(f"that run was not founded by the rules, since {flaw}: do not follow it")
-    if new.revision < own.revision.number:
-        yield f"it goes back from revision {own.revision.number} of the rules to {new.revision}"
-    was, becomes = old.calibration.radius, min(new.calibration.radius, new.calibration.radius_cap)
-    if SHRUNK * becomes < was:
-        yield f"the first clipping radius falls from {was:.3g} to {becomes:.3g}"
-    if weaker := _weaker_tests(old, new):
-        yield f"it tests machines less strictly, by its {' and '.join(weaker)}"
-    left = bequest(old, own, new.task, new.seed, new.start)
-    mine, given = _first_state(replace(new, origin=replace(new.origin, state=left))), _first_state(new)
-    by_member = [name for name, value in inherited(given).items() if isinstance(value, dict)]
-    for name in by_member:
-        ours, theirs = (_entries(inherited(each)[name]) for each in (mine, given))
-        if peers := {entry[0] for entry in ours ^ theirs}:
-            yield f"its record `{name}` differs from this peer's for {name_peers(peers)}"
-    if own.training.step <= new.start:
-        if given.training.dealt < mine.training.dealt:
-            yield "it goes back in the data, or has dealt less of it than this peer has seen"
-        (trained, checked), stated = (
-            [credit.batches(earned, len(new.founders)) for earned in (each.credit, each.checked)]
-            for each in (mine.training, given.training)
-        )
-        # A member that is behind knows only that training never loses credit.
-        level = own.training.step == new.start
-        differs = (stated[0] != trained) | (stated[1] != checked) if level else stated[0] < trained
-        if members := differs.nonzero()[0].tolist():
-            yield f"its credit differs from this peer's ledger for {name_peers(members)}"
-
-
-def changed_roll(new: Run, known: Roll) -> Iterator[str]:
-    """How its members differ from those that the volunteer's own ledger has."""
-    theirs, ours = ({member.key for member in members} for members in (new.founders, known.members))
-    if more := len(new.founders) - len(ours & theirs):
+def changed_roll(new: Run, members: Sequence[Member], ours: Origin) -> Iterator[str]:
+    """How a successor's members differ from those that this peer's own ledger would hand on."""
+    theirs = new.origin or ours
+    keys, known = ({member.key for member in each} for each in (new.founders, members))
+    if more := len(new.founders) - len(keys & known):
         yield f"it has {more} members whom this peer has not seen join"
-    if lacking := len(ours - theirs):
+    if lacking := len(known - keys):
         yield f"it lacks {lacking} members of this peer's present run"
-    seen, bans = {known.members[peer].key for peer in known.banned}, new.origin.banned if new.origin else ()
-    if unseen := {*bans} - {peer for peer, member in enumerate(new.founders) if member.key in seen}:
+    seen = {members[peer].key for peer in ours.banned}
+    if unseen := {*theirs.banned} - {peer for peer, member in enumerate(new.founders) if member.key in seen}:
         yield f"it bans {name_peers(unseen)}, whom this peer has not seen banned"
-    if new.admitted < known.admitted:
-        yield f"it counts {new.admitted} used invitations, and this peer's ledger {known.admitted}"
-    first = _first_state(new).membership
-    if known.invited and first.layout.hostile < (bound := hostile_bound(known, new.rules)):
-        yield f"it allows for {first.layout.hostile} hostile members, and this peer's ledger for {bound}"
-    untried = first.probation
-    if new.origin and (off_roll := {*new.origin.former, *untried} - {*new.origin.banned}):
-        yield f"it does not wait for {name_peers(off_roll)}, who may come back"
-        if 2 * (left := len(new.founders) - len({*off_roll, *new.origin.banned})) <= len(new.founders):
-            yield f"only {left} of its {len(new.founders)} members decide until then: you must trust them"
+    given, own = (
+        inheritance.first_census(new, theirs),
+        inheritance.first_census(replace(new, founders=members), ours),
+    )
+    if (bound := roll.hostile(new.rules, given)) < (own_bound := roll.hostile(new.rules, own)):
+        yield f"it allows for {bound} hostile members, and this peer's ledger for {own_bound}"
+    if left_out := own.members.difference(given.members, theirs.banned):
+        yield f"it does not wait for {name_peers(left_out)}, who may come back"
+    if 2 * len(given.members) <= len(own.members):
+        yield f"only {len(given.members)} of its members decide at first: you must trust them"
+    if early := given.members.intersection(ours.newcomers):
+        yield f"it gives a vote to {name_peers(early)}, whom this peer's ledger has not counted yet"
+    for count, words in ("invited", "places for the invited"), ("admitted", "used invitations"):
+        if getattr(theirs, count) < getattr(ours, count):
+            yield f"it counts {getattr(theirs, count)} {words}, and this peer's ledger {getattr(ours, count)}"
+
+
+def changed_records(theirs: Origin, ours: Origin) -> Iterator[str]:
+    """A member that is behind knows only that no credit is lost, and that no batch comes back."""
+    is_behind = ours.step < theirs.step
+    for record in "credit", "convictions":
+        given, own = getattr(theirs, record), getattr(ours, record)
+        gains = {peer: given.get(peer, 0) - own.get(peer, 0) for peer in {*given, *own}}
+        if peers := [peer for peer, gain in gains.items() if gain < 0 or (gain and not is_behind)]:
+            yield f"its record of {record} differs from this peer's for {name_peers(peers)}"
+    used, own_used = (each.place.next - len(each.place.returned) for each in (theirs, ours))
+    differs = (theirs.place, theirs.data_since) != (ours.place, ours.data_since)
+    if used < own_used or (differs and not is_behind):
+        yield (
+            f"it has another place in the data: {used:,} batches are used since step {theirs.data_since:,}, "
+            f"and {own_used:,} since step {ours.data_since:,} by this peer's ledger"
+        )

@@ -10,18 +10,16 @@ from contextlib import closing, nullcontext
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
-from swarmgrad.node.formats.hand_on import Roll
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.rescue import rescue_if_damaged
 from swarmgrad.node.storage.store import DATABASE
-from swarmgrad.node.succession.changes import changed_roll
+from swarmgrad.node.succession.changes import changed_records, changed_roll, flaws
 from swarmgrad.node.succession.lineage import held_runs, last_shared_step
 from swarmgrad.node.succession.room import make_room
-from swarmgrad.node.succession.source import Current, Opener
+from swarmgrad.node.succession.source import Current, FirstModel, Opener, Source
 from swarmgrad.node.succession.swap import swap
 from swarmgrad.protocol.types.run import Origin, Run, decode_run
-from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.sketch import vector_digest
 
 _FORGETFUL = "that run lacks members or bans that this peer knows: have a member who knows them found the run"
@@ -51,12 +49,13 @@ def follow(
     for each in {home, folder}:
         rescue_if_damaged(each.path / DATABASE)
     with closing(open_source(folder, home)) as source:
-        _check(run, run.origin, source.roll)
-        model = _checked_model(run, source.first_arrays(run) if handed_on == run.start else ())
+        _check(run, run.origin, source)
+        model = _checked_model(run, run.origin, source.first_model(run) if handed_on == run.start else None)
         # The folder may be in another successor of that source, and the owner must see what it leaves.
         with nullcontext(source) if folder == home else closing(open_source(home, home)) as present:
-            _check_bans(run, run.origin, present.roll)
-            changes, saved = [*present.changes(run), *changed_roll(run, present.roll)], present.saved
+            own, saved = _own_origin(run, run.origin, present), present.saved
+            changes = [*present.changes(run), *changed_roll(run, present.members, own)]
+            changes += changed_records(run.origin, own)
 
     standing = list(_standing(run.start, shared, saved, checked=bool(model)))
     options = [f"--at-step {shared}"] * (shared < saved and at_step != shared)
@@ -78,33 +77,42 @@ def _nearest_source(home: Home, origin: Origin) -> tuple[Home, int | None]:
     return next(((held[name], step) for name, step in origin.lineage.items() if name in held), (home, None))
 
 
-def _check(run: Run, origin: Origin, known: Roll) -> None:
-    """Refuse a run that contradicts the member's own ledger. No option overrides this."""
+def _check(run: Run, origin: Origin, source: Source) -> None:
+    """Refuse a run that contradicts itself or the member's own ledger. No option overrides this."""
     steps = list(origin.lineage.values())
     if len(steps) != 1 + len(origin.ancestors) or steps != sorted(steps, reverse=True):
         raise UserError("that run cannot descend from the runs and steps that it names: do not follow it")
+    if flaw := next(flaws(run), None):
+        raise UserError(f"that run was not founded by the rules, since {flaw}: do not follow it")
     # Whoever chose a member's BLS key could cast its votes.
-    keys = [(member.key, member.bls_key) for member in run.founders[: len(known.members)]]
-    if keys != [(each.key, each.bls_key) for each in known.members]:
+    keys = [(member.key, member.bls_key) for member in run.founders[: len(source.members)]]
+    if keys != [(each.key, each.bls_key) for each in source.members]:
         raise UserError(_FORGETFUL)
-    _check_bans(run, origin, known)
+    _own_origin(run, origin, source)
 
 
-def _checked_model(run: Run, arrays: Sequence[Vector]) -> Sequence[Blob]:
-    """The run's first checkpoint, made from the member's own arrays. Without any it is empty."""
-    if not arrays:
+def _own_origin(run: Run, origin: Origin, source: Source) -> Origin:
+    """What this peer would hand on to that run, which must keep its bans.
+
+    Those go by key, since two successors of one run can give a later member different numbers.
+    """
+    own = source.origin(max(source.start, min(run.start, source.steps)), run.task, run.seed)
+    banned = {source.members[peer].key for peer in own.banned}
+    if any(member.key in banned and peer not in origin.banned for peer, member in enumerate(run.founders)):
+        raise UserError(_FORGETFUL)
+    return own
+
+
+def _checked_model(run: Run, origin: Origin, own: FirstModel | None) -> Sequence[Blob]:
+    """The run's first checkpoint, made from the member's own model. Without one it is empty."""
+    if own is None:
         return ()
-    blobs = checkpoints.initial(arrays[0], run.start, arrays[1:])
-    if (blobs[0].digest, vector_digest(arrays[0])) != (run.checkpoint, run.calibration.initial_digest):
+    parameters, *moments = own.arrays
+    blobs = checkpoints.initial(parameters, run.start, moments)
+    stated = run.checkpoint, run.calibration.initial_digest, origin.radii or own.radii
+    if stated != (blobs[0].digest, vector_digest(parameters), own.radii):
         raise UserError(f"that run has another model at step {run.start} than this peer: do not follow it")
     return blobs
-
-
-def _check_bans(run: Run, origin: Origin, known: Roll) -> None:
-    """By key, since two successors of one run can give a later member different numbers."""
-    banned, its_bans = {known.members[peer].key for peer in known.banned}, set(origin.banned)
-    if any(member.key in banned and peer not in its_bans for peer, member in enumerate(run.founders)):
-        raise UserError(_FORGETFUL)
 
 
 def _standing(start: int, shared: int, saved: int, *, checked: bool) -> Iterator[str]:

@@ -2,13 +2,12 @@
 
 import dataclasses
 from collections.abc import Callable, Collection
-from contextlib import closing
+from pathlib import Path
 
 from msgspec.structs import replace
 
-from swarmgrad.crypto.hashing import digest
+from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import UserError
-from swarmgrad.node.formats.hand_on import Roll
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import has_given_up
 from swarmgrad.node.inspect.offline import Reader
@@ -18,13 +17,11 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.founding import Charter, Inheritance, check_statistics, found, settle
 from swarmgrad.node.storage.shelf import Shelf, is_right
 from swarmgrad.node.succession.following import lacked_steps
-from swarmgrad.node.succession.origin import founders_of, origin_from, with_places
 from swarmgrad.node.succession.room import make_room
-from swarmgrad.node.succession.source import Current, hand_on, view_after
+from swarmgrad.node.succession.source import Current
 from swarmgrad.node.succession.swap import share_shards, swap
-from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.rules.state.state import State
-from swarmgrad.protocol.types.run import PeerId, Rules, Run, TaskSpec
+from swarmgrad.numeric.bounded import BoundedModel
+from swarmgrad.protocol.types.run import Origin, PeerId, Run, TaskSpec
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.terminal import say
 
@@ -39,57 +36,56 @@ def copy_peer(old: Home, new: Home) -> None:
 
 
 def found_successor(
-    old: Home,
-    home: Home,
+    source: Current,
     charter_after: Callable[[int], Charter],
+    shards: Path,
     settings: Settings,
     without: Collection[int],
     at_step: int | None = None,
     tell: Callable[[str], None] = lambda _: None,
-) -> tuple[Run, Roll]:
-    """Found it in `home`, which may be `old`, with this peer as its organizer. Also returns the old roll.
+) -> tuple[Run, list[Blob]]:
+    """The successor, with this peer as its organizer, and its first checkpoint. `shards` has its data.
 
     `at_step` is the owner's consent to leave out later steps that the folder cannot reach, or whose loss has
     blown up. `charter_after` is given the step at which the successor starts.
     """
-    key = old.identity().key
-    tell("loading the last step")
-    with closing(Reader(old)) as reader:
-        view, latest, saved = reader.latest()
-        model = model_to_found_on(reader, latest, at_step, gave_up=has_given_up(old))
-        then = view if model.step == view.state.training.step else view_after(reader, model.step)
-    if model is latest and model.step < saved and at_step != model.step:
-        raise UserError(
-            f"the ledger has step {saved}, but {old.path} is at step {model.step}, since its peer "
-            "stopped before it had the later steps, or their files are damaged or missing: "
-            "catch up with `swarmgrad join --repair`, have another member found the "
-            f"successor, or leave out the later steps with --at-step {model.step}"
-        )
-    if at_step not in (None, model.step):
-        advice = "leave out --at-step" if model is latest else f"give --at-step {model.step}"
-        raise UserError(f"the successor would start after step {model.step}: {advice}")
-    del latest
-    run, me = view.run, _my_number(view.state, key)
-    if strangers := [peer for peer in without if peer >= len(view.state.membership.members) or peer == me]:
+    run, old = source.view.run, source.reader.home
+    key, keys = old.identity().key, [member.key for member in source.members]
+    if key not in keys or (me := PeerId(keys.index(key))) in source.view.state.roll.banned:
+        raise UserError("only a member can continue a run, and this peer is not one")
+    if strangers := [peer for peer in without if peer >= len(keys) or peer == me]:
         raise UserError(f"peer {strangers[0]} cannot be left out: give the numbers of other members")
+    tell("loading the last step")
+    model = _model_to_start_from(source.reader, at_step)
 
     charter = charter_after(model.step)
-    task = _with_shipped_tensors(charter.task, run.task)
-    given = hand_on(view, then or view, task, charter.seed, model, me, without)
-    rules = with_places(rules_to_go_on(charter.rules, view.state, without), given.roll)
+    task, rules = _with_shipped_tensors(charter.task, run.task), replace(charter.rules, sources=(me,))
     outer = replace(charter.outer, short_momentum=run.optimizer.short_momentum)
-    charter = dataclasses.replace(charter, task=task, rules=replace(rules, sources=(me,)), outer=outer)
-    _check_can_continue(charter, run, model.step)
-    _check_data(charter.task, old, home)
-    founders = list(founders_of(given.roll))
+    charter = dataclasses.replace(charter, task=task, rules=rules, outer=outer)
+    origin = _with_roll(source.origin(model.step, task, charter.seed), me, without)
+    if rules.planned_peers != run.rules.planned_peers:
+        origin = replace(origin, invited=max(origin.invited, rules.planned_peers - len(keys)))
+    _check_can_continue(charter, run, origin)
+    _check_data(task, old, shards)
+    founders = list(source.members)
     founders[me] = replace(founders[me], address=settings.address)
-    parameters, *moments = given.arrays
-    inheritance = Inheritance(origin_from(given, rules), parameters, moments, key, run.task.tensors)
-    successor, first_checkpoint = found(charter, home.shards, founders, inheritance, tell)
+    parameters, *moments = model.arrays
+    inheritance = Inheritance(origin, parameters, moments, key, run.task.tensors)
+    successor, first_checkpoint = found(charter, shards, founders, inheritance, tell)
     check_statistics(successor)
-    _check_same_model(reader, successor, home, parameters)
+    _check_same_model(source.reader, successor, shards, parameters)
+    if run.keeps_data(task, charter.seed):
+        if _gradients_of(successor.task) == _gradients_of(run.task):
+            successor = replace(successor, origin=replace(origin, radii=model.radii.to_bytes()))
+        if run.task.dataset and not source.view_after(model.step):
+            say(f"This folder lacks the block of step {model.step:,}, so later steps' batches count as used.")
+    if model.step < source.saved:
+        say(f"The new run {lacked_steps(model.step, source.saved)}. They stay in the earlier run.")
+    return successor, first_checkpoint
 
-    tell("saving the first state")
+
+def move_in(old: Home, home: Home, successor: Run, first_checkpoint: list[Blob], settings: Settings) -> None:
+    """Give the founder its successor in `home`, which may be its `old` folder."""
     settings = replace(settings, contacts=())
     if home == old:
         make_room(home, successor, settings, Current)
@@ -98,25 +94,38 @@ def found_successor(
     else:
         home.save_settings(settings.uninvited())
         settle(home, successor.encode(), first_checkpoint, fresh=True)
-    if model.step < saved:
-        say(f"The new run {lacked_steps(model.step, saved)}. They stay in the earlier run.")
-    if then is None and run.task.dataset and run.keeps_data(charter.task, charter.seed):
-        say(f"This folder lacks the block of step {model.step:,}, so the later steps' batches count as used.")
-    return successor, given.roll
 
 
-def rules_to_go_on(rules: Rules, state: State, without: Collection[int]) -> Rules:
-    """A successor does not wait again for first peers who came, and have since gone or been left out."""
-    membership = state.membership
-    came = len(membership.members)
-    staying = max(1, len({*roll.members(state), *membership.waiting}.difference(membership.banned, without)))
-    # The voteless must first show again that they are there, and a successor does not wait for that.
-    voting = max(1, len(roll.members(state).difference(without)))
-    if voting < rules.min_peers <= came:
-        rules = replace(rules, min_peers=voting)
-    if staying < roll.floor_of(rules, rules.planned_peers) <= came:
-        rules = replace(rules, planned_peers=staying)
-    return rules
+def _model_to_start_from(reader: Reader, at_step: int | None) -> BoundedModel:
+    _, latest, saved = reader.latest()
+    model = model_to_found_on(reader, latest, at_step, gave_up=has_given_up(reader.home))
+    if model is latest and model.step < saved and at_step != model.step:
+        raise UserError(
+            f"the ledger has step {saved}, but {reader.home.path} is at step {model.step}, since its peer "
+            "stopped before it had the later steps, or their files are damaged or missing: "
+            "catch up with `swarmgrad join --repair`, have another member found the "
+            f"successor, or leave out the later steps with --at-step {model.step}"
+        )
+    if at_step not in (None, model.step):
+        advice = "leave out --at-step" if model is latest else f"give --at-step {model.step}"
+        raise UserError(f"the successor would start after step {model.step}: {advice}")
+    assert isinstance(model, BoundedModel)
+    return model
+
+
+def _with_roll(origin: Origin, founder: PeerId, without: Collection[int]) -> Origin:
+    """The founder gets a seat in any case, and the members in `without` are taken off the roll."""
+    former = {*origin.former, *map(PeerId, without)}.difference(origin.banned, [founder])
+    newcomers, absent = (
+        tuple(peer for peer in peers if peer != founder and peer not in former)
+        for peers in (origin.newcomers, origin.absent)
+    )
+    return replace(origin, former=tuple(sorted(former)), newcomers=newcomers, absent=absent)
+
+
+def _gradients_of(task: TaskSpec) -> object:
+    """On the same data, tasks for which this is equal have updates of the same size."""
+    return task.name, task.code_digest, task.options, task.local_steps, task.local_optimizer
 
 
 def _with_shipped_tensors(task: TaskSpec, earlier: TaskSpec) -> TaskSpec:
@@ -132,8 +141,14 @@ def _with_shipped_tensors(task: TaskSpec, earlier: TaskSpec) -> TaskSpec:
     return replace(task, shards=shards, fixed_shards=earlier.fixed_shards, tensors=earlier.tensors)
 
 
-def _check_can_continue(charter: Charter, run: Run, step: int) -> None:
-    if charter.steps <= step:
+def _check_can_continue(charter: Charter, run: Run, origin: Origin) -> None:
+    step, place = origin.step, origin.place
+    if total := charter.rules.workload.total_batches:
+        if total <= (used := place.next - len(place.returned)):
+            raise UserError(
+                f"the run has used {used:,} batches already: raise `epochs`, which counts them all"
+            )
+    elif charter.steps <= step:
         taken = step * (charter.task.local_steps if charter.task.counts_gradients else 1)
         raise UserError(f"the run has taken {taken:,} steps already: raise `steps`, which counts them all")
     if charter.task.has_rounds != run.task.has_rounds:
@@ -148,15 +163,15 @@ def _check_can_continue(charter: Charter, run: Run, step: int) -> None:
         raise UserError("a moving average can neither begin nor end during training: keep `average_decay`")
 
 
-def _check_data(task: TaskSpec, old: Home, home: Home) -> None:
+def _check_data(task: TaskSpec, old: Home, shards: Path) -> None:
     for name in task.shard_names:
-        if not (path := home.shards / name.hex()).exists():
+        if not (path := shards / name.hex()).exists():
             raise UserError(f"{old.path} holds only part of the data: name all of it under [task]")
         if not is_right(name, read_despite_errors(path)):
             raise UserError(f"{path} is damaged: replace it, or name the data's files under [task]")
 
 
-def _check_same_model(reader: Reader, successor: Run, home: Home, parameters: Vector) -> None:
+def _check_same_model(reader: Reader, successor: Run, shards: Path, parameters: Vector) -> None:
     """Pretrained weights may differ although their shapes agree, and so may a start that nobody stores."""
     run, spec = reader.run, successor.task
     computed, pretrained = spec.portable_initial and not successor.start, spec.name == "hf"
@@ -168,15 +183,8 @@ def _check_same_model(reader: Reader, successor: Run, home: Home, parameters: Ve
         arrays += task.tensors(parameters).values() if pretrained else ()
         return [digest(array.tobytes()) for array in arrays]
 
-    if weights(reader.task) != weights(Shelf(home.shards).load_task(spec)):
+    if weights(reader.task) != weights(Shelf(shards).load_task(spec)):
         raise UserError(
             "this task starts from other weights than the run that it is to continue: "
             "keep the model and the seed, or found a new run in another --home"
         )
-
-
-def _my_number(state: State, key: bytes) -> PeerId:
-    for peer, member in enumerate(state.membership.members):
-        if member.key == key and peer not in state.membership.banned:
-            return PeerId(peer)
-    raise UserError("only a member can continue a run, and this peer is not one")

@@ -1,11 +1,12 @@
-"""A stored run, as a member reads it to found a successor or to check one."""
+"""A stored run, as a member reads it to found a successor, to check one, or to export one of its steps."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing, suppress
 from itertools import islice
+from typing import NamedTuple
 
-from msgspec.structs import astuple
+from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute import bases
@@ -13,38 +14,58 @@ from swarmgrad.node.compute.history import commits
 from swarmgrad.node.compute.lowest import read_lowest
 from swarmgrad.node.compute.upkeep import first_needed
 from swarmgrad.node.events import EventLog
-from swarmgrad.node.formats.hand_on import HandOn, Heir, Roll
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.salvage import course_of
 from swarmgrad.node.storage.packs import Packs
 from swarmgrad.node.storage.pruning import mark_pruned
 from swarmgrad.node.storage.store import DATABASE
-from swarmgrad.node.succession.changes import changed_records, changed_settings, dropped_amendment
+from swarmgrad.node.succession.changes import changed_settings, dropped_amendment
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.membership import census
-from swarmgrad.protocol.rules.membership.inheritance import bequest
-from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.run import PeerId, Run, TaskSpec
-from swarmgrad.tasks.base import Vector
+from swarmgrad.protocol.rules import inheritance, ledger
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.run import Member, Origin, Place, Run, TaskSpec
+from swarmgrad.tasks.base import Task, Vector
+
+
+class FirstModel(NamedTuple):
+    arrays: Sequence[Vector]
+    """The parameters, and then the optimizer's state."""
+    radii: bytes = b""
 
 
 class Source(ABC):
-    """Each run format has one. Only `prune` changes the folder."""
+    """Only `prune` changes the folder."""
 
+    start: int
+    steps: int
+    """The last step of the ledger, as far as it can be read."""
     saved: int
     """The last step that the peer is known to have saved, even if damage now hides it."""
-    roll: Roll
+    members: Sequence[Member]
 
     @abstractmethod
-    def first_arrays(self, successor: Run) -> Sequence[Vector]:
-        """The model and the optimizer's state at the successor's first step, if the folder has them."""
+    def model_at(self, step: int) -> Model | None: ...
+
+    @abstractmethod
+    def best_model(self, task: Task | None, first_loss: float) -> Model:
+        """The step with the lowest loss on this task. Raises `Diverged` if none is good."""
+
+    @abstractmethod
+    def first_model(self, successor: Run) -> FirstModel | None:
+        """What that run should start with, if the folder holds its first step."""
+
+    @abstractmethod
+    def origin(self, step: int, task: TaskSpec, seed: int) -> Origin:
+        """What a successor with this task and seed takes over, if it starts after that step.
+
+        The members and their credit are those of the last block. The place in the data is that of the step.
+        """
 
     @abstractmethod
     def changes(self, successor: Run) -> Iterable[str]:
-        """What the successor changes, in words."""
+        """How the successor's settings differ, in words."""
 
     @abstractmethod
     def prune(self, successor: Run) -> None:
@@ -58,45 +79,86 @@ Opener = Callable[[Home, Home], Source]
 """It is given a run's folder, and the peer's folder that holds the data."""
 
 
+def for_task(origin: Origin, source: Run, task: TaskSpec, seed: int) -> Origin:
+    """New data begins at its first batch. Credit counts batches, which may now have another size."""
+    if not source.keeps_data(task, seed):
+        origin = replace(origin, data_since=origin.step, place=Place())
+    if (old := source.task.batch_tokens) and (new := task.batch_tokens):
+        origin = replace(origin, credit={peer: count * old // new for peer, count in origin.credit.items()})
+    return origin
+
+
 class Current(Source):
     """A run of today's format. Its changes count from the version that the owner has `accepted`."""
 
     def __init__(
-        self, folder: Home, home: Home, accepted: Callable[[View], Run] = lambda view: view.run
+        self, folder: Home, home: Home, accepted: Callable[[Run, bytes], Run] = lambda run, _: run
     ) -> None:
-        self._reader, self._accepted = Reader(folder, home.shards), accepted
-        self.saved = max(self._reader.saved_step(), last_logged_step(folder))
-        self._view = self._reader.despite_damage(self._reader.view)
-        self.roll = roll_of(self._view)
+        self.reader, self._accepted = Reader(folder, home.shards), accepted
+        self.saved = max(self.reader.saved_step(), last_logged_step(folder))
+        self.view = self.reader.despite_damage(self.reader.view)
+        self.start, self.steps, self.members = (
+            self.view.run.start,
+            self.view.step,
+            self.view.membership.members,
+        )
 
     def close(self) -> None:
-        self._reader.close()
+        self.reader.close()
 
-    def first_arrays(self, successor: Run) -> Sequence[Vector]:
+    def model_at(self, step: int) -> Model | None:
+        with suppress(Invalid, UserError):
+            return self.reader.model_at(step)
+        return None
+
+    def best_model(self, task: Task | None, first_loss: float) -> Model:
+        return course_of(self.reader, task).best()
+
+    def first_model(self, successor: Run) -> FirstModel | None:
         with suppress(Invalid):
-            reached = successor.start <= self._view.state.training.step
-            if reached and (model := self._reader.history.model_at(successor.start)):
-                return model.arrays
-        return ()
+            if successor.start <= self.steps and (model := self.reader.history.model_at(successor.start)):
+                return FirstModel(model.arrays, model.radii.to_bytes())
+        return None
+
+    def origin(self, step: int, task: TaskSpec, seed: int) -> Origin:
+        then = self.view_after(step) or self.view
+        last, place = (inheritance.bequest(v.run, v.domain.run_id, v.state) for v in (self.view, then))
+        since = min(place.data_since, step)
+        origin = replace(last, step=step, batches=place.batches, data_since=since, place=place.place)
+        return for_task(origin, then.run, task, seed)
+
+    def view_after(self, step: int) -> View | None:
+        """The ledger after that step, or None if the blocks that lead to it are pruned or damaged."""
+        if step >= self.steps:
+            return self.view
+        with suppress(Invalid, UserError):
+            store, view = self.reader.store, self.reader.genesis()
+            last = self.reader.history.height_of(step) if step > view.run.start else 0
+            based = (bases.state_at(store, at) for at in reversed(bases.heights(store)) if at <= last)
+            if state := next(filter(None, based), None):
+                view = bases.view_with(store, view, state)
+            for commit in islice(commits(store, view.height), last - view.last_height):
+                view = ledger.accept(view, commit, trust_voters=True)
+            return view if view.last_height == last else None
+        return None
 
     def changes(self, successor: Run) -> Iterable[str]:
-        view = self._view
-        yield from changed_settings(self._accepted(view), successor)
-        yield from changed_records(view.run, successor, view.state)
+        view = self.view
+        yield from changed_settings(self._accepted(view.run, view.domain.run_id), successor)
+        if successor.revision < view.revision:
+            yield f"it goes back from revision {view.revision} of the rules to {successor.revision}"
         yield from dropped_amendment(view, self._handed_on(successor))
 
     def _handed_on(self, successor: Run) -> int:
         lineage = successor.origin.lineage if successor.origin else {}
-        return lineage.get(self._reader.run_id, self.saved)
+        return lineage.get(self.reader.run_id, self.saved)
 
     def prune(self, successor: Run) -> None:
-        reader = self._reader
-        last = min(self._handed_on(successor), self._view.state.training.step)
+        reader, last = self.reader, min(self._handed_on(successor), self.steps)
         steps = [step for step in reader.history.checkpoint_steps() if reader.run.start < step <= last]
         if behind := next(filter(reader.history.checkpoint, reversed(steps)), None):
-            prune_to(
-                reader.home, first_needed(reader.run, behind), read_lowest(reader.store).packs(reader.run)
-            )
+            best = read_lowest(reader.store).packs(reader.run)
+            prune_to(reader.home, first_needed(reader.run, behind), best)
 
 
 def prune_to(folder: Home, firsts: dict[str, int], kept: dict[str, range]) -> None:
@@ -109,72 +171,3 @@ def prune_to(folder: Home, firsts: dict[str, int], kept: dict[str, range]) -> No
         mark_pruned(folder.path / DATABASE, kind, below)
         packs.delete(kind, below, kept.get(kind, ()))
     packs.delete_spares()
-
-
-def roll_of(view: View, founder: int | None = None, without: Collection[int] = ()) -> Roll:
-    """The `founder` gets a seat in any case, and the members in `without` are taken off the roll."""
-    state = view.state.draft()
-    if not state.follows(2):
-        census.begin(view.run, state)
-    known = state.membership
-    others = set(map(PeerId, range(len(known.members)))) - known.banned - {founder}
-    former = (others - roll.members(state)) | others.intersection(without)
-    # A successor seats its founders without a roll call, so a newcomer must first show that it is there.
-    absent = (others - former) - (set(known.layout.seats) - known.away)
-    return Roll(
-        members=[Heir(*astuple(member)) for member in known.members],
-        banned=sorted(known.banned),
-        absent=roll.latest_first(absent, known.away_since, known.layout.seats),
-        former=sorted(former),
-        admitted=view.run.admitted + len(known.invitations),
-        invited=roll.expected(state) - len(known.awaited or ()),
-        counted=known.census.size if known.census else 0,
-    )
-
-
-def hand_on(
-    view: View,
-    then: View,
-    task: TaskSpec,
-    seed: int,
-    model: Model,
-    founder: int,
-    without: Collection[int] = (),
-) -> HandOn:
-    """What a successor with this task and seed takes over. New data begins at its first batch.
-
-    The members and their credit are those of the last `view`. The place in the data is that of `then`, the
-    ledger at the model's step, so the batches of any later steps are dealt again.
-    """
-    run, state, step = view.run, view.state.draft(), model.step
-    state.membership.probation.pop(PeerId(founder), None)
-    records = bequest(run, state, task, seed, step, without)
-    place = records if then is view else bequest(then.run, then.state, task, seed, step)
-    apart = "dealt", "returned", "credit", "checked", "census", "expired_invitations"
-    return HandOn(
-        run_id=view.domain.run_id,
-        ancestors=tuple(run.origin.lineage.items()) if run.origin else (),
-        step=step,
-        arrays=model.arrays,
-        roll=roll_of(view, founder, without),
-        data_since=min(then.run.epochs_since, step) if then.run.keeps_data(task, seed) else step,
-        dealt=place.get("dealt", 0),
-        unused=place.get("returned", b""),
-        credit=records.get("credit", b""),
-        checked=records.get("checked", b""),
-        records={name: value for name, value in records.items() if name not in apart},
-    )
-
-
-def view_after(reader: Reader, step: int) -> View | None:
-    """The ledger as it was after that step, or None if the blocks that lead to it are pruned or damaged."""
-    with suppress(Invalid, UserError):
-        store, view = reader.store, reader.genesis()
-        last = reader.history.height_of(step) if step > reader.run.start else 0
-        based = (bases.state_at(store, height) for height in reversed(bases.heights(store)) if height <= last)
-        if state := next(filter(None, based), None):
-            view = View(view.run, view.domain, view.verifier, state)
-        for commit in islice(commits(store, view.height), last - view.state.height):
-            view = ledger.accept(view, commit, vouched=True)[1]
-        return view if view.state.height == last else None
-    return None

@@ -16,6 +16,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.merkle import part_named
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
@@ -145,6 +146,9 @@ def _keep_data(home: Home, place: Home) -> None:
         is_source = run.is_source(home.identity().key)
         for version in run.versions:
             share_shards(home, place, version.task.shard_names if is_source else version.task.shards)
+    else:
+        names = (bytes.fromhex(path.name) for path in home.shards.glob("[0-9a-f]" * 64))
+        share_shards(home, place, [name for name in names if not part_named(name)])
 
 
 def is_current(home: Home) -> bool:

@@ -5,51 +5,42 @@ A vote leaves only after the record behind it is on disk. Nothing here knows of 
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Generic, Protocol, TypeVar
+from typing import Protocol
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.protocol.core_jobs import ANY_HEIGHT, WalRecord
-from swarmgrad.protocol.interfaces import Header, LedgerView
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Block
 from swarmgrad.protocol.types.commits import Certified, Commit, Phase, Proposal, Vote
 from swarmgrad.protocol.types.records import Signed, Statement, require
 from swarmgrad.protocol.types.signing import NO_SUBJECT
 
-B = TypeVar("B", bound=Header)
-V = TypeVar("V", bound=LedgerView)
-"""A format's own block and view."""
-
 
 @dataclass(frozen=True)
-class Candidate(Generic[B, V]):
+class Candidate:
     """The valid proposal of my round."""
 
     signed: Signed
     proposal: Proposal
     subject: bytes
-    block: B
-    after: V
-
-    @property
-    def prevote_phase(self) -> Phase:
-        if not self.block.audited:
-            return Phase.EMPTY
-        return Phase.REPEATED if self.proposal.justification else Phase.AUDITED
+    block: Block
+    after: View
 
 
-class Host(Protocol[B, V]):
+class Host(Protocol):
     """All that agreement needs of the rest of a peer."""
 
     @property
     def saves(self) -> bool:
         """False while anything that I have stored may be only in memory."""
 
-    def decode_block(self, data: bytes) -> B: ...
+    def decode_block(self, data: bytes) -> Block: ...
 
-    def extend(self, view: V, block: bytes) -> V:
+    def extend(self, view: View, block: bytes) -> View:
         """The view after a proposed block. Raise `Invalid` if it breaks a rule of the ledger."""
 
-    def accepts(self, candidate: Candidate[B, V]) -> bool:
+    def accepts(self, candidate: Candidate) -> bool:
         """The checks that need my model and my disk."""
 
     def verify(self, signed: Signed, statement: Statement) -> None:
@@ -67,9 +58,9 @@ class Host(Protocol[B, V]):
         """A good certificate has changed my round, my lock or the decision."""
 
 
-class Agreement(Generic[B, V]):
+class Agreement:
     def __init__(
-        self, view: V, identity: Identity, host: Host[B, V], record: WalRecord | None, doubt: int
+        self, view: View, identity: Identity, host: Host, record: WalRecord | None, doubt: int
     ) -> None:
         """`record` is the last record that I have saved, and `doubt` goes into the next."""
         self._view, self._identity, self._host = view, identity, host
@@ -82,7 +73,7 @@ class Agreement(Generic[B, V]):
         self.blocks = {digest(block): block for block in record.blocks}
         self._voted = dict.fromkeys(self.blocks, record.round)
         """The last round in which I may have voted for each block."""
-        self.candidate: Candidate[B, V] | None = None
+        self.candidate: Candidate | None = None
         self.decided: Certified | None = None
         self.divided_round = -1
         """The last round whose leader has proposed two blocks."""
@@ -119,18 +110,21 @@ class Agreement(Generic[B, V]):
         return self._precommitted == self.round
 
     @property
+    def is_spoiled(self) -> bool:
+        """Whether my round's leader has proposed a block that is not valid."""
+        return self._heard_round == self.round and self.candidate is None
+
+    @property
     def lacks_block(self) -> bool:
         return any(proof and proof.subject not in self.blocks for proof in (self.lock, self.decided))
 
     @property
     def commit(self) -> Commit | None:
-        """The decided block with its proofs, once I have them all."""
-        decided, lock = self.decided, self.lock
+        """The decided block with its certificate, once I have both."""
+        decided = self.decided
         if decided is None or (block := self.blocks.get(decided.subject)) is None:
             return None
-        audit = decided.audit or (lock.proof_of_audit if lock and lock.subject == decided.subject else None)
-        complete = audit or not self._host.decode_block(block).audited
-        return Commit(block, audit, decided.certificate) if complete else None
+        return Commit(block, decided.certificate)
 
     def on_block(self, block: bytes) -> None:
         """A quorum has vouched for the block that a certificate names, so it may come from anybody."""
@@ -172,8 +166,7 @@ class Agreement(Generic[B, V]):
     def on_certified(self, certified: Certified) -> None:
         phase = certified.phase
         if phase is Phase.PRECOMMIT:
-            # Anybody can strip a commit of its proof of audit, so a later copy may add that.
-            news = self.decided is None or bool(certified.audit and not self.decided.audit)
+            news = self.decided is None
         elif phase is Phase.TIMEOUT:
             news = certified.round >= self.round
         else:
@@ -202,7 +195,7 @@ class Agreement(Generic[B, V]):
         free = candidate and (lock is None or lock.subject == candidate.subject)
         if candidate and free and self._prevoted < self.round and self._host.accepts(candidate):
             self._prevoted = self._voted[candidate.subject] = self.round
-            self._save(lambda: self._host.send_vote(self._ballot(candidate.prevote_phase, candidate.subject)))
+            self._save(lambda: self._host.send_vote(self._ballot(Phase.PREVOTE, candidate.subject)))
         if lock and lock.round == self.round and self._precommitted < self.round:
             self._precommitted = self.round
             self._save(lambda: self._host.send_vote(self._ballot(Phase.PRECOMMIT, lock.subject)))

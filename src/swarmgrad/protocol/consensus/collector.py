@@ -1,114 +1,131 @@
-"""Adding up a committee's votes on their way, so that a large swarm's leader does not have to read each.
+"""A relay in a large swarm adds up the signatures of a group, so that no leader hears from every voter.
 
-Every collector of a committee gets all of its votes, so the leader needs only the best sum of each. If all
-of them fail, the voters' reminder takes the single votes to the leader.
+It takes no part in agreement for that, and may be a block behind the voters whom it serves.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import islice
+from functools import partial
+from math import inf
 
-from swarmgrad.protocol.consensus.stage import Stage
+from msgspec.structs import replace
+
 from swarmgrad.protocol.consensus.tally import Tally
-from swarmgrad.protocol.grid_routes import routes_of
-from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
-from swarmgrad.protocol.rules.parts.grid import majority, quorum
+from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.net.quota import Quota
+from swarmgrad.protocol.net.routes import group_of
+from swarmgrad.protocol.quorums import quorum
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Phase, Signed, require
+from swarmgrad.protocol.types.commits import Certificate, Vote
+from swarmgrad.protocol.types.messages import Submission
+from swarmgrad.protocol.types.records import Statement, require
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Vote
 
-FEWEST_VOTERS = 300
-"""In a smaller swarm the leader reads all the votes in less time than a collector would hold them."""
-COLLECTORS = 4
-"""A step needs a sum from every committee, so each must very seldom lose all of its collectors."""
-PAUSE_STEPS = 1 / 64
-"""How long a collector waits for more votes before it sends what it has. This doubles each time."""
+SOON_SECONDS, LATE_SECONDS = 0.1, 0.3
+"""How long I hold new signatures if the group has reached its share of a quorum, and if it has not."""
+REPEAT_SECONDS = 1.0
+SENDS_PER_BEAT, SENDS_PER_HEIGHT = 2, 64
+"""Each sum that I send costs me a pairing. A voter that would cause more has its statements passed on."""
 
 
-@dataclass
+def summed_voters(view: View, summed: bytes) -> frozenset[PeerId]:
+    """Sums that crossed groups could overlap the honest ones, and so keep those out of a certificate."""
+    voters = frozenset(bitmap.unpack(summed))
+    require(voters <= view.voters and len(set(map(group_of, voters))) <= 1, "a sum of no group's voters")
+    return voters
+
+
+@dataclass(eq=False)
 class _Sum:
+    height: int
+    leader: PeerId
     tally: Tally
-    pause: float
-    sent: int = 0
-    """How many votes the leader has had."""
-    waiting: bool = False
+    group_size: int
+    statement: Callable[[Certificate], Statement]
+    due: float = inf
 
 
 class Collector:
-    def __init__(self, stage: Stage) -> None:
-        self._stage = stage
-        self._committee = stage.grid.column_voters[stage.column]
-        self._sums: dict[tuple[int, Phase, bytes], _Sum] = {}
-        self._heard: set[tuple[PeerId, tuple[int, ...] | None]] = set()
+    def __init__(self, ctx: Core) -> None:
+        self._ctx = ctx
+        self._sums: dict[int, dict[tuple[PeerId, int, bytes], _Sum]] = {}
+        """By height, and then by leader, group and signed message."""
+        self._per_beat, self._per_height = Quota(SENDS_PER_BEAT), Quota(SENDS_PER_HEIGHT)
 
-    def _is_collected(self, vote: Vote) -> bool:
-        """A redraw needs the votes of committees without a majority. In a star, members may lack links."""
-        stage = self._stage
-        large = len(stage.grid.voters) >= FEWEST_VOTERS and not stage.router.routes.star
-        return large and stage.training and vote.round < REDRAW_ROUND and vote.phase is not Phase.TIMEOUT
+    def take(self, leader: PeerId, voter: PeerId, statement: Statement) -> bool:
+        """The voter's link shows that the statement is its own. Returns whether nothing else is in it."""
+        view = self._ctx.view
+        if not isinstance(statement, Vote | Submission):
+            return False
+        if statement.summed or statement.height < view.height:
+            return True
+        voters = {view.height: view.voters, view.height + 1: view.next_voters}.get(statement.height, ())
+        if voter not in voters:
+            return False
+        add = partial(self._add, statement.height, leader, voter)
+        if isinstance(statement, Vote):
+            vote = replace(statement, lock=None)
+            message = view.domain.vote(vote.height, vote.round, vote.phase, vote.subject)
+            return add(message, vote.signature, partial(_summed_vote, vote))
+        added = [
+            add(said, share, partial(_summed_share, statement.height, said))
+            for said, share in statement.shares
+        ]
+        return all(added) and not (statement.entries or statement.lock)
 
-    def collectors(self, vote: Vote) -> list[PeerId]:
-        """Those to whom I send my vote, if any. The leader has a link to one of them."""
-        if not self._is_collected(vote):
-            return []
-        stage, routes = self._stage, routes_of(self._stage.ctx.view)
-        ctx, first = stage.ctx, routes.place(stage.leader)[0]
-        doubted = stage.view.state.training.speeds.laggards | stage.view.quiet
+    def _add(
+        self,
+        height: int,
+        leader: PeerId,
+        voter: PeerId,
+        message: bytes,
+        signature: bytes,
+        statement: Callable[[Certificate], Statement],
+    ) -> bool:
+        ctx, sums, group = self._ctx, self._sums.setdefault(height, {}), group_of(voter)
+        is_due = (key := (leader, group, message)) in sums and sums[key].due < inf
+        if not (is_due or (self._per_beat.spend(voter) and self._per_height.spend(voter))):
+            return False
+        if key not in sums:
+            size = sum(group_of(other) == group for other in ctx.view.voters)
+            sums[key] = _Sum(height, leader, Tally(ctx, message, 0, lambda _: False), size, statement)
+        growing = sums[key]
+        if growing.tally.wants(voter):
+            growing.tally.add(voter, signature)
+            count, share = len(growing.tally.voters), quorum(growing.group_size)
+            is_awaited = count in (share, growing.group_size)
+            self._send_after(0 if is_awaited else SOON_SECONDS if count > share else LATE_SECONDS, growing)
+        else:
+            # A voter repeats itself if the leader may have missed its signature.
+            self._send_after(REPEAT_SECONDS, growing)
+        return True
 
-        def fit(rows: Iterable[int]) -> Iterable[PeerId]:
-            gateways = (peer for row in rows for peer in routes.gateways(row, stage.columns[0]))
-            mates = filter(self._committee.__contains__, gateways)
-            return (peer for peer in mates if peer not in doubted and peer not in ctx.down)
+    def _send_after(self, seconds: float, growing: _Sum) -> None:
+        ctx = self._ctx
 
-        onward = ((first + turn) % stage.grid.rows for turn in range(stage.grid.rows))
-        chosen = islice(dict.fromkeys(fit(onward)), COLLECTORS)
-        return [peer for peer in chosen if peer in ctx.links or peer == ctx.me]
-
-    def voters_in(self, signed: Signed, vote: Vote) -> frozenset[PeerId]:
-        """Those whose votes a sum holds. One across committees could keep all the honest sums out."""
-        if not vote.summed:
-            return frozenset()
-        grid = self._stage.grid
-        committee = grid.column_voters[grid.place[signed.signer][1]]
-        voters = frozenset(bitmap.among(vote.summed, committee))
-        require(bitmap.count(vote.summed) == len(voters) >= majority(len(committee)), "not a committee's sum")
-        return voters
-
-    def on_vote(self, signed: Signed, vote: Vote) -> None:
-        stage, turn = self._stage, (signed.signer, vote.slot)
-        if vote.summed or not self._is_collected(vote) or signed.signer not in self._committee:
-            return
-        stage.signatures.verify(signed, vote)
-        if turn in self._heard:
-            return
-        self._heard.add(turn)
-        if (key := (vote.round, vote.phase, vote.subject)) not in self._sums:
-            message = stage.view.domain.vote(stage.view.height, *key)
-            tally = Tally(stage.ctx, message, vote.round, lambda _: False)
-            self._sums[key] = _Sum(tally, PAUSE_STEPS * stage.ctx.step_seconds)
-        total = self._sums[key]
-        total.tally.add(signed.signer, vote.signature)
-        count, size = len(total.tally.voters), len(self._committee)
-        if total.sent < quorum(size) <= count or count == size:
-            self._send(vote, total)
-        elif count >= majority(size) and not total.waiting:
-            self._send_later(vote, total)
-
-    def _send_later(self, vote: Vote, total: _Sum) -> None:
         def send() -> None:
-            total.waiting, total.pause = False, 2 * total.pause
-            self._send(vote, total)
+            if growing.due == due and growing.height >= ctx.view.height:
+                growing.due = inf
+                if total := growing.tally.total():
+                    ctx.send([growing.leader], ctx.sign(growing.statement(total)))
 
-        total.waiting = True
-        self._stage.voting.after(total.pause, send)
+        if (due := ctx.now + seconds) < growing.due:
+            growing.due = due
+            ctx.forever.at(due, send)
 
-    def _send(self, vote: Vote, total: _Sum) -> None:
-        stage = self._stage
-        made = total.tally.total() if len(total.tally.voters) > total.sent else None
-        if made and (count := bitmap.count(made.signers)) >= majority(len(self._committee)):
-            total.sent = count
-            summed = Vote(
-                vote.height, vote.round, vote.phase, vote.subject, made.signature, None, made.signers
-            )
-            stage.router.to(stage.leader, stage.ctx.sign(summed))
+    def on_commit(self) -> None:
+        height = self._ctx.view.height
+        self._sums = {at: sums for at, sums in self._sums.items() if at >= height}
+        self._per_height.refill()
+
+    def on_heartbeat(self) -> None:
+        self._per_beat.refill()
+
+
+def _summed_vote(vote: Vote, total: Certificate) -> Vote:
+    return replace(vote, signature=total.signature, summed=total.signers)
+
+
+def _summed_share(height: int, message: bytes, total: Certificate) -> Submission:
+    return Submission(height, None, (), ((message, total.signature),), total.signers)

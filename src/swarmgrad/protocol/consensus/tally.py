@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.net.routes import group_of
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.commits import Certificate
 from swarmgrad.protocol.types.run import PeerId
@@ -17,20 +18,24 @@ class _Part(NamedTuple):
     signature: bytes
 
 
+def _slot(author: PeerId, summed: frozenset[PeerId]) -> tuple[PeerId, int | None]:
+    return author, next(map(group_of, summed), None)
+
+
 class Tally:
     """Checks the sum of all the parts, and looks at single ones only when that fails."""
 
     def __init__(self, ctx: Core, message: bytes, round: int, enough: Callable[[set[PeerId]], bool]) -> None:
         self._ctx, self._message, self._round, self._enough = ctx, message, round, enough
-        self._parts: dict[tuple[PeerId, bool], _Part] = {}
-        """Each author's own vote, and its largest sum."""
+        self._parts: dict[tuple[PeerId, int | None], _Part] = {}
+        """Each author's own vote, and its largest sum for each group."""
         self.voters: set[PeerId] = set()
         """Those whom any part names."""
         self.certificate: Certificate | None = None
 
     def wants(self, author: PeerId, summed: frozenset[PeerId] = frozenset()) -> bool:
         """Whether the author's vote, or else its sum of these voters' votes, would be news."""
-        known = self._parts.get((author, bool(summed)))
+        known = self._parts.get(_slot(author, summed))
         news = known is None or len(summed) > len(known.voters)
         return news and not self.certificate and author not in self._ctx.forgers
 
@@ -44,7 +49,7 @@ class Tally:
         if self._ctx.view.verifier.bls_combine([signature]) is None:
             self._ctx.forgers.add(author)
             return None
-        part = self._parts[author, bool(summed)] = _Part(author, summed or frozenset([author]), signature)
+        part = self._parts[_slot(author, summed)] = _Part(author, summed or frozenset([author]), signature)
         self.voters |= part.voters
         self.certificate = self._certify(self._enough)
         return self.certificate

@@ -1,112 +1,120 @@
 """Connects `Agreement` to the disk and the network, and turns the votes that I am sent into certificates."""
 
 from collections.abc import Callable
-from functools import partial
-
-from msgspec.structs import replace
 
 from swarmgrad.protocol.consensus.agreement import Agreement, Candidate
-from swarmgrad.protocol.consensus.collector import Collector
-from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.consensus.collector import summed_voters
+from swarmgrad.protocol.consensus.stopwatch import Stopwatch
 from swarmgrad.protocol.consensus.tally import Tally
-from swarmgrad.protocol.jobs import SaveRecord, WalRecord
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Scope
+from swarmgrad.protocol.core_jobs import SaveRecord, WalRecord
+from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import Block, Phase, Signed, decode_block
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import Certified, Phase, Vote
+from swarmgrad.protocol.types.records import Signed, Statement
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.signing import NO_SUBJECT
-from swarmgrad.protocol.types.statements import Certified, Vote
-
-WITNESSES = 3
-"""How many peers I show a leader's two proposals to, so that all give up its round."""
 
 
 class Voter:
+    """It is the `Host` of one height's agreement."""
+
     def __init__(
         self,
-        stage: Stage,
+        ctx: Context,
+        router: Router,
+        scope: Scope,
+        stopwatch: Stopwatch,
         record: WalRecord | None,
         doubt: int,
-        accepts: Callable[[Candidate[Block, View]], bool],
         on_change: Callable[[], None],
     ) -> None:
-        self._stage, self._on_change = stage, on_change
-        self.accepts, self.verify = accepts, stage.signatures.verify
-        self.decode_block, self.extend = decode_block, ledger.extend
-        self.agreement: Agreement[Block, View] = Agreement(
-            stage.view, stage.ctx.options.identity, self, record, doubt
-        )
-        stage.round = self.agreement.round
-        stage.setbacks += stage.round
+        self._ctx, self._view, self._router, self._scope = ctx, ctx.view, router, scope
+        self._stopwatch, self._on_change = stopwatch, on_change
         self._tallies: dict[tuple[int, Phase], Tally] = {}
-        self._collector = Collector(stage)
+        self._last_vote: Vote | None = None
+        self._began, ctx.marks = ctx.now, {}
+        self.heard: set[PeerId] = set()
+        """The voters whose votes I have counted at this height."""
+        self.decode_block, self.extend = decode_block, ledger.apply
+        self.agreement: Agreement = Agreement(ctx.view, ctx.options.identity, self, record, doubt)
 
     @property
     def saves(self) -> bool:
-        return self._stage.ctx.held_after is None
+        return self._ctx.held_after is None
+
+    def accepts(self, candidate: Candidate) -> bool:
+        """A quorum has already accepted the tick of a block that is proposed again."""
+        is_time = self._ctx.now >= self._stopwatch.allowed_at(candidate.block.seconds)
+        return is_time or candidate.proposal.justification is not None
+
+    def verify(self, signed: Signed, statement: Statement) -> None:
+        self._view.check_signed(signed)
 
     def save(self, record: WalRecord, then: Callable[[], None]) -> None:
-        self._stage.voting.run(SaveRecord(record), lambda _: then())
+        self._scope.run(SaveRecord(record), lambda _: then())
+
+    def _mark(self, name: str) -> None:
+        self._ctx.marks.setdefault(name, round(self._ctx.now - self._began, 3))
 
     def send_vote(self, vote: Vote) -> None:
-        stage, collectors = self._stage, self._collector.collectors(vote)
-        stage.mark("precommit" if vote.phase is Phase.PRECOMMIT else "prevote")
-        stage.outbox.tell_leader(vote, through=collectors)
+        self._mark(vote.phase.name.lower())
+        self._last_vote = vote
+        self.repeat_vote(again=False)
+
+    def repeat_vote(self, *, again: bool = True) -> None:
+        if (vote := self._last_vote) and vote.round == self.agreement.round:
+            self._router.to_leader(self._view.leader(vote.round), self._ctx.sign(vote), again=again)
 
     def on_proposal(self, signed: Signed, rival: Signed | None) -> None:
-        stage = self._stage
-        if rival:
-            witnesses = stage.ctx.some_links(WITNESSES)
-            stage.ctx.send(witnesses, rival)
-            stage.ctx.send(witnesses, signed)
-        stage.mark("proposal")
-        stage.router.spread(signed.signer, signed)
+        self._mark("proposal")
+        self._router.spread(signed.signer, signed)
+        if candidate := self.agreement.candidate:
+            self._scope.at(self._stopwatch.allowed_at(candidate.block.seconds), self._on_change)
         self._on_change()
 
     def on_certified(self, certified: Certified) -> None:
-        stage = self._stage
-        stage.ctx.certified_at = stage.ctx.now
-        stage.router.spread(certified.origin, certified)
-        if certified.phase < Phase.EMPTY:
-            stage.mark("prepared")
-        stage.round = self.agreement.round
+        self._router.spread(certified.origin, certified, vital=certified.phase is not Phase.PREVOTE)
         self._on_change()
 
     def on_vote(self, signed: Signed, vote: Vote) -> None:
         """Votes speak for themselves, so I count them whether or not I lead."""
-        stage, agreement = self._stage, self.agreement
-        self._collector.on_vote(signed, vote)
-        known = agreement.lock.round if agreement.lock else -1
-        if vote.lock and vote.lock.phase < Phase.PRECOMMIT and vote.lock.round > known:
-            stage.view.check_signed(signed)
-            agreement.on_certified(replace(vote.lock, origin=stage.ctx.me))
-        candidate = agreement.candidate
-        if vote.round != stage.round:
+        view, agreement = self._view, self.agreement
+        if signed.signer not in view.voters or (vote.round, vote.subject) != (
+            agreement.round,
+            self._subject(vote.phase),
+        ):
             return
-        if vote.phase is Phase.TIMEOUT:
-            subject, audit = NO_SUBJECT, None
-        elif candidate and vote.phase in (Phase.PRECOMMIT, candidate.prevote_phase):
-            proof = agreement.lock if vote.phase is Phase.PRECOMMIT else candidate.proposal.justification
-            subject, audit = candidate.subject, proof.proof_of_audit if proof else None
-            if vote.phase is Phase.PRECOMMIT and not (proof and proof.subject == subject):
-                # I have missed the lock, and a commit is useless without its proof of audit.
-                return
-        else:
+        if (tally := self._tally(vote)).certificate:
             return
-        tally, summed = self._tally(vote.phase, subject), self._collector.voters_in(signed, vote)
-        if tally.certificate or (vote.subject == subject and not tally.wants(signed.signer, summed)):
-            return
-        stage.signatures.verify(signed, vote)
-        if vote.subject == subject and (certificate := tally.add(signed.signer, vote.signature, summed)):
-            certified = Certified(stage.view.height, vote.phase, subject, certificate, audit, stage.ctx.me)
-            agreement.on_certified(certified)
+        if tally.wants(signed.signer, summed := summed_voters(view, vote.summed)):
+            view.check_signed(signed)
+            self.heard |= summed | {signed.signer}
+            if certificate := tally.add(signed.signer, vote.signature, summed):
+                agreement.on_certified(
+                    Certified(view.height, vote.phase, vote.subject, certificate, self._ctx.me)
+                )
 
-    def _tally(self, phase: Phase, subject: bytes) -> Tally:
-        stage, key = self._stage, (self._stage.round, phase)
+    def _subject(self, phase: Phase) -> bytes | None:
+        """What the votes of this phase must be for, in my round."""
+        candidate, lock = self.agreement.candidate, self.agreement.lock
+        match phase:
+            case Phase.TIMEOUT:
+                return NO_SUBJECT
+            case Phase.PREVOTE if candidate:
+                return candidate.subject
+            case Phase.PRECOMMIT if lock and lock.round == self.agreement.round:
+                return lock.subject
+        return None
+
+    def _tally(self, vote: Vote) -> Tally:
+        view, key = self._view, (vote.round, vote.phase)
         if key not in self._tallies:
-            self._tallies = {old: tally for old, tally in self._tallies.items() if old[0] == stage.round}
-            message, enough = (
-                stage.view.domain.vote(stage.view.height, *key, subject),
-                partial(stage.view.certificates.suffices, phase),
+            self._tallies = {old: tally for old, tally in self._tallies.items() if old[0] == vote.round}
+            message = view.domain.vote(view.height, vote.round, vote.phase, vote.subject)
+            self._tallies[key] = Tally(
+                self._ctx, message, vote.round, lambda signers: len(signers) >= view.quorum
             )
-            self._tallies[key] = Tally(stage.ctx, message, stage.round, enough)
         return self._tallies[key]

@@ -11,7 +11,7 @@ from itertools import takewhile
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.protocol.interfaces import LedgerView
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import PeerId
 
 KEEPERS = 3
@@ -65,7 +65,7 @@ class Ring:
 _ring = lru_cache(maxsize=4)(Ring)
 
 
-def ring(view: LedgerView) -> Ring:
+def ring(view: View) -> Ring:
     """A member that has gone may keep its vote for long, but its share passes on at once."""
     roll = view.membership
     present = view.voters.difference(roll.away, view.run.rules.sources)

@@ -1,21 +1,24 @@
-"""Getting training data before the model needs it: my own shards, others' batches and spare copies."""
+"""Getting training data before the model needs it: the batches of my jobs, and the shards that I keep."""
 
 from collections import deque
-from collections.abc import Callable
-from dataclasses import dataclass, field, replace
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import pairwise
 
-from swarmgrad.crypto import merkle
-from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.core import Core, Scope
+from swarmgrad.crypto import draws, merkle
+from swarmgrad.crypto.hashing import Blob, derive
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Scope
 from swarmgrad.protocol.core_jobs import CHUNK_BYTES, LayOut, ListData, ReadBlobs, Shelve
 from swarmgrad.protocol.data import holders
 from swarmgrad.protocol.data.custody import Custody
-from swarmgrad.protocol.effects import Obtained, Perform
-from swarmgrad.protocol.interfaces import Gradient
+from swarmgrad.protocol.effects import Obtained
 from swarmgrad.protocol.lifecycle import Standing
-from swarmgrad.protocol.net.fetch import PICKY_SWEEPS, Fetcher
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.rules import demand, evidence
+from swarmgrad.protocol.rules.events import Conviction
+from swarmgrad.protocol.rules.state import Work
 from swarmgrad.protocol.types.run import Dataset, PeerId, TaskSpec
 
 DIAL_SECONDS = 1.0
@@ -28,7 +31,7 @@ STOCK_PULLS, STOCK_SECONDS = 3, 120.0
 FULL_SECONDS, LONGEST_FULL_SECONDS = 2.0, 3600.0
 """A disk that had no room for a shard counts as full for so long, and for twice as long each further time."""
 SPARE_SHARE = 0.75
-"""Of my room, the most for spare copies, unless a shard's first two copies need more."""
+"""Of my room, the most for a shard's third copy. The rest takes what others hand over as they leave."""
 ROOMY_COPIES = 4
 """Where the keepers have room for so many, I rely on no fewer than two of them, since one may be hostile."""
 
@@ -37,27 +40,38 @@ ROOMY_COPIES = 4
 class _Order:
     scope: Scope
     holders: list[PeerId]
-    requests: list[Perform] = field(default_factory=list)
-    """Jobs that are held back until it is here."""
     needed: bool = False
     """The task is blocked on it, or my copy has gone bad."""
     late: bool = False
     givers: set[PeerId] = field(default_factory=set)
 
-    @property
-    def awaited(self) -> bool:
-        return self.needed or any(request.wanted() for request in self.requests)
+
+@dataclass(eq=False)
+class _Load:
+    """The batches of one job, which stay in memory for as long as its scope is open."""
+
+    scope: Scope
+    names: list[bytes]
+    then: Callable[[], None]
+    lacking: set[bytes] = field(default_factory=set)
 
 
 class Loader:
-    def __init__(self, ctx: Core, fetcher: Fetcher, relink: Callable[[], None]) -> None:
+    def __init__(self, ctx: Context, fetcher: Fetcher, relink: Callable[[], None]) -> None:
         """`relink` is called when `links` may have changed."""
         self._ctx, self._fetcher, self._relink = ctx, fetcher, relink
         self._held: set[bytes] | None = None
-        self._readers: list[tuple[Perform, list[bytes]]] = []
-        """The jobs that have yet to end, with their batches."""
+        self._loads: list[_Load] = []
+        self._ahead = ctx.forever.child()
+        """The scope in which I fetch the batches of my next job."""
+        self._foreseen: tuple[int, ...] | None = None
+        """That job's batches."""
+        self._works: dict[bytes, Work] = {}
+        """The jobs whose shares could convict in the next block, by their names."""
         self.custody = Custody(ctx, fetcher, self._stock)
         self._orders: dict[bytes, _Order] = {}
+        self._sampling: Scope | None = None
+        """It is open while an amendment with new data is pending."""
         self._helpers: list[PeerId] = []
         """The last few peers that gave me what I had not expected them to have."""
         self._quiet_until = 0.0
@@ -72,15 +86,11 @@ class Loader:
         self._places = {digest: place for place, digest in enumerate(task.shards)}
         self._shards = len(task.shards) + (task.dataset.shards if task.dataset else 0)
         self._room = self._ctx.data_share
-        self._own: dict[int, bytes] = {}
-        """The shards of my hand, by number, as far as I keep them."""
-        self._seen: set[int] = set()
-        """All the shards of my hand, when I last looked."""
         self._ring: holders.Ring | None = None
         self._spares: frozenset[bytes] = frozenset()
-        """The shards that I keep for others."""
+        """The shards that I keep: all of them, or my share if they do not all fit."""
         self._queue: deque[bytes] = deque()
-        """The shards to fetch ahead: my own, and behind those the spare copies."""
+        """Those of them that I have yet to fetch."""
         self._since = self._ctx.view.run.data_since
         versions = self._ctx.view.run.versions if self._ctx.options.archive and self._room == 1 else []
         replaced = (old.task for new, old in pairwise(versions) if not old.task.has_data_of(new.task))
@@ -113,50 +123,66 @@ class Loader:
         return bool(self._dataset_with(merkle.part_named(name))) or name in self._places
 
     def links(self) -> set[PeerId]:
-        """A peer that streams keeps its links to the sources, since a dial would delay each check."""
+        """A peer that streams keeps its links to the sources, since a dial would delay each job."""
         late = {peer for order in self._orders.values() if order.late for peer in order.holders}
         standing = *self._ctx.view.run.rules.sources, *self._helpers
-        fetching = self._orders or self._room < 1 or self._ctx.training.proposes_data(self._ctx.view)
+        fetching = self._orders or self._room < 1 or (self._sampling and self._sampling.open)
         return late.union(self.custody.asked, standing if fetching else ())
 
-    def submit(self, request: Perform) -> None:
-        """Pass a job on to the host, but a gradient only once its batch is here, lest it block the model."""
-        ctx = self._ctx
-        spec = ctx.training.gradient_of(request.job)
-        if spec is None or not (names := self._batches_of(spec)):
-            return ctx.effects.append(request)
+    def load(self, work: Work, scope: Scope, then: Callable[[], None]) -> None:
+        """Get the batches of my job into memory, and then those of the job that is likely to follow it.
 
-        def ended(result: object) -> None:
-            self._readers = [each for each in self._readers if each[0] is not reader]
-            request.then(result)
+        While the crews keep changing, my guesses would only waste the line. So I fetch ahead only after a
+        guess that came true.
+        """
+        ctx, ahead, view = self._ctx, self._ahead, self._ctx.view
+        was_foreseen = self._foreseen in (None, work.job.batches)
+        following = demand.next_work(view, ctx.me)
+        self._ahead, self._foreseen = ctx.forever.child(), following.job.batches if following else None
+
+        def loaded() -> None:
+            then()
+            if following and was_foreseen and view.run is ctx.view.run:
+                pace_ms = view.state.training.current.pace_ms if view.state.training.current else 0
+                self._load(following, self._ahead, lambda: None, len(work.job.batches) * pace_ms / 2000)
+
+        self._load(work, scope, loaded)
+        ahead.close()
+
+    def _load(self, work: Work, scope: Scope, then: Callable[[], None], spare_seconds: float = 0) -> None:
+        """With time to spare, one mate gets each batch from its holders, and the others ask that mate."""
+        ctx, crew = self._ctx, work.crew
+        if not (names := demand.batches_of(ctx.view.run, work.job)):
+            return then()
+        fetchers = {name: crew[(work.job.step + place) % len(crew)] for place, name in enumerate(names)}
 
         def laid_out(lacking: list[bytes]) -> None:
+            load.lacking = set(lacking)
             for name in lacking:
-                self._order(name, owner=spec.peer).requests.append(reader)
+                if not spare_seconds or fetchers[name] == ctx.me:
+                    self._order(name, last=crew)
+                    self._fetcher.hurry(name)
+                else:
+                    self._order(name, first=[fetchers[name]], last=crew, delay=spare_seconds)
             if not lacking:
-                ctx.effects.append(reader)
+                then()
 
-        self._readers.append((reader := replace(request, then=ended), names))
-        return ctx.forever.run(LayOut(names, self._in_use()), laid_out)
+        self._loads.append(load := _Load(scope, names, then))
+        return scope.run(LayOut(list(fetchers), self._in_use()), laid_out)
 
     def _in_use(self) -> frozenset[bytes]:
-        self._readers = [(request, names) for request, names in self._readers if request.wanted()]
-        return frozenset(name for _, names in self._readers for name in names)
+        self._loads = [load for load in self._loads if load.scope.open]
+        return frozenset(name for load in self._loads for name in load.names)
 
-    def lacks(self, spec: Gradient) -> bool:
-        """Whether a batch of it has yet to come. One that came singly is here, although its shard is not."""
-        return any(name in self._orders for name in self._batches_of(spec))
+    def missing(self, scope: Scope) -> list[int]:
+        """The places of the batches that the job of this scope still waits for."""
+        loads = (load for load in self._loads if load.scope is scope)
+        return [place for load in loads for place, name in enumerate(load.names) if name in load.lacking]
 
-    def is_missing(self, spec: Gradient) -> bool:
-        """Whether I have asked everybody for a batch of it in vain, the slow and the distant too."""
-        return any(self._fetcher.sweeps(name) >= PICKY_SWEEPS for name in self._batches_of(spec))
-
-    def _batches_of(self, spec: Gradient) -> list[bytes]:
-        dataset = self._dataset_for(spec)
-        return list(dict.fromkeys(dataset.batch(seed).name for seed in spec.batch_seeds)) if dataset else []
-
-    def _dataset_for(self, spec: Gradient) -> Dataset | None:
-        return self._ctx.view.run.at(spec.step).task.dataset
+    def is_unobtainable(self, scope: Scope) -> bool:
+        """Whether I have asked all my links for one of them in vain."""
+        loads = (load for load in self._loads if load.scope is scope)
+        return any(self._fetcher.sweeps(name) for load in loads for name in load.lacking)
 
     def _dataset_with(self, part: merkle.Part | None) -> Dataset | None:
         """Of any version of the run, since a trial may need earlier data."""
@@ -171,6 +197,7 @@ class Loader:
             names = [(part := dataset.batch(ctx.random.randbytes(8))).name]
         if not names or ctx.options.identity.key == ctx.view.run.inviter:
             return then()
+        self._sampling = scope
         sizes = range(1 + (merkle.MAX_OVERHEAD + task.batch_bytes if part else CHUNK_BYTES))
         sources = [peer for peer in ctx.view.run.rules.sources if peer != ctx.me]
         self._fetcher.get(
@@ -186,10 +213,14 @@ class Loader:
         self._order(name).needed = True
 
     def keep_evidence(self) -> None:
-        """Call after each block. `swarmgrad verify` needs the batch behind a ban, long after it was used."""
-        for spec in self._ctx.training.gradients_behind_bans(self._ctx.view) if self._room < 1 else ():
-            for name in self._batches_of(spec):
-                self._order(name).needed = True
+        """Call after each block. `swarmgrad verify` needs the batches behind a ban, long after their use."""
+        view = self._ctx.view
+        works = {work.name: work for each in evidence.open_tries(view.state) for work in each.works}
+        known, self._works = self._works | works, works
+        for event in view.events if self._room < 1 else ():
+            if isinstance(event, Conviction) and event.banned and event.job in known:
+                for name in demand.batches_of(view.run, known[event.job].job):
+                    self._order(name).needed = True
 
     def review(self) -> None:
         """Call after each commit."""
@@ -204,9 +235,9 @@ class Loader:
             self.start()
         self.custody.review()
         self._plan_spares()
-        self._plan_own()
+        in_use = self._in_use()
         for name, order in list(self._orders.items()):
-            if not (order.awaited or (name in self._stocking and self._is_wanted(name))):
+            if not (order.needed or name in in_use or (name in self._stocking and self._is_wanted(name))):
                 self._cancel(name)
                 self._stocking.discard(name)
         self._stock()
@@ -216,22 +247,8 @@ class Loader:
         """Whether the data fits on their disks, if those are like mine. If not, it needs its sources."""
         return self._ring is not None and self._ring.copies(self._room) >= 1
 
-    def _plan_own(self) -> None:
-        """Only as many as fit: beyond those, single batches are cheaper than the same shards over again."""
-        if (dataset := self._task.dataset) is None:
-            return
-        numbers = self._ctx.training.shards_dealt(self._ctx.view, self._ctx.me)
-        spares = len(self._spares) - len(self._spares.intersection(self._places))
-        room = self._slots if self._room == 1 else max(0, self._slots - spares)
-        kept = [number for number in numbers if number in self._own][:room]
-        self._own = {number: self._own[number] for number in kept}
-        new = [number for number in numbers if number not in self._seen][: room - len(kept)]
-        self._seen = set(numbers)
-        self._own |= {number: dataset.shard(number).name for number in new}
-        self._queue.extendleft(self._own[number] for number in reversed(new))
-
     def _is_wanted(self, name: bytes) -> bool:
-        return name in self._spares or name in self._earlier or name in self._own.values()
+        return name in self._spares or name in self._earlier
 
     def _plan_spares(self) -> None:
         """Spare copies let the data outlive its sources."""
@@ -240,20 +257,29 @@ class Loader:
             return
         before, self._ring = self._ring, holders.ring(ctx.view)
         if self._ring is not before:
-            numbers = range(self._shards) if self._room == 1 else self._to_keep(self._ring)
+            numbers = range(self._shards) if self._room == 1 else self._to_keep(self._ring, before)
             kept_before, self._spares = self._spares, frozenset(map(self._name_of, numbers))
             self._queue += ctx.random.sample(
                 sorted(self._spares - kept_before), len(self._spares - kept_before)
             )
 
-    def _to_keep(self, ring: holders.Ring) -> list[int]:
+    def _to_keep(self, ring: holders.Ring, before: holders.Ring | None) -> list[int]:
         """Where three copies do not fit, a shard's third keeper gives way first, and then its second."""
         me, common = self._ctx.me, len(self._task.shards) if self._task.dataset else 0
         kept = ring.kept_by(me, self._shards) if self._keepers_hold else []
         ranks = {number: len(ring.before(me, number, self._shards)) for number in kept if number >= common}
-        foremost = sum(rank < min(2, int(ring.copies(self._room))) for rank in ranks.values())
+        foremost = sum(rank < 2 for rank in ranks.values())
         count = max(int(SPARE_SHARE * self._slots), min(self._slots, foremost))
-        return [number for number in kept if number < common] + sorted(ranks, key=ranks.__getitem__)[:count]
+
+        def precedence(number: int) -> tuple[int, bool, float]:
+            """A full first keeper keeps what it has, so a second favours what is new to the first."""
+            rank, lot = ranks[number], draws.fraction(derive("shard", number))
+            if not rank:
+                return rank, self._name_of(number) not in (self._held or ()), lot
+            first = ring.keepers(number, self._shards)[:1]
+            return rank, before is None or before.keepers(number, self._shards)[:1] == first, -lot
+
+        return [number for number in kept if number < common] + sorted(ranks, key=precedence)[:count]
 
     def _stock(self) -> None:
         def give_way(name: bytes) -> None:
@@ -269,7 +295,6 @@ class Loader:
                 self._stocking.add(name)
                 self._order(name, bulk=True).scope.after(STOCK_SECONDS, partial(give_way, name))
             elif name in self._spares or self.custody.present(self._ctx.view.run.rules.sources):
-                # Without a source, single batches serve my hand more cheaply than inquiries would.
                 self._queue.appendleft(name)
                 return self._seek_room()
         return None
@@ -279,21 +304,19 @@ class Loader:
         if self._ctx.now >= self._full_until:
             return True
         surplus = (self._held or set()).intersection(self.custody.shown) - self._spares
-        return len(surplus.difference(self._own.values())) > len(self._stocking)
+        return len(surplus) > len(self._stocking)
 
     def _seek_room(self) -> None:
         """Find out whether a shard that I do not want is held elsewhere."""
-        ctx, dataset = self._ctx, self._task.dataset
+        ctx = self._ctx
         if self.custody.busy:
             return
-        unwanted = (self._held or set()).difference(self._spares, self._own.values(), self.custody.shown)
+        unwanted = (self._held or set()).difference(self._spares, self.custody.shown)
         for name in ctx.random.sample(sorted(unwanted), len(unwanted)):
             if not self._can_give_way(name) or (number := self._number_of(name)) is None:
                 continue
             ring = holders.ring(ctx.view)
-            # A keeper of 0.3.0 that sends a shard of one batch may have it only in its memory.
-            unsure = dataset and not dataset.shard_level and ctx.ledger.has_first_revision(ctx.view)
-            keepers = [] if unsure else ring.before(ctx.me, number, self._shards)
+            keepers = ring.before(ctx.me, number, self._shards)
             enough = 2 if ring.copies(self._room) >= ROOMY_COPIES else 1
             self.custody.inquire(name, self._sizes(name), keepers, enough)
             if not ctx.links.issuperset(self.custody.asked):
@@ -312,11 +335,20 @@ class Loader:
         most = merkle.MAX_OVERHEAD + (dataset.batch_bytes << part.level) if dataset and part else CHUNK_BYTES
         return range(most + 1)
 
-    def _order(self, name: bytes, *, owner: PeerId | None = None, bulk: bool = False) -> _Order:
+    def _order(
+        self,
+        name: bytes,
+        *,
+        first: Sequence[PeerId] = (),
+        last: Sequence[PeerId] = (),
+        delay: float = 0,
+        bulk: bool = False,
+    ) -> _Order:
+        """`first` and `last` are asked before and after those who should hold it."""
         if name in self._orders:
             return self._orders[name]
         ctx = self._ctx
-        order = self._orders[name] = _Order(ctx.forever.child(), self._holders(name, owner))
+        order = self._orders[name] = _Order(ctx.forever.child(), self._holders(name, first, last))
         expected = order.holders.copy()
 
         def dial() -> None:
@@ -334,8 +366,8 @@ class Loader:
                 self._helpers = list(dict.fromkeys([peer, *self._helpers]))[:GUESSES]
             self._arrived(order, blob)
 
-        order.scope.after(DIAL_SECONDS, dial)
-        order.scope.after(REPORT_SECONDS, partial(self._report, name))
+        order.scope.after(delay + DIAL_SECONDS, dial)
+        order.scope.after(delay + REPORT_SECONDS, partial(self._report, name))
         if not ctx.links.issuperset(ctx.view.run.rules.sources):
             order.scope.after(0, self._relink)
         self._fetcher.get(
@@ -344,6 +376,7 @@ class Loader:
             order.scope,
             arrived,
             order.holders,
+            delay=delay,
             bulk=bulk,
             givers=order.givers,
             ranked=True,
@@ -356,7 +389,7 @@ class Loader:
         ctx, order = self._ctx, self._orders[name]
         order.scope.after(REPORT_SECONDS, partial(self._report, name))
         order.scope.run(ReadBlobs([name]), partial(self._looked_at_home, name))
-        if ctx.now >= self._quiet_until and (name in self._places or order.awaited):
+        if ctx.now >= self._quiet_until and (name in self._places or order.needed or name in self._in_use()):
             self._quiet_until = ctx.now + REPORT_SECONDS
             if name in self._places:
                 held = len(self._places.keys() & (self._held or set()))
@@ -372,14 +405,13 @@ class Loader:
             self._arrived(self._orders[name], Blob(name, blob.data))
             self.start()
 
-    def _holders(self, name: bytes, owner: PeerId | None) -> list[PeerId]:
+    def _holders(self, name: bytes, first: Sequence[PeerId], last: Sequence[PeerId]) -> list[PeerId]:
         """In the order of asking. Those who probably have a copy go first, to spare the sources."""
         ctx, number = self._ctx, self._number_of(name)
         sources = ctx.random.sample(ctx.view.run.rules.sources, len(ctx.view.run.rules.sources))
         keepers = holders.ring(ctx.view).keepers(number, self._shards) if number is not None else []
         likely = ctx.some_links(2) if self._room == 1 else keepers if self._keepers_hold else []
-        owners = [owner] if owner is not None and owner < len(ctx.view.membership.members) else []
-        ranked = dict.fromkeys([*likely, *sources, *self._helpers, *owners, *keepers])
+        ranked = dict.fromkeys([*first, *likely, *sources, *self._helpers, *keepers, *last])
         return [peer for peer in ranked if peer != ctx.me]
 
     def _arrived(self, order: _Order, blob: Blob) -> None:
@@ -394,19 +426,20 @@ class Loader:
             if name in dropped and name in self._stocking:
                 self._found_full(name)
             self._queue += (gone for gone in dropped if gone in self._spares and gone != name)
-            ctx.effects += ready
+            for load in [load for load in self._loads if load.scope.open and name in load.lacking]:
+                load.lacking.remove(name)
+                if not load.lacking:
+                    load.then()
             if order.needed:
                 ctx.effects.append(Obtained(blob))
             self._stocking.discard(name)
             self._stock()
 
         self._cancel(name)
-        waiting = {id(request) for other in self._orders.values() for request in other.requests}
-        ready = [request for request in order.requests if id(request) not in waiting]
         if self._can_give_way(name):
             self.custody.note(name, order.givers.intersection(ctx.view.run.rules.sources))
-        own, shown = frozenset(self._own.values()), frozenset(self.custody.shown if self._room < 1 else ())
-        job = Shelve(blob, order.needed, own, self._spares, shown, self._in_use(), self._task)
+        shown = frozenset(self.custody.shown if self._room < 1 else ())
+        job = Shelve(blob, order.needed, self._spares, shown, self._in_use(), self._task)
         ctx.forever.run(job, shelved)
 
     def _found_full(self, name: bytes) -> None:

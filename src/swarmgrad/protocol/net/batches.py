@@ -1,6 +1,6 @@
 """A relay joins the statements that it passes on to one member, and that member reads each only once.
 
-Otherwise a leader would read every report and vote of the swarm as a message, once for each of its relays.
+Otherwise a leader would read every entry of the swarm, and in a star every vote, once for each relay.
 """
 
 from collections.abc import Iterable, Iterator
@@ -23,7 +23,7 @@ READ_PER_BEAT = 4096
 
 
 def packed(statements: Iterable[Signed]) -> Batch:
-    """Most of a committee say the same, so each body is sent once."""
+    """Most voters say the same, so each body is sent once."""
     found, last = [], b""
     for signed in sorted(statements, key=attrgetter("body")):
         found.append(
@@ -79,10 +79,6 @@ class Batches:
                 self._quota.spend(relay)
                 self._read.add(signed)
                 yield signed
-
-    def put_off(self, signed: Signed) -> None:
-        """It is early, and may be lost with its relay's room for such, so another's copy is still news."""
-        self._read.discard(signed)
 
     def refill(self) -> None:
         self._quota.refill()

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from itertools import count
 
 from swarmgrad.crypto.hashing import Blob, digest
+from swarmgrad.protocol import wire
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.effects import Send, expiry
 from swarmgrad.protocol.net.quota import Quota
@@ -27,8 +28,8 @@ LIFE_BLOCKS = 2
 REMEMBERED_LETTERS = 1024
 """The letters that I know again. To act on a second copy would only waste work."""
 JITTER_SECONDS = 0.05
-PARCEL_QUOTA = 96
-"""Parcels that I pass on for one neighbour in each height or heartbeat."""
+PARCELS_PER_CREW, MOST_PARCELS = 48, 1024
+"""What I pass on for one neighbour in each height or heartbeat. Its letters grow with the crews."""
 URGENT_SLICES, URGENT_GRADIENTS = 2, 2
 """What I pass on in a height along with my own step's blobs: for any neighbour, and for all together."""
 MOST_GRADIENTS = 4
@@ -66,7 +67,7 @@ class Courier:
         """The relays that have delivered, and have not since been passed over for one that did."""
         self._opened: dict[bytes, None] = {}
         """The letters that I have received, oldest first."""
-        self._quota = Quota(PARCEL_QUOTA)
+        self._quota = self._new_quota()
         self._passed_bytes: Counter[PeerId] = Counter()
         self._urgent_bytes = 0
 
@@ -148,7 +149,7 @@ class Courier:
         self._opened[signed.digest] = None
         if len(self._opened) > REMEMBERED_LETTERS:
             del self._opened[next(iter(self._opened))]
-        message = ctx.wire.decode_message(content.message)
+        message = wire.decode_message(content.message)
         require(not isinstance(message, Parcel), "a parcel in a letter")
         return message
 
@@ -156,7 +157,7 @@ class Courier:
         """An old letter may be a replay, so I take one only while its sender has no other way to blocks."""
         view = self._ctx.view
         needed = letter.height > view.height or relays_are_idle(view)
-        return needed and isinstance(self._ctx.wire.decode_message(letter.message), Meet)
+        return needed and isinstance(wire.decode_message(letter.message), Meet)
 
     def _on_receipt(self, relay: PeerId, parcel: Parcel, receipt: Receipt) -> None:
         ctx, peer, delivery = self._ctx, parcel.signed.signer, self._open.get(receipt.letter)
@@ -209,8 +210,11 @@ class Courier:
         else:
             ctx.send([parcel.to], parcel)
 
+    def _new_quota(self) -> Quota:
+        return Quota(min(PARCELS_PER_CREW * (len(self._ctx.view.crews) + 2), MOST_PARCELS))
+
     def refill(self) -> None:
-        self._quota.refill()
+        self._quota = self._new_quota()
 
     @property
     def _oldest(self) -> int:
@@ -218,7 +222,7 @@ class Courier:
         return self._ctx.last_opened + 1 - LIFE_BLOCKS
 
     def on_commit(self) -> None:
-        self._quota.refill()
+        self.refill()
         self._passed_bytes.clear()
         self._urgent_bytes = 0
         self._open = {name: sent for name, sent in self._open.items() if sent.height >= self._oldest}

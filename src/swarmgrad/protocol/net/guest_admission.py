@@ -63,13 +63,9 @@ class GuestAdmission:
             self._ctx.send(peers, Apply(self._application, self._ctx.options.watching))
 
     def may_read_run_file(self, peer: PeerId) -> bool:
-        """A successor's lists its members' addresses. Releases of revision 1 show no pass for it."""
+        """A successor's lists its members' addresses."""
         view = self._ctx.view
-        public = (
-            not view.run.origin
-            or self._ctx.ledger.has_first_revision(view)
-            or view.run.rules.admission == "open"
-        )
+        public = not view.run.origin or view.run.rules.admission == "open"
         return public or self._ctx.serves(peer) or peer in self._errands
 
     def _is_errand(self, guest: PeerId, application: Application) -> bool:

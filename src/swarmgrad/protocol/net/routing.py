@@ -1,21 +1,28 @@
 """Getting signed statements to any member: on a link if there is one, and otherwise through relays."""
 
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Callable
 
+from swarmgrad.protocol import wire
 from swarmgrad.protocol.core import Core
-from swarmgrad.protocol.interfaces import Routes
 from swarmgrad.protocol.net.batches import Batches
 from swarmgrad.protocol.net.quota import Quota
-from swarmgrad.protocol.net.routes import MIN_RELAYS
+from swarmgrad.protocol.net.routes import MIN_RELAYS, Routes, routes_of
+from swarmgrad.protocol.rules import neighbours
 from swarmgrad.protocol.types.net_messages import Routed
-from swarmgrad.protocol.types.records import Record, Signed
+from swarmgrad.protocol.types.records import Record, Signed, Statement
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.sync_messages import Poll, StatusReply
 
 RELAY_QUOTA = 24
 """Statements that I pass on for one neighbour in each height or second."""
 QUOTA_BYTES = 16 << 10
+GOSSIP = 4
+"""If everybody tells so many neighbours, under 2% of a group without honest relays hear nothing."""
+SPARE_TEAMS = 2
+"""In a star, a member behind NAT hears vital news from so many times its usual relays, drawn at random."""
+GRID_SECONDS = 120
+"""After so long without a block, a large swarm falls back to the star."""
 ANSWER_SECONDS = 3.0
 """For so long after I have passed on a poll, its poller has paid for the answer."""
 
@@ -39,19 +46,29 @@ def stand_ins(ctx: Core, routes: Routes) -> frozenset[PeerId]:
 
 
 class Router:
-    def __init__(self, ctx: Core) -> None:
-        self._ctx = ctx
+    def __init__(self, ctx: Core, collect: Callable[[PeerId, PeerId, Statement], bool]) -> None:
+        """`collect` adds a voter's signatures to a sum for a leader. It returns whether that was all."""
+        self._ctx, self._collect = ctx, collect
         self.batches = Batches(ctx)
         self._quota = Quota(RELAY_QUOTA)
         self._polled: dict[tuple[PeerId, PeerId], deque[float]] = {}
         """When I passed on each unanswered poll, by its poller and the polled."""
-        self._known = ctx.view, ctx.training.routes(ctx.view)
+        self._stalled_at = -1
+        """The ledger's time at the last long stall. The star stays until the vanished have no seats."""
+        self._known = ctx.view, routes_of(ctx.view)
 
     @property
     def routes(self) -> Routes:
         if (view := self._ctx.view) is not self._known[0]:
-            self._known = view, self._ctx.training.routes(view)
+            self._known = view, routes_of(view, star=view.state.ticks[0].clock <= self._stalled_at)
         return self._known[1]
+
+    def on_stall(self) -> None:
+        """A grid fails once most honest relays have vanished, but a star needs only one of them."""
+        ctx, view = self._ctx, self._ctx.view
+        if view.last_height and ctx.now > ctx.committed_at + GRID_SECONDS:
+            self._stalled_at = view.state.clock
+            self._known = view, routes_of(view, star=True)
 
     def relays(self, peer: PeerId) -> list[PeerId]:
         """The neighbours through which I first try to reach a peer."""
@@ -71,9 +88,7 @@ class Router:
         if peer not in view.membership.offering or peer not in view.seated:
             return []
         return sorted(
-            view.membership.offering
-            & ctx.links
-            & (ctx.links if view.meshed else ctx.training.neighbours(view, peer))
+            view.membership.offering & ctx.links & (ctx.links if view.meshed else neighbours.at(view, peer))
         )
 
     def is_dialled(self, peer: PeerId) -> bool:
@@ -81,9 +96,7 @@ class Router:
         ctx, view = self._ctx, self._ctx.view
         if view.dialable.isdisjoint((ctx.me, peer)) or self._stand_ins():
             return False
-        return peer in self.routes.links(ctx.me) or (
-            ctx.seated and peer in ctx.training.neighbours(view, ctx.me)
-        )
+        return peer in self.routes.links(ctx.me) or (ctx.seated and peer in neighbours.at(view, ctx.me))
 
     def refill(self) -> None:
         self._quota.refill()
@@ -97,6 +110,14 @@ class Router:
         self._forward(Routed(peer, signed))
         if detour and peer != ctx.me and not (ctx.view.meshed and peer in ctx.links):
             self.scatter(peer, signed, self.routes.width)
+
+    def to_leader(self, leader: PeerId, signed: Signed, *, again: bool = False) -> None:
+        """For what every voter sends. In a grid it goes to collectors, even if the leader is my neighbour."""
+        ctx = self._ctx
+        if self.routes.star or leader == ctx.me:
+            self.to(leader, signed)
+        else:
+            ctx.send(self.all_relays(leader) if again else self.relays(leader), Routed(leader, signed))
 
     def scatter(self, peer: PeerId, signed: Signed, copies: int) -> None:
         others = [other for other in self._ctx.some_links(copies) if other != peer]
@@ -123,10 +144,7 @@ class Router:
             return
         # Others decide how much a neighbour passes on, and how many polls it answers. Neither those nor
         # its own polls may use up the quota for its votes.
-        kind = type(ctx.wire.read_sent(routed.signed))
-        if kind in ctx.wire.only_in_letters:
-            # These travel in letters, which show who sent them. They would use up my room at the receiver.
-            return
+        kind = type(statement := wire.read_sent(routed.signed))
         account = sender, own, kind if kind in (Poll, StatusReply) else None
         cost = relay_cost(routed.signed)
         if kind is StatusReply and own and (polls := self._polled.get((routed.to, sender))) and cost == 1:
@@ -142,30 +160,27 @@ class Router:
         # In a star, whoever takes calls has a link to everybody that can be reached at all.
         onward = routed.detour and own and not (self.routes.star and ctx.me in ctx.view.dialable)
         if routed.to in ctx.links:
-            self.batches.pass_on(routed.to, routed.signed, self.routes.width)
+            if self.routes.star or not (own and self._collect(routed.to, sender, statement)):
+                self.batches.pass_on(routed.to, routed.signed, self.routes.width)
         elif routed.to == ctx.me or onward:
             self._forward(Routed(routed.to, routed.signed), onward=True)
 
-    def spread(self, origin: PeerId, message: Record) -> None:
-        """Do my part in a broadcast that I have checked, wherever I got it from."""
+    def spread(self, origin: PeerId, message: Record, *, vital: bool = False) -> None:
+        """Do my part in a broadcast that I have checked, wherever I got it from.
+
+        All of a member's usual relays may be hostile, so others also pass on what is `vital`.
+        """
         ctx = self._ctx
         if ctx.seated and origin in ctx.view.seated:
             peers = self.routes.audience(ctx.me, origin, ctx.links.__contains__)
+            if vital and not self.routes.star:
+                peers.update(ctx.some_links(GOSSIP))
+            elif vital and ctx.me in (dialable := ctx.view.dialable) and origin not in dialable:
+                share = SPARE_TEAMS * self.routes.width / len(dialable)
+                peers.update(p for p in sorted(ctx.view.seated - dialable) if ctx.random.random() < share)
             # A stand-in takes no part in the height, so it can pass on only what is addressed.
             in_letters = origin == ctx.me and bool(self._stand_ins())
-            ctx.send(sorted(peers - {ctx.me, origin}), message, relay=in_letters)
-
-    def spread_among(
-        self, origin: PeerId, signed: Signed, members: Collection[PeerId], heralds: Collection[PeerId]
-    ) -> None:
-        """A broadcast to one committee. Beyond a star it enters that through the `heralds`."""
-        ctx, first = self._ctx, origin == self._ctx.me
-        if self.routes.star:
-            peers = self.routes.audience(ctx.me, origin, ctx.links.__contains__) - {ctx.me, origin}
-            relays = ctx.view.dialable if first and origin not in ctx.view.dialable else ()
-            ctx.send(sorted(peers & {*members, *relays}), signed, relay=first and bool(self._stand_ins()))
-            return
-        for herald in heralds if first else ():
-            self.to(herald, signed)
-        if ctx.me in heralds:
-            ctx.send([peer for peer in members if peer not in (ctx.me, origin)], signed)
+            to = sorted(peers - {ctx.me, origin})
+            if not self.routes.star:
+                ctx.random.shuffle(to)  # Otherwise all of a group's relays would serve the same members last.
+            ctx.send(to, message, relay=in_letters)

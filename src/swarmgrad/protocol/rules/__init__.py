@@ -1,1 +1,1 @@
-"""The safety rules, as pure functions: which blocks are valid, and what follows from them."""
+"""Which blocks are valid, and what follows from each. Nothing here reads a clock, a disk or a gradient."""

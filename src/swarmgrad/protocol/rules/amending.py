@@ -1,75 +1,72 @@
-"""Ledger rules for amendments and pauses. journal/amendments.md has the reasons.
+"""Amendments and pauses. The organizer proposes, and a quorum of the voters must agree in their profiles.
 
-The organizer proposes, and a quorum of the voters must agree. No vote on a block depends on that, so a
-refusal cannot halt the run.
+No vote on a block depends on that consent, so a refusal cannot halt the run. Settings change only between
+tries, when no job is under way.
 """
+
+from math import inf
 
 from msgspec.structs import replace
 
-from swarmgrad.protocol.rules.parts.debts import NOTHING_OWED
-from swarmgrad.protocol.rules.state.state import Amendments, Pending, State
-from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.protocol.rules import clock
+from swarmgrad.protocol.rules.draft import Draft
+from swarmgrad.protocol.rules.state import Pending, Queue, State
 from swarmgrad.protocol.types.amendments import (
     NO_CHANGE,
     Amended,
-    Change,
     Edition,
     Motion,
     decode_change,
     with_edition,
 )
-from swarmgrad.protocol.types.blocks import Signed, encode, require
-from swarmgrad.protocol.types.run import PeerId, Run
-from swarmgrad.protocol.types.statements import DRAW_BYTES, Amendment, Consent, Resumption
+from swarmgrad.protocol.types.entries import Amendment
+from swarmgrad.protocol.types.records import encode, require
+from swarmgrad.protocol.types.run import Run
 
 NOTICE_STEPS = 2
 """The fewest steps between a quorum's consent, or a proposal that names its step, and the change."""
 MAX_EDITIONS, MAX_EDITIONS_BYTES = 1000, 1 << 21
-"""The state holds them all for good. One more may always end the run."""
-Basis = tuple[bytes, int, int]
+"""The state holds them all for good. A further amendment can still pause or end the run."""
 
 
-def is_organizer(view: View, peer: PeerId) -> bool:
-    members = view.state.membership.members
-    return 0 <= peer < len(members) and members[peer].key == view.run.inviter
+def enter(draft: Draft, entry: Amendment) -> None:
+    """A new amendment replaces any that is pending. One that changes nothing only withdraws that."""
+    state, record, motion = draft.state, draft.state.amendments, entry.motion
+    is_fresh = clock.is_recent(state, entry.height) and entry.height >= record.changed_at
+    require(is_fresh and motion.number == record.proposed + 1, "another amendment came in between")
+    draft.check_organizer(draft.domain.amendment(entry.height, motion), entry.signature)
+    check(draft.run, state, motion)
+
+    name = derive("proposal", draft.domain.run_id, encode(motion))
+    record.pending = None if is_void(state, motion) else Pending(motion, name, motion.at)
+    record.proposed, record.changed_at = motion.number, state.height
 
 
-def basis(view: View) -> Basis:
-    """What a motion is drafted against. It names only differences, so on any other it means another thing."""
-    return view.domain.run_id, view.state.amendments.enacted, view.state.amendments.paused_at
-
-
-def stage_of(record: Amendments) -> tuple[int, ...]:
-    return record.count, record.enacted, record.pending is None, record.paused_at
-
-
-def proposed(view: View, motion: Motion) -> Amended:
-    """The run as it would be."""
-    after = view.state.training.step if motion.at is None else motion.at
-    return with_edition(view.run, Edition(motion.number, after, motion.change))
-
-
-def is_void(view: View, motion: Motion) -> bool:
+def is_void(state: State, motion: Motion) -> bool:
     """Such a one only withdraws what is pending, and so needs no consent."""
-    return (motion.change, motion.then) == (
-        NO_CHANGE,
-        "pause" if view.state.amendments.paused_at else "train",
-    )
+    return (motion.change, motion.then) == (NO_CHANGE, "pause" if state.amendments.paused_at else "train")
 
 
-def check(view: View, motion: Motion) -> None:
+def proposed(run: Run, state: State, motion: Motion) -> Amended:
+    """The run as it would be."""
+    after = state.training.step if motion.at is None else motion.at
+    return with_edition(run, Edition(motion.number, after, motion.change))
+
+
+def check(run: Run, state: State, motion: Motion) -> None:
     """The reasons are for the organizer to read."""
-    record, step, run = view.state.amendments, view.state.training.step, proposed(view, motion)
-    require(motion.number == record.count + 1, "another amendment has come in between")
-    require(step < view.run.steps, f"the run has ended at step {step:,}")
+    record, training = state.amendments, state.training
+    require(not training.ending, f"the run has ended at step {training.step:,}")
     require(encode(decode_change(motion.change)) == motion.change, "a change in an unusual encoding")
     sizes = [len(motion.change), *(len(edition.change) for edition in record.editions)]
     fits = len(sizes) <= MAX_EDITIONS and sum(sizes) <= MAX_EDITIONS_BYTES
     require(fits or motion.change == NO_CHANGE, "the ledger has no room for more amendments")
-    earliest = step if record.paused_at else min(step + NOTICE_STEPS, view.run.steps)
-    require(run.steps >= earliest, f"the run cannot end before step {earliest:,}")
+    new, step = proposed(run, state, motion), training.step
+    earliest = step if record.paused_at else min(step + NOTICE_STEPS, _last_step(run))
+    require(_last_step(new) >= earliest, f"the run cannot end before step {earliest:,}")
     if motion.at is not None:
-        latest = step if record.paused_at else min(run.steps, view.run.steps)
+        latest = step if record.paused_at else min(_last_step(run), _last_step(new))
         require(
             motion.at >= earliest, f"the run is at step {step:,}, and {earliest:,} is the first to choose"
         )
@@ -77,91 +74,73 @@ def check(view: View, motion: Motion) -> None:
         require(motion.at <= latest, f"the run {halt} at step {latest:,}")
 
 
-def propose(view: View, state: State, signed: Signed, amendment: Amendment) -> None:
-    """It replaces any that is pending."""
-    record, motion = state.amendments, amendment.motion
-    require(is_organizer(view, signed.signer), "only the organizer proposes amendments")
-    require(signed.signer not in state.membership.banned, "the organizer is banned")
-    require(amendment.height == state.height and motion.number > record.count, "a stale amendment")
-    view.check_signed(signed)
-    check(view, motion)
-    record.count, record.agreed = motion.number, set()
-    record.pending = None if is_void(view, motion) else Pending(motion, motion.at)
+def _last_step(run: Run) -> float:
+    """A run that ends by its batches, or by its peers' own choice, may take any number of steps."""
+    return inf if run.rules.workload.total_batches or run.rules.open_ended else run.steps
 
 
-def agree(view: View, state: State, signed: Signed, consent: Consent) -> None:
-    record, peer = state.amendments, signed.signer
-    pending = record.pending
-    require(pending and not pending.passed and pending.name == consent.motion, "consent to no open amendment")
-    require(peer in view.grid.voters and peer not in record.agreed, "consent that changes nothing")
-    view.check_signed(signed)
-    record.agreed.add(peer)
-
-
-def ask_to_resume(view: View, state: State, signed: Signed, resumption: Resumption) -> None:
-    record, peer = state.amendments, signed.signer
-    require(0 < record.paused_at < resumption.height <= state.height, "a word on no present pause")
-    if resumption.wanted:
-        require(peer in view.grid.voters and peer not in record.lifting, "a request that changes nothing")
-    else:
-        fresh = resumption.height > record.upheld_at and bool(record.lifting)
-        require(fresh and is_organizer(view, peer), "only the organizer upholds a pause, when asked")
-    view.check_signed(signed)
-    if resumption.wanted:
-        record.lifting.add(peer)
-    else:
-        record.upheld_at = state.height
-
-
-def review(view: View, state: State, *, stepped: bool, interlude: bool) -> None:
-    """Call after a block's entries and its step. Settings change only where no gradient is under way."""
-    record, step = state.amendments, state.training.step
-    resting = bool(record.paused_at) and not interlude
-    if (pending := record.pending) and not pending.passed and view.is_quorum(record.agreed):
-        last = min(view.run.steps, proposed(view, pending.motion).steps)
-        soon = step if record.paused_at else min(step + NOTICE_STEPS, last)
-        record.pending = pending = replace(
-            pending, at=soon if pending.at is None else pending.at, passed=True
-        )
-    if pending and (view.run.steps if pending.at is None else pending.at) <= step and (stepped or resting):
-        record.pending, record.agreed = None, set()
-        if pending.passed and pending.at == step:
-            _enact(view.run, state, pending.motion)
-    if resting and record.paused_at and view.is_quorum(record.lifting):
-        _resume(state)
-        if state.follows(2):  # What was drafted for a paused run could pause it again.
-            record.pending, record.agreed = None, set()
-
-
-def restarts_epoch(run: Run, state: State, change: Change) -> bool:
-    if change.data is None:
+def is_pause_abandoned(run: Run, state: State) -> bool:
+    """Whether a voter asks to end a pause, and the organizer has not been heard for an hour."""
+    roll, paused_at = state.roll, state.amendments.paused_at
+    if not (paused_at and any(roll.profiles[voter].resume == paused_at for voter in state.seats.voters)):
         return False
-    return not (state.follows(2) and change.data.given_to(run.task).has_batches_of(run.task))
+    heard = (time for member, time in zip(roll.members, roll.heard, strict=True) if member.key == run.inviter)
+    return state.clock >= next(heard, 0) + clock.HOUR_SECONDS
 
 
-def _enact(run: Run, state: State, motion: Motion) -> None:
-    record, training, change = state.amendments, state.training, decode_change(motion.change)
-    record.enacted = motion.number
-    if motion.then == "end":
-        change = replace(change, steps=training.step)
-    if (data := encode(change)) != NO_CHANGE:
-        record.editions += (Edition(motion.number, training.step, data),)
-    if restarts_epoch(run, state, change):
-        training.hands, training.dealt, training.returned, training.lanes = {}, 0, b"", NOTHING_OWED
-        if state.follows(2):
-            training.postponed, training.setbacks = {}, {}
+def count_consent(draft: Draft) -> None:
+    state, record = draft.state, draft.state.amendments
+    if (pending := record.pending) and not pending.passed:
+        profiles = state.roll.profiles
+        if draft.is_quorum(
+            [voter for voter in state.seats.voters if profiles[voter].consent == pending.name]
+        ):
+            last = _last_step(proposed(draft.run, state, pending.motion))
+            soon = int(min(state.training.step + NOTICE_STEPS, last))
+            record.pending = replace(pending, at=soon if pending.at is None else pending.at, passed=True)
+
+
+def between_tries(draft: Draft, *, is_last_step: bool, has_stepped: bool) -> None:
+    """Enact or drop an amendment whose time has come, and end a pause that a quorum wants to end.
+
+    An amendment that names no step gives notice only while steps come. A run that is paused, has stalled or
+    is about to end takes it at once.
+    """
+    state, record, step = draft.state, draft.state.amendments, draft.state.training.step
+    if pending := record.pending:
+        cannot_wait = pending.motion.at is None and (is_last_step or not has_stepped)
+        is_due = pending.at is not None and pending.at <= step
+        if pending.passed and (is_due or cannot_wait):
+            _enact(draft, pending.motion)
+        elif is_due and not record.paused_at:
+            record.pending = None
     if record.paused_at:
-        lifting = record.lifting
-        _resume(state)
-        record.lifting = lifting if motion.then == "pause" else set()
+        profiles = state.roll.profiles
+        if draft.is_quorum(
+            [voter for voter in state.seats.voters if profiles[voter].resume == record.paused_at]
+        ):
+            _resume(state)
+
+
+def _enact(draft: Draft, motion: Motion) -> None:
+    state, record, training = draft.state, draft.state.amendments, draft.state.training
+    task = draft.run.task
+    if motion.change != NO_CHANGE:
+        record.editions += (Edition(motion.number, training.step, motion.change),)
+        draft.run = with_edition(draft.run, record.editions[-1])
+    if not draft.run.task.has_batches_of(task):
+        training.queue = Queue()
+    record.enacted, record.pending, record.changed_at = motion.number, None, state.height
     if motion.then == "pause":
-        record.paused_at = state.height
+        record.paused_at = record.paused_at or state.height
+    elif record.paused_at:
+        _resume(state)
+    if motion.then == "end":
+        training.ending = "finished"
 
 
 def _resume(state: State) -> None:
-    """With a new draw, since whoever ends a pause has long known the old one, and who is asleep."""
-    record, training = state.amendments, state.training
-    # Any hostile leader of the pause might have chosen its own block for this, as one of a beat can.
-    training.beats_before -= state.height - record.paused_at
-    training.draw = state.beacon[:DRAW_BYTES]
-    record.paused_at, record.lifting = 0, set()
+    """An amendment that was drafted for the paused run is dropped, since it could pause the run again."""
+    record = state.amendments
+    record.paused_at, record.pending = 0, None
+    record.resumed_at, record.changed_at = state.clock, state.height

@@ -1,105 +1,48 @@
-"""How a run goes over to a later release's rules, which `State.revision` numbers.
+"""How a run goes over to the rules of a later release, while its members upgrade one by one.
 
-To change a rule, raise `KNOWN`, and let the rule ask `State.follows`. If the state itself must change, add a
-function to `UPGRADES`. Until then seals must stay as the last release makes them, so a new field is
-`msgspec.UNSET`, and no record or message may have a new form. A revision cannot change the bytes of a
-gradient, a batch or the optimizer's step: those go by `Run.revision`, at which the run was founded.
+To change a rule, raise `KNOWN`, and let the rule ask for `State.revision`.
 """
 
 from collections import Counter
-from collections.abc import Callable
 
-from msgspec.structs import replace
-
-from swarmgrad.protocol.rules.membership import census
-from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.rules.state.state import Knowledge, Revision, State
-from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import Signed, require
+from swarmgrad.protocol.quorums import quorum
+from swarmgrad.protocol.rules import roll
+from swarmgrad.protocol.rules.draft import Draft
+from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import Run
-from swarmgrad.protocol.types.statements import Release
 
-KNOWN = 2
-"""The latest that this release can follow."""
-
-
-def _pardon_the_acquitted(run: Run, state: State) -> None:
-    """Revision 1 left them their terms. In float64 those stay, since liars were acquitted too."""
-    trials = state.trials
-    if run.task.arithmetic != "float64" and (terms := trials.suspensions.get("author")):
-        kept = trials.marks.keys() | {case.accused[0] for case in trials.cases.values() if case.refuted}
-        trials.suspensions["author"] = {peer: term for peer, term in terms.items() if peer in kept}
-        trials.vetoed = {peer: term for peer, term in trials.vetoed.items() if peer in kept}
-
-
-def _to_revision_2(run: Run, state: State) -> None:
-    """Gives the state's new fields their first values."""
-    census.begin(run, state)
-    _pardon_the_acquitted(run, state)
-    state.trials.notices = {}
-    state.training.postponed, state.training.setbacks = {}, {}
-    state.training.left_out_by = {}
-    pledges = state.training.pledges
-    state.training.pledges = replace(pledges, account=pledges.account.narrowed())
-
-
-UPGRADES: dict[int, Callable[[Run, State], None]] = {2: _to_revision_2}
-"""By revision, what its first block does before anything else. A run founded at it begins with the same."""
-
-
-def declare(view: View, state: State, signed: Signed, release: Release) -> None:
-    peer, revision = signed.signer, state.revision
-    last = revision.known.get(peer, Knowledge(revision.number, "", 0))
-    require(peer in view.grid.voters and release.revision != last.revision, "no news of a voter's rules")
-    require(last.height < release.height == state.height, "stale news of a voter's rules")
-    view.check_signed(signed)
-    revision.known[peer] = Knowledge(release.revision, release.version, state.height)
-
-
-def voters_needed(view: View) -> int:
-    """A quorum even if the hostile have lied. Near the floor they could then forbid every upgrade.
-
-    So fewer do, unless an organizer on the roll lacks the later rules. It could pause the run in any case.
-    """
-    state, revision = view.state, view.state.revision
-    behind = (
-        p
-        for p in roll.members(state)
-        if p not in revision.known or revision.known[p].revision <= revision.number
-    )
-    wary = state.follows(2) and any(state.membership.members[p].key == view.run.inviter for p in behind)
-    return max(
-        view.quorum, min(view.quorum + view.hostile, len(view.grid.voters) - view.hostile * (not wary))
-    )
-
-
-def review(view: View, state: State) -> None:
-    """Call at each base. Rules that enough voters know at two in a row begin after the second."""
-    revision, needed = state.revision, voters_needed(view)
-    claims = sorted(said.revision for peer, said in revision.known.items() if peer in view.grid.voters)
-    common = claims[-needed] if len(claims) >= needed else 0
-    revision.number = max(revision.number, min(revision.coming, common))
-    revision.coming = common if common > revision.number else 0
+KNOWN = 1
+"""The latest revision that this release can follow."""
 
 
 def require_known(state: State) -> None:
-    require(state.revision.number <= KNOWN, "the run has gone over to the rules of a later swarmgrad")
+    require(state.revision <= KNOWN, "the run has gone over to the rules of a later swarmgrad")
 
 
-def begin(run: Run, state: State) -> None:
-    """Call first for each draft, and for the first state, before it has a layout or its inheritance."""
-    revision = state.revision
-    while revision.applied < min(revision.number, KNOWN):
-        revision.applied += 1
-        if upgrade := UPGRADES.get(revision.applied):
-            upgrade(run, state)
+def voters_needed(run: Run, state: State) -> int:
+    """So many leave a quorum even if the hostile lie about their release. At the floor they could veto.
+
+    So fewer do, unless an organizer on the roll lacks the later rules. It could pause the run in any case.
+    """
+    voters, hostile, listed = len(state.seats.voters), state.seats.hostile, state.roll
+    behind = (member for member in roll.members(state) if listed.profiles[member].revision <= state.revision)
+    is_wary = any(listed.members[member].key == run.inviter for member in behind)
+    return max(quorum(voters), min(quorum(voters) + hostile, voters - hostile * (not is_wary)))
 
 
-def what_to_install(revision: Revision) -> str:
+def review(draft: Draft) -> None:
+    """Call this at each checkpoint. Rules that enough voters know at two in a row begin after the second."""
+    state = draft.state
+    known = sorted(state.roll.profiles[voter].revision for voter in state.seats.voters)
+    common = known[-voters_needed(draft.run, state)]
+    state.revision = max(state.revision, min(state.coming_revision, common))
+    state.coming_revision = common if common > state.revision else 0
+
+
+def what_to_install(state: State) -> str:
     """Members say which versions they run, and the commonest is named. Nobody says where to get it."""
-    number = revision.coming or revision.number
-    versions = Counter(
-        said.version for said in revision.known.values() if said.revision >= number and said.version
-    )
+    number, profiles = state.coming_revision or state.revision, state.roll.profiles
+    versions = Counter(said.version for said in profiles if said.revision >= number and said.version)
     named = "".join(f"swarmgrad {version} or " for version, _ in versions.most_common(1))
     return f"install {named}a later release, which knows revision {number} of the rules"

@@ -7,8 +7,8 @@ from functools import partial
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.core_jobs import ReadBlobs, SaveBlobs
-from swarmgrad.protocol.interfaces import Aggregate
 from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.types.blocks import StepRecord
 from swarmgrad.protocol.types.run import PeerId
 
 Hint = Callable[[int, bytes], tuple[list[PeerId], float]]
@@ -30,11 +30,11 @@ class AggregateStore:
         self._ctx, self._get = ctx, partial(fetcher.get, rare=rare)
         self._deposits: dict[tuple[int, tuple[bytes, ...]], _Deposit] = {}
 
-    def saved(self, step: int, work: Aggregate) -> bool:
+    def saved(self, step: int, work: StepRecord) -> bool:
         deposit = self._deposits.get((step, work.digests))
         return deposit is not None and deposit.saved
 
-    def secure(self, step: int, work: Aggregate, then: Callable[[], None], hint: Hint | None = None) -> None:
+    def secure(self, step: int, work: StepRecord, then: Callable[[], None], hint: Hint | None = None) -> None:
         """Call `then` once every slice is durable. Without a hint, my own disk is the first place to look."""
         key, ctx = (step, work.digests), self._ctx
         if known := self._deposits.get(key):
@@ -57,7 +57,8 @@ class AggregateStore:
                 deposit.scope.run(SaveBlobs("aggregate", step, list(deposit.blobs.values())), finish)
 
         def fetch(stored: Sequence[Blob | None]) -> None:
-            sizes = ctx.training.slice_sizes(ctx.view, len(work.digests))
+            size = ctx.view.codec(len(work.digests)).size("slice")
+            sizes = range(size, size + 1)
             deposit.blobs = {b.digest: b for b in stored if b and b.digest in columns and b.size in sizes}
             if len(deposit.blobs) == len(columns):
                 return finish(None)
@@ -71,7 +72,7 @@ class AggregateStore:
 
         return fetch([]) if hint else deposit.scope.run(ReadBlobs(list(columns)), fetch)
 
-    def abandon_rivals(self, step: int, work: Aggregate) -> None:
+    def abandon_rivals(self, step: int, work: StepRecord) -> None:
         """Stop fetching for this step's other proposals. One that comes again is fetched again."""
         self.forget(lambda *key: key[0] == step and key[1] != work.digests and not self._deposits[key].saved)
 

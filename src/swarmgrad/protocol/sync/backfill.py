@@ -2,9 +2,9 @@
 
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import FindGaps
-from swarmgrad.protocol.interfaces import Aggregate
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
+from swarmgrad.protocol.types.blocks import StepRecord
 
 PAGE_BLOCKS = 256
 
@@ -18,7 +18,7 @@ class Backfill:
         self._through = 0
         self._unsearched = 0
         """The highest block that I have yet to look at."""
-        self._gaps: list[tuple[int, Aggregate]] = []
+        self._gaps: list[tuple[int, StepRecord]] = []
 
     def begin(self, through: int) -> None:
         """Look at all steps up to this one. Every start loads a checkpoint, so a crash loses no gap."""
@@ -31,7 +31,7 @@ class Backfill:
         """Older blocks have come."""
         self.begin(self._through)
 
-    def _found(self, gaps: list[tuple[int, Aggregate]]) -> None:
+    def _found(self, gaps: list[tuple[int, StepRecord]]) -> None:
         self._gaps = [(step, work) for step, work in gaps if step <= self._through]
         self._go_on()
 

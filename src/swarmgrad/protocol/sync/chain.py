@@ -10,10 +10,12 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.containment import Damaged
 from swarmgrad.protocol.core import NOBODY, Core
 from swarmgrad.protocol.core_jobs import ReadCommits, SaveBase, SaveCommits
-from swarmgrad.protocol.interfaces import LedgerView
 from swarmgrad.protocol.lifecycle import Turn
-from swarmgrad.protocol.proofs import FEW_VOTERS, lists
+from swarmgrad.protocol.rules import ledger, news
+from swarmgrad.protocol.rules.proofs import FEW_VOTERS, lists
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.sync.gaps import Gaps
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.records import Forged
 from swarmgrad.protocol.types.run import PeerId
@@ -33,7 +35,7 @@ class Chain:
         ctx: Core,
         last: Commit | None,
         on_block: Callable[[Any], dict[str, float]],
-        on_saved: Callable[[LedgerView, Commit], None],
+        on_saved: Callable[[View, Commit], None],
         gaps: Gaps,
         commit: Callable[[Sequence[Commit]], object],
     ) -> None:
@@ -90,7 +92,7 @@ class Chain:
             self._doubted = True
             ctx.forever.run(ReadCommits(anchor[0]), partial(compare, anchor[1]))
 
-    def jump(self, base: SaveBase[Any], then: Callable[[], None]) -> None:
+    def jump(self, base: SaveBase, then: Callable[[], None]) -> None:
         """Go on from a proved base. `then` runs once that is saved."""
         ctx, known = self._ctx, len(self._ctx.view.membership.members)
 
@@ -113,7 +115,8 @@ class Chain:
             if ctx.outdated or (foreign and not self._gaps.is_filled_by(ctx.view.height, commit)):
                 break
             try:
-                block, view = ctx.ledger.apply(ctx.view, commit)
+                view = ledger.accept(ctx.view, commit, trust_voters=True)
+                block = decode_block(commit.block)
             except Invalid as error:
                 self._check_own_state()
                 if not isinstance(error, Forged):
@@ -141,7 +144,7 @@ class Chain:
             )
         return bool(accepted)
 
-    def _saved(self, view: LedgerView, last: Commit) -> None:
+    def _saved(self, view: View, last: Commit) -> None:
         ctx, self._saved_height = self._ctx, view.last_height
         self._on_saved(view, last)
         if self.mending and view is ctx.view:
@@ -152,7 +155,7 @@ class Chain:
         ctx = self._ctx
         if self.last and ctx.now >= self._check_at:
             self._check_at = ctx.now + CHECK_SECONDS
-            if ctx.ledger.decode_block(self.last.block).seal != ctx.ledger.seal_of(ctx.view):
+            if decode_block(self.last.block).seal != ledger.seal_of(ctx.view.state):
                 raise Damaged("the ledger's state has changed in this peer's memory: start it again")
 
     def _report_dropped(self, commit: Commit, error: Invalid) -> None:
@@ -160,7 +163,7 @@ class Chain:
         ctx, height = self._ctx, self._ctx.view.height
         if (height, ctx.now) >= self._dropped:
             with suppress(Invalid):
-                ctx.ledger.check_commit(ctx.view, commit)
+                ledger.check_commit(ctx.view, commit)
                 self._dropped = height, ctx.now + REPEAT_SECONDS
                 reason = f"the voters have certified a block {height:,} that this peer cannot follow: {error}"
                 ctx.note("unfollowed", height=height, reason=reason)
@@ -172,8 +175,8 @@ class Chain:
         elif start == self._ctx.view.height:
             self._gaps = self._gaps._replace(blocks={start: None, **self._gaps.blocks})
 
-    def _report_news(self, before: LedgerView, *, jumped: bool = False) -> None:
-        for event, fields in self._ctx.ledger.news(before, self._ctx.view, jumped=jumped):
+    def _report_news(self, before: View, *, jumped: bool = False) -> None:
+        for event, fields in news.between(before, self._ctx.view, jumped=jumped):
             self._ctx.note(event, **fields)
 
     def _find_myself(self, start: int) -> None:

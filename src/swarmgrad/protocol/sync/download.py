@@ -9,7 +9,7 @@ from swarmgrad.protocol.core_jobs import CHUNK_BYTES, SaveBlobs
 from swarmgrad.protocol.net.fetch import HEDGE_SECONDS, HEDGES, Fetcher
 from swarmgrad.protocol.sync import stripes
 
-MANIFEST_BYTES, MANIFEST_BYTES_PER_STRIPE = 1 << 16, 128
+MANIFEST_BYTES, MANIFEST_BYTES_PER_STRIPE = 1 << 16, 256
 """The most that a manifest may have: a base, and so much for each stripe. The wait for it follows this."""
 REPORT_SECONDS = 10.0
 

@@ -5,7 +5,7 @@ from datetime import timedelta
 from math import inf
 
 from swarmgrad.protocol.core import Core
-from swarmgrad.protocol.proofs import TRUST_DAYS
+from swarmgrad.protocol.rules.proofs import TRUST_DAYS
 
 LEAP_SECONDS = 3600.0
 """A wall clock that gains so much between two heartbeats shows a suspend, or has been set."""

@@ -1,12 +1,13 @@
 """Going on from memory while my disk is full, if members behind NAT may have no other relay."""
 
 from collections.abc import Callable
+from math import inf
 
 from swarmgrad.errors import DiskError
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import HoldWrites, ReleaseWrites
-from swarmgrad.protocol.interfaces import LedgerView
 from swarmgrad.protocol.own_membership import can_do_without
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import PeerId
 
 RELEASE_SECONDS = 2.0
@@ -18,13 +19,19 @@ class FullDisk:
 
     def __init__(self, ctx: Core, on_room: Callable[[], None]) -> None:
         self._ctx, self._on_room, self._saved = ctx, on_room, ctx.view
+        self._failed_at = -inf
 
-    def saved(self, view: LedgerView) -> None:
+    @property
+    def is_stuck(self) -> bool:
+        """Whether a write is waiting for room. I can then neither vote nor relay blocks."""
+        return self._ctx.now < self._failed_at + RELEASE_SECONDS
+
+    def saved(self, view: View) -> None:
         self._saved = view
 
     def on_failure(self, unsaved: set[PeerId]) -> None:
         """`unsaved` are the members whose disks seem to be full as well."""
-        ctx, view = self._ctx, self._ctx.view
+        ctx, view, self._failed_at = self._ctx, self._ctx.view, self._ctx.now
         if ctx.held_after is not None or ctx.me not in view.dialable:
             return
         others = view.dialable & view.voters - view.quiet - ctx.down - unsaved - {ctx.me}

@@ -2,19 +2,16 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from typing import Generic, TypeVar
 
 from swarmgrad.protocol.core_jobs import WalRecord
-from swarmgrad.protocol.interfaces import LedgerView
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.sync.gaps import Gaps
 from swarmgrad.protocol.types.commits import Commit
 
-V = TypeVar("V", bound=LedgerView)
-
 
 @dataclass(frozen=True)
-class Memory(Generic[V]):
-    view: V
+class Memory:
+    view: View
     tail: Sequence[Commit]
     """The commits since the first step of the last published checkpoint, and at least the last one."""
     record: WalRecord | None

@@ -7,7 +7,8 @@ from typing import NamedTuple
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import MendCommits, ReadCommits, Replay
-from swarmgrad.protocol.interfaces import LedgerView
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.sync_messages import Commits, WantCommits
@@ -21,7 +22,7 @@ class _Lead(NamedTuple):
 
     sender: PeerId
     commits: tuple[Commit, ...]
-    after: LedgerView
+    after: View
 
 
 class Mender:
@@ -29,7 +30,7 @@ class Mender:
 
     def __init__(self, ctx: Core) -> None:
         self._ctx, self._through = ctx, 0
-        self._view: LedgerView | None = None
+        self._view: View | None = None
         """Before the damaged block that I am asking for."""
         self._useless: set[PeerId] = set()
         """Their copies did not mend it. A liar could otherwise always answer first."""
@@ -43,10 +44,10 @@ class Mender:
         ctx, idle = self._ctx, not self._through
         self._through = max(self._through, through)
         if idle and through:
-            self._replay(ctx.ledger.genesis(ctx.view))
+            self._replay(ledger.first_view(ctx.view))
 
-    def _replay(self, view: LedgerView) -> None:
-        def replayed(after: LedgerView | None) -> None:
+    def _replay(self, view: View) -> None:
+        def replayed(after: View | None) -> None:
             if after:
                 return self._replay(after)
             self._ctx.note("damaged", height=view.height)
@@ -58,8 +59,8 @@ class Mender:
             last = min(view.last_height + PAGE_BLOCKS, self._through)
             self._ctx.forever.run(Replay(view, last), replayed)
 
-    def _ask(self, view: LedgerView, lead: _Lead | None = None) -> None:
-        def looked(after: LedgerView | None) -> None:
+    def _ask(self, view: View, lead: _Lead | None = None) -> None:
+        def looked(after: View | None) -> None:
             """I may have pruned the block meanwhile."""
             self._view = None
             return self._replay(after) if after else self._ask(view)
@@ -84,7 +85,7 @@ class Mender:
             return
         commits = (*lead.commits, *page.commits)
 
-        def mended(after: LedgerView | None) -> None:
+        def mended(after: View | None) -> None:
             if after:
                 ctx.note("mended", height=view.height)
                 self._useless.clear()
@@ -106,9 +107,9 @@ class Mender:
         ctx.forever.run(MendCommits(view, commits, ctx.view.tip), mended)
 
 
-def _after(ctx: Core, view: LedgerView, commits: tuple[Commit, ...]) -> LedgerView | None:
+def _after(ctx: Core, view: View, commits: tuple[Commit, ...]) -> View | None:
     with suppress(Invalid):
         for commit in commits:
-            view = ctx.ledger.apply(view, commit)[1]
+            view = ledger.accept(view, commit, trust_voters=True)
         return view if commits else None
     return None

@@ -5,8 +5,10 @@ from collections.abc import Callable, Sequence
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import PrependCommits
+from swarmgrad.protocol.rules import proofs
 from swarmgrad.protocol.sync.snapshots import certifiers
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import PeerId
@@ -43,9 +45,9 @@ class OldBlocks:
             if edge is None:
                 return self._report()
             first, self._kept = edge
-            if self._ctx.ledger.decode_block(first.block).height == self._kept + 1:
+            if decode_block(first.block).height == self._kept + 1:
                 return self._store((), None)
-            self._oldest = oldest if oldest and self._ctx.proofs.are_linked([oldest, first]) else first
+            self._oldest = oldest if oldest and proofs.are_linked([oldest, first]) else first
             return self._ask()
 
         self._has_gained |= bool(commits)
@@ -62,9 +64,7 @@ class OldBlocks:
             self._sources = self._ctx.random.sample(links, len(links))
         self._wait(PATIENCE_SECONDS, self._pass_on)
         if self._oldest:
-            self._awaited = max(
-                1, self._kept, self._ctx.ledger.decode_block(self._oldest.block).height - self._span
-            )
+            self._awaited = max(1, self._kept, decode_block(self._oldest.block).height - self._span)
             self._ctx.send(self._sources[-1:], WantCommits(self._awaited), urgency="background")
 
     def _pass_on(self) -> None:
@@ -83,16 +83,16 @@ class OldBlocks:
         return True
 
     def _take(self, page: Commits, oldest: Commit) -> None:
-        view, lacking = self._ctx.view, self._ctx.ledger.decode_block(oldest.block).height - page.start
+        view, lacking = self._ctx.view, decode_block(oldest.block).height - page.start
         require(page.commits, "an empty page")
         if len(page.commits) < lacking:
             self._span = min(len(page.commits), lacking // 2)
             return self._wait(PAUSE_SECONDS, self._ask)
         parent, *children = joined = [*page.commits[:lacking], oldest]
-        require(self._ctx.proofs.are_linked(joined), "its blocks are out of order")
+        require(proofs.are_linked(joined), "its blocks are out of order")
         if page.start == 1:
             children, voters = joined, certifiers(self._ctx, view, parent)
         else:
-            voters = bitmap.pack(self._ctx.proofs.seated_by(parent))
-        self._ctx.proofs.check_certificates(view, children, voters)
+            voters = bitmap.pack(proofs.seated_by(parent))
+        proofs.check_certificates(view, children, voters)
         return self._store(children, parent)

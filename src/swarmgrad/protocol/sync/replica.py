@@ -7,12 +7,14 @@ from itertools import islice
 from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.core_jobs import Apply, ModelState, Restore, Tidy
 from swarmgrad.protocol.effects import Milestone
-from swarmgrad.protocol.interfaces import Aggregate, Header, LedgerView
 from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.rules import steps
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.backfill import Backfill
 from swarmgrad.protocol.sync.download import Download
+from swarmgrad.protocol.types.blocks import Block, StepRecord
 
 STALLED_SECONDS = 5
 FAR_STEPS = 32
@@ -31,7 +33,7 @@ class Replica:
         ctx: Core,
         fetcher: Fetcher,
         aggregate_store: AggregateStore,
-        tail: Iterable[Header],
+        tail: Iterable[Block],
         on_current: Callable[[], None],
         is_abreast: Callable[[], bool],
         steps_at_once: Callable[[], int | None],
@@ -50,7 +52,7 @@ class Replica:
         self._window = stripes.aggregates_at_once(ctx.view.run)
         """The aggregates that I fetch at once, and how far behind I may be to count as nearly current."""
         self.model: ModelState | None = None
-        self._works: dict[int, Aggregate] = {}
+        self._works: dict[int, StepRecord] = {}
         self._published: dict[int, ModelState] = {}
         self._saved = ctx.view
         self._scope = ctx.forever.child()
@@ -144,17 +146,17 @@ class Replica:
             self._lap = step, gap
         return self._kept_up or self.stocked
 
-    def learn(self, block: Header) -> None:
+    def learn(self, block: Block) -> None:
         if block.state_hash:
             step = block.hashed_step
-            self._published[step] = ModelState(step, block.state_hash, block.checkpoint)
+            self._published[step] = ModelState(step, block.state_hash, block.checkpoint, block.radii)
         if work := block.work:
             self._works[block.step] = work
             self._aggregate_store.forget(lambda step, digests: step == block.step and digests != work.digests)
             for digest in before.digests if (before := self._works.get(block.step - 1)) else ():
                 self._fetcher.overtaken(digest)
 
-    def saved(self, view: LedgerView) -> None:
+    def saved(self, view: View) -> None:
         """The ledger is durable up to this view."""
         if self._held >= self._saved.step:
             self._held_at = self._ctx.now
@@ -166,7 +168,7 @@ class Replica:
         self._scope.close()
         self.model, self._halted = None, True
 
-    def begin_at(self, view: LedgerView, tail: Iterable[Header]) -> None:
+    def begin_at(self, view: View, tail: Iterable[Block]) -> None:
         self._saved, self._halted = view, False
         for block in tail:
             self.learn(block)
@@ -296,7 +298,7 @@ class Replica:
             if last:
                 break
 
-    def _applied(self, scope: Scope, job: Apply[Aggregate], last: bool, model: ModelState | None) -> None:
+    def _applied(self, scope: Scope, job: Apply, last: bool, model: ModelState | None) -> None:
         ctx, step, work = self._ctx, job.step, job.work
         self._busy = not last and model is not None
         if model is None:
@@ -305,7 +307,7 @@ class Replica:
             return self.advance()
         self.model = model
         figures = work.figures(ctx.me if ctx.seated else None)
-        ctx.reach(Milestone.APPLIED, step, state_hash=model.state_hash.hex(), **figures)
+        ctx.reach(Milestone.APPLIED, step, state_hash=model.state_hash.hex(), radius=model.radius, **figures)
         self._aggregate_store.forget(lambda old, _: old <= step)
         self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.checkpoint[0])))
         if stripes.due(ctx.view.run, step):
@@ -318,4 +320,4 @@ class Replica:
             self.advance()
 
         self._tidying = True
-        self._ctx.forever.run(Tidy(self._ctx.ledger.oldest_needed(self._saved, step)), done)
+        self._ctx.forever.run(Tidy(steps.oldest_needed(self._saved, step)), done)

@@ -14,8 +14,10 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.core import NOBODY, Core
 from swarmgrad.protocol.core_jobs import ReadCommits, ReadFingerprint
 from swarmgrad.protocol.lifecycle import Turn
+from swarmgrad.protocol.rules import proofs, roll
 from swarmgrad.protocol.sync.snapshots import certifiers
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Commit, Phase
 from swarmgrad.protocol.types.run import PeerId, name_peers
 from swarmgrad.protocol.types.sync_messages import Compare, Rival, Status
@@ -58,7 +60,7 @@ class Rivals:
 
     def on_stray(self, peer: PeerId, commit: Commit) -> None:
         """`peer` has offered a next block that my ledger rejects."""
-        if self._ctx.ledger.decode_block(commit.block).parent != self._ctx.view.tip:
+        if decode_block(commit.block).parent != self._ctx.view.tip:
             self._search(peer)
 
     def _search(self, peer: PeerId) -> None:
@@ -142,7 +144,7 @@ class Rivals:
             self._read(peer, held[0], show, show)
 
     def _judge(self, peer: PeerId, commit: Commit) -> None:
-        view, block = self._ctx.view, self._ctx.ledger.decode_block(commit.block)
+        view, block = self._ctx.view, decode_block(commit.block)
         lane = "odd" if block.height % 2 else "even"
         stop = partial(self._ctx.refused, VOTED_ELSEWHERE, Turn.VOTED_ELSEWHERE)
 
@@ -166,10 +168,10 @@ class Rivals:
 
     def _weigh(self, peer: PeerId, shown: bytes) -> None:
         """Count a member's block against my ledger where no certificate could prove it a rival."""
-        block = self._ctx.ledger.decode_block(shown)
+        block = decode_block(shown)
 
         def compare_parents(own: Commit) -> None:
-            if self._ctx.ledger.decode_block(own.block).parent != block.parent:
+            if decode_block(own.block).parent != block.parent:
                 self._hear_dissent(peer, block.height)
 
         def compare_fingerprint(mine: bytes) -> None:
@@ -182,7 +184,7 @@ class Rivals:
 
     def _hear_dissent(self, peer: PeerId, height: int) -> None:
         ctx, view = self._ctx, self._ctx.view
-        hostile = max(view.hostile, self._ctx.ledger.hostile_members(view))
+        hostile = max(view.hostile, roll.hostile(view.rules, view.state.roll.census))
         was_reported = len(self._dissenters) > hostile
         self._dissenters.add(peer)
         if len(self._dissenters) > hostile and not (was_reported or self._reported):
@@ -194,23 +196,21 @@ class Rivals:
         view, proof, signers = self._ctx.view, commit.certificate, bitmap.unpack(commit.certificate.signers)
         if self._ctx.me not in signers or signers[-1] >= len(view.membership.members):
             return False
-        height = self._ctx.ledger.decode_block(commit.block).height
+        height = decode_block(commit.block).height
         vote = view.domain.vote(height, proof.round, Phase.PRECOMMIT, digest(commit.block))
         return view.certificates.verify_bls(signers, vote, proof.signature)
 
     def _report(self, rival: Commit, own: Commit, parent: Commit | None) -> None:
         """If the voters of my own block have certified both. Mine is checked too, in case of rot."""
-        ctx, block, signers = self._ctx, self._ctx.ledger.decode_block(own.block), rival.certificate.signers
+        ctx, block, signers = self._ctx, decode_block(own.block), rival.certificate.signers
         if rival.block != own.block and signers not in self._reported:
             linked = parent and digest(parent.block) == block.parent
             voters = (
-                bitmap.pack(ctx.proofs.seated_by(parent))
-                if parent and linked
-                else certifiers(ctx, ctx.view, own)
+                bitmap.pack(proofs.seated_by(parent)) if parent and linked else certifiers(ctx, ctx.view, own)
             )
             with suppress(Invalid):
                 for commit in rival, own:
-                    ctx.proofs.check_certificates(ctx.view, [commit], voters)
+                    proofs.check_certificates(ctx.view, [commit], voters)
                 self._reported.add(signers)
                 peers = bitmap.unpack(signers)
                 reason = f"{name_peers(peers)} signed a second ledger, with another block {block.height:,}"

@@ -4,21 +4,22 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from math import inf
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import proofs
 from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.core_jobs import FindBase, SaveBase
-from swarmgrad.protocol.interfaces import LedgerView
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.net.fetch import SLOW_SECONDS_PER_BYTE, Fetcher
 from swarmgrad.protocol.quorums import quorum
+from swarmgrad.protocol.rules import ledger, proofs, snapshots
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.sync.freshness import Freshness
 from swarmgrad.protocol.sync.sync import NEAR_BLOCKS
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.records import MAX_BLOCK_BYTES, require
 from swarmgrad.protocol.types.run import PeerId
@@ -63,11 +64,11 @@ class _Proved(NamedTuple):
         )
 
 
-def certifiers(ctx: Core, view: LedgerView, commit: Commit) -> bytes:
+def certifiers(ctx: Core, view: View, commit: Commit) -> bytes:
     """Who could certify a block, as a bitmap. It is empty if only the block's parent can tell."""
-    block = ctx.ledger.decode_block(commit.block)
+    block = decode_block(commit.block)
     if block.height == 1:
-        return bitmap.pack(ctx.ledger.genesis(view).voters)
+        return bitmap.pack(ledger.first_view(view).voters)
     return block.certifiers
 
 
@@ -89,7 +90,7 @@ class _Transfer:
         (self.source, self.base), self._patience, self._then = offer, patience, then
         self._pieces: list[Blob] = []
         self._wait, self._span = scope.child(), MAX_COMMITS
-        self.view: LedgerView | None = None
+        self.view: View | None = None
         self.tail = list(self.base.commits[:1])
         self.awaited = 0
         """Where the page begins that I have asked for."""
@@ -120,35 +121,33 @@ class _Transfer:
             return self._fetcher.get(name, size, self._wait, arrived, [self.source], bulk=True)
         data = b"".join(piece.data for piece in self._pieces)
         self._pieces.clear()
-        self.view = self._ctx.ledger.open_snapshot(self._ctx.view, self._known, self.base, data)
+        self.view = snapshots.proved(self._ctx.view, self._known, self.base, data)
         return self._ask_for_page(self.view)
 
-    def _ask_for_page(self, view: LedgerView) -> None:
-        block, first = self._ctx.ledger.decode_block(self.tail[0].block), self.base.first
+    def _ask_for_page(self, view: View) -> None:
+        block, first = decode_block(self.tail[0].block), self.base.first
         needed = stripes.first_step(view.run, view.checkpoint[0])
         if not first:
             return self._then(self, "")
         if block.hashed_step >= needed:
             require(first < block.height, "it lacks the blocks of its checkpoint")
         elif voters := certifiers(self._ctx, view, self.tail[0]):
-            self._ctx.proofs.check_certificates(view, self.tail[:1], voters)
+            proofs.check_certificates(view, self.tail[:1], voters)
             return self._then(self, "")
         self.awaited = max(min(first, block.height - 1), block.height - self._span)
         self._allow_for(MAX_BLOCK_BYTES)
         return self._ctx.send([self.source], WantCommits(self.awaited))
 
     def on_page(self, page: Commits) -> None:
-        def take(view: LedgerView) -> None:
-            lacking = self._ctx.ledger.decode_block(self.tail[0].block).height - page.start
+        def take(view: View) -> None:
+            lacking = decode_block(self.tail[0].block).height - page.start
             if len(page.commits) < lacking:
                 require(page.commits, "it lacks the blocks of its checkpoint")
                 self._span = min(len(page.commits), lacking // 2)
             else:
                 joined = [*page.commits[:lacking], self.tail[0]]
-                require(self._ctx.proofs.are_linked(joined), "its blocks are out of order")
-                self._ctx.proofs.check_certificates(
-                    view, joined[1:], bitmap.pack(self._ctx.proofs.seated_by(joined[0]))
-                )
+                require(proofs.are_linked(joined), "its blocks are out of order")
+                proofs.check_certificates(view, joined[1:], bitmap.pack(proofs.seated_by(joined[0])))
                 self.tail[:1] = joined
             self._ask_for_page(view)
 
@@ -163,7 +162,7 @@ class Snapshots:
         self,
         ctx: Core,
         fetcher: Fetcher,
-        jump: Callable[[SaveBase[Any]], None],
+        jump: Callable[[SaveBase], None],
         freshness: Freshness,
         spare_steps: int,
     ) -> None:
@@ -244,7 +243,7 @@ class Snapshots:
         """Short of my invitation's block, my own may be a second ledger's."""
         view, options = self._ctx.view, self._ctx.options
         named = options.anchor[0] if options.anchor else options.trust.height if options.trust else 0
-        own = (view.last_height < named and options.trust) or self._ctx.ledger.trust_in(view)
+        own = (view.last_height < named and options.trust) or snapshots.trust_in(view)
         return self._reached if self._reached and self._reached.height > (own.later or own).height else own
 
     @property
@@ -272,7 +271,7 @@ class Snapshots:
 
         def quorum_is_level() -> bool:
             # I may have voted for a handover without saving it. Then only those whom it seats can tell.
-            coming, ahead = () if taking_part else ctx.ledger.next_voters(view), self._ahead(NEAR_BLOCKS)
+            coming, ahead = () if taking_part else view.successors, self._ahead(NEAR_BLOCKS)
             if any(len(group - ahead) < quorum(len(group)) for group in coming):
                 return False
             groups = view.voters, view.voters.intersection(neighbours if taking_part else ())
@@ -317,7 +316,7 @@ class Snapshots:
     def on_base(self, peer: PeerId, base: Base) -> None:
         if peer in self._asked:
             passed = self._ctx.view.last_height if base.first else (self._known.later or self._known).height
-            block = self._ctx.ledger.decode_block(base.commits[0].block) if base.commits else None
+            block = decode_block(base.commits[0].block) if base.commits else None
             if block and block.checkpoint and block.height > passed:
                 self._offers.append((peer, base))
             self._asked.remove(peer)
@@ -330,7 +329,7 @@ class Snapshots:
         def rank(offer: tuple[PeerId, Base]) -> tuple[int, ...]:
             """A false offer shows only once it is downloaded."""
             (peer, base), block = offer, offer[1].commits[0].block
-            doubt = peer in self._failed, -self._ctx.proofs.support(self._known, base), -counts[block]
+            doubt = peer in self._failed, -proofs.support(self._known, base), -counts[block]
             return *doubt, not base.first, len(base.pieces), -self._step_of(base)
 
         likely = max(MAX_PIECE_BYTES, LIKELY_BYTES_PER_MEMBER * (self._known.later or self._known).members)
@@ -356,7 +355,7 @@ class Snapshots:
             self._retry_at = max(self._retry_at, self._ctx.now + self._patience / 8)
             self._patience = min(2 * self._patience, LAST_PATIENCE_SECONDS)
         elif not self._objection(best, best.view):
-            self._reached = self._ctx.ledger.trust_in(best.view)
+            self._reached = snapshots.trust_in(best.view)
             if best.base.first:
                 members = len(best.view.membership.members)
                 self._jump(SaveBase(best.tail, best.view, proofs.checkable(best.base.handovers, members)))
@@ -373,36 +372,32 @@ class Snapshots:
             self._ctx.note("rejected", peer=transfer.source, step=step, reason=fault)
             if fault == NOT_MINE:
                 reason = f"members signed a second ledger, whose step {step:,} cannot follow from this one"
-                self._ctx.note(
-                    "rival", height=self._ctx.ledger.decode_block(block).height, peers=[], reason=reason
-                )
+                self._ctx.note("rival", height=decode_block(block).height, peers=[], reason=reason)
         else:
             others = (offer for offer in self._offers if offer[1].commits[0].block != block)
             best, self._offers = transfer, [offer for offer in others if self._step_of(offer[1]) == step]
         self._go_on(best, fault)
 
     def _step_of(self, base: Base) -> int:
-        return self._ctx.ledger.decode_block(base.commits[0].block).hashed_step
+        return decode_block(base.commits[0].block).hashed_step
 
     def _rival_of(self, proved: bytes) -> bytes | None:
         """The digest of an earlier proved base that cannot be on its ledger."""
-        block, name = self._ctx.ledger.decode_block(proved), digest(proved)
+        block, name = decode_block(proved), digest(proved)
         new = self._proved[name] = _Proved(block.height, block.hashed_step, block.state_hash)
         return next(
             (other for other, old in self._proved.items() if other != name and new.excludes(old)), None
         )
 
-    def _objection(self, transfer: _Transfer, view: LedgerView) -> str:
+    def _objection(self, transfer: _Transfer, view: View) -> str:
         """Why a proved state is of no use, if so."""
         mine, anchor, base = self._ctx.view, self._ctx.options.anchor, transfer.base
         blocks = (commit.block for commit in (*transfer.tail, *base.commits))
-        if anchor and any(
-            self._ctx.ledger.decode_block(b).height == anchor[0] and digest(b) != anchor[1] for b in blocks
-        ):
+        if anchor and any(decode_block(b).height == anchor[0] and digest(b) != anchor[1] for b in blocks):
             return "it is of another ledger than my invitation"
         if view.height <= mine.height:
             return "I have passed it"
-        return "" if self._ctx.ledger.could_follow(mine, view) else NOT_MINE
+        return "" if snapshots.could_follow(mine, view) else NOT_MINE
 
     def takes(self, peer: PeerId, page: Commits) -> bool:
         """Whether the page was for a transfer."""

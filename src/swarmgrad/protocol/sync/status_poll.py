@@ -9,6 +9,7 @@ from statistics import median
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.net.routes import MIN_RELAYS
 from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.rules import clock
 from swarmgrad.protocol.types.net_messages import Routed
 from swarmgrad.protocol.types.records import Signed
 from swarmgrad.protocol.types.run import PeerId
@@ -182,7 +183,7 @@ class StatusPoll:
     def is_overdue(self, seconds: float) -> bool:
         """Whether that is unusually long for a block, by the ledger's pace and that of my neighbours."""
         told = [said.step_seconds for peer, said in self.latest.items() if peer in self._ctx.links]
-        least = self._ctx.ledger.least_block_seconds(self._ctx.view)
+        least = 0 if self._ctx.view.crews else clock.MIN_TICK_SECONDS
         return seconds > STUCK_SECONDS + 3 * max(least, median(told or [0]))
 
     @property

@@ -10,7 +10,7 @@ from msgspec.structs import asdict, replace
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.specs import Amount, Fraction, Group, OptimizerSpec, Points
 from swarmgrad.protocol.types.records import Count, Digest, Record, parse, require
-from swarmgrad.protocol.types.run import MAX_SHARD_BYTES, Dataset, Run, TaskSpec
+from swarmgrad.protocol.types.run import MAX_SHARD_BYTES, Dataset, Run, TaskSpec, Workload
 
 MAX_CHANGE_BYTES = 1 << 17
 ChangeBytes = Annotated[bytes, Meta(max_length=MAX_CHANGE_BYTES)]
@@ -87,6 +87,7 @@ class Change(Record, frozen=True):
     optimizer: Rates | None = None
     local_optimizer: Rates | None = None
     data: Data | None = None
+    workload: Workload | None = None
 
 
 class Motion(Record, frozen=True):
@@ -166,9 +167,17 @@ def with_edition(run: Run, edition: Edition) -> Amended:
         "task": task,
         "calibration": calibration,
         "optimizer": optimizer,
+        "rules": replace(run.rules, workload=change.workload or run.rules.workload),
     }
     new |= {"before": run, "edition": edition}
     return Amended(**asdict(run) | new)
+
+
+def as_of(run: Run, number: int) -> Run:
+    """The run without any edition after the amendment of this number."""
+    while isinstance(run, Amended) and run.edition.number > number:
+        run = run.before
+    return run
 
 
 def amended(run: Run, editions: Sequence[Edition]) -> Run:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import cache, partial
 from typing import Any
 
-from msgspec import UNSET, Meta, Struct, inspect, msgpack
+from msgspec import NODEFAULT, UNSET, Meta, Struct, inspect, msgpack
 from msgspec.structs import replace
 
 ORDERED = Meta(extra={"ordered": True})
@@ -30,8 +30,13 @@ def _same(value: Any) -> Any:
 
 
 def _tidy_fields(fields: dict[str, _Tidy], old: Struct) -> Struct:
-    values = {name: getattr(old, name) for name in fields}
-    return replace(old, **{name: fields[name](value) for name, value in values.items() if value is not UNSET})
+    return replace(old, **{name: tidy(getattr(old, name)) for name, tidy in fields.items()})
+
+
+def _set_fields(fields: dict[str, _Tidy], old: Struct) -> dict[str, Any]:
+    """msgspec sizes a map's header for all fields, so a later release's unset one could change the bytes."""
+    values = ((name, getattr(old, name)) for name in old.__struct_fields__)
+    return {name: fields.get(name, _same)(value) for name, value in values if value is not UNSET}
 
 
 def _tidy_for(kind: inspect.Type, order: _Tidy = sorted) -> _Tidy:
@@ -56,6 +61,8 @@ def _tidy_for(kind: inspect.Type, order: _Tidy = sorted) -> _Tidy:
             return lambda items: [tidy(item) for tidy, item in zip(parts, items, strict=True)]
         case inspect.StructType():
             fields = {f.name: tidy for f in kind.fields if (tidy := _tidy_for(f.type)) is not _same}
+            if any(not f.required and f.default is f.default_factory is NODEFAULT for f in kind.fields):
+                return partial(_set_fields, fields)
             if fields:
                 return partial(_tidy_fields, fields)
         case inspect.UnionType():

@@ -20,14 +20,9 @@ from swarmgrad.protocol.types.run import PeerId
 
 
 class Phase(IntEnum):
-    AUDITED = 0
-    """A prevote for a new step: I hold the aggregate on disk, and I recomputed my column's slice."""
-    REPEATED = 1
-    """A prevote for a step that is proposed again: I hold the aggregate on disk."""
-    EMPTY = 2
-    """A prevote for a block without a step."""
-    PRECOMMIT = 3
-    TIMEOUT = 4
+    PREVOTE = 0
+    PRECOMMIT = 1
+    TIMEOUT = 2
     """I would like to leave this round. It binds the signer to nothing."""
 
 
@@ -49,18 +44,12 @@ class Certified(Record, tag="certified", frozen=True):
     phase: Phase
     subject: Digest
     certificate: Certificate
-    audit: Certificate | None
-    """The AUDITED certificate of the same block, if it is a step and the phase is a later one."""
     origin: Annotated[PeerId, Meta(ge=-1, le=1 << 20)]
     """Who made it. Only a hint for relays."""
 
     @property
     def round(self) -> int:
         return self.certificate.round
-
-    @property
-    def proof_of_audit(self) -> Certificate | None:
-        return self.certificate if self.phase is Phase.AUDITED else self.audit
 
 
 class Proposal(Statement, frozen=True):
@@ -89,22 +78,10 @@ class Vote(Statement, frozen=True):
         return None if repeatable else (self.round, self.phase is Phase.PRECOMMIT)
 
 
-class Seal(Record, frozen=True):
-    """What follows from a block by the rules. `node.formats.format6` reads a ledger by this alone."""
-
-    voters: Bitmap
-    """Of the next block."""
-    banned: Bitmap
-    state: Digest
-    keys: Digest | None
-    """Of the members up to the last voter, if the block may have changed the voters."""
-
-
 class Commit(Record, frozen=True):
-    """A block with its proofs: one record of the ledger."""
+    """A block with its certificate: one record of the ledger."""
 
     block: BlockBytes
-    audit: Certificate | None
     certificate: Certificate
 
 

@@ -4,7 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from swarmgrad.protocol.types.records import MAX_ENTRIES, Count, Digest, Record, Signature, Statement
+from swarmgrad.protocol.types.records import Count, Digest, Record, Signature, Statement
 from swarmgrad.protocol.types.run import Address, Member, Name
 
 
@@ -53,14 +53,3 @@ class Presence(Statement, frozen=True):
     name: Name = ""
     """What the leaderboard calls me."""
     team: Name = ""
-
-
-class Invitations(Statement, frozen=True):
-    """From the organizer: how many invitations I have issued in all, and keys of some that I take back."""
-
-    issued: Count
-    withdrawn: Annotated[tuple[Digest, ...], Meta(max_length=MAX_ENTRIES)]
-    void_below: Count = 0
-    """I also take back all with a lower number, whose keys I have lost."""
-    revoked: Annotated[tuple[Digest, ...], Meta(max_length=MAX_ENTRIES)] = ()
-    """And these, which `issued` never counted: sign-up keys, their invitations, and watchers' passes."""

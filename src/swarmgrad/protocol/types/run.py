@@ -11,15 +11,15 @@ from swarmgrad.crypto.merkle import ROOT_BYTES, Part
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import CENTERED_CLIPPING, OptimizerSpec, Precision, TensorSpec
 
-FORMAT = 6
+FORMAT = 7
+MAX_STEP_BATCHES = 1 << 16
+MAX_JOB_BATCHES = 1 << 12
 FULL_EFFORT = 8
-"""A contribution covers `effort` eighths of a batch."""
+"""A task can compute some eighths of a batch. A swarm always asks for all of it."""
 MAX_LOCAL_STEPS = 4096
 LOCAL_STEP_BYTES = 2
 HOSTILE_PERCENT = 15
 MAX_SOURCES = 16
-HONOURED_RUNS = 4
-"""An invitation outlives so many successors."""
 MAX_SHARDS = 1 << 22
 MAX_SHARD_BYTES = 4_000_000
 MAX_BATCH_BYTES = 64_000_000
@@ -35,6 +35,7 @@ NAMED_PEERS = 12
 
 T = TypeVar("T")
 Positive = Annotated[int, Meta(ge=1)]
+Count = Annotated[int, Meta(ge=0, le=1 << 47)]
 Address = Annotated[str, Meta(max_length=255)]
 MAX_NAME = 32
 Name = Annotated[str, Meta(max_length=MAX_NAME)]
@@ -90,7 +91,7 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """Digests of the files that the task reads. Peers fetch them from each other."""
     code_digest: bytes = b""
     local_steps: Annotated[int, Meta(ge=1, le=MAX_LOCAL_STEPS)] = 1
-    """How many steps a peer takes on its own for each contribution."""
+    """How many steps a peer takes on its own for each batch of a job."""
     local_optimizer: OptimizerSpec | None = None
     """What takes those steps, if there are several. Its schedule counts exchanges."""
     script_optimizer: OptimizerSpec | None = None
@@ -143,12 +144,15 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     Every view of a weight then follows training. A script is also tested against its loop, loses the use of
     its optimizer, and has its rows dealt. A run that keeps its code keeps this value.
     """
-    epochs: Annotated[float, Meta(gt=0, le=1e6)] | UnsetType = UNSET
-    """The passes over the dataset that the run file asked for. No rule of the ledger reads this."""
 
     @property
     def has_rounds(self) -> bool:
         return self.local_steps > 1
+
+    @property
+    def reads_in_order(self) -> bool:
+        """A script's own sampler has shuffled its batches, so the run must not shuffle them again."""
+        return bool(self.strict and self.script_optimizer)
 
     @property
     def batch_tokens(self) -> int | None:
@@ -158,7 +162,7 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def batch_bytes(self) -> int:
-        """What a member must fetch to compute, or to repeat, one contribution."""
+        """What a member must fetch for each batch of its job."""
         return self.dataset.batch_bytes if self.dataset else 0
 
     @property
@@ -191,7 +195,7 @@ class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
     """The first `trainable` floats belong to the optimizer. The rest are model buffers."""
     initial_digest: bytes
     radius: float
-    """For the whole vector. A slice's radius is this over the square root of the number of columns."""
+    """The first clipping radius, for the whole vector."""
     radius_floor: float
     radius_cap: float
     references: tuple[bytes, ...] = ()
@@ -204,8 +208,27 @@ class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
     """Like `references`, for many small batches of a task whose code reads its surroundings."""
 
 
+class Workload(Struct, frozen=True, forbid_unknown_fields=True):
+    """How many batches the run trains on."""
+
+    step_batches: Annotated[int, Meta(ge=1, le=MAX_STEP_BATCHES)] = 1
+    """The batches of a full step. A step's sum is always divided by this number."""
+    job_batches: Annotated[int, Meta(ge=1, le=MAX_JOB_BATCHES)] = 1
+    """The most batches that one crew computes in one try."""
+    total_batches: Count = 0
+    """The run ends once so many have counted or been left out. If it is 0, the run ends by its steps."""
+
+
 class Rules(Struct, frozen=True, forbid_unknown_fields=True):
+    workload: Workload = Workload()
+    slack: Annotated[int, Meta(ge=0, le=64)] = 0
+    """How many members a crew can lose and still certify its job."""
+    least_signers: Annotated[int, Meta(ge=1, le=64)] = 2
+    """The fewest members that must agree on a result, even in a swarm with no room for a liar."""
     admission: Literal["invitation", "open"] = "invitation"
+    """An open run publishes a sign-up key, with which anybody can make an invitation."""
+    sign_ups_per_day: Positive = 5
+    """The most members that an open run admits in a day."""
     min_peers: Positive = 1
     """Training waits until this many members have joined."""
     planned_peers: Positive = 1
@@ -216,63 +239,75 @@ class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     """The share of the roll that may be hostile. Friends who lower it get a swarm that pauses less."""
     expiry_days: Annotated[float, Meta(ge=0)] = 14
     """So long an absence takes a member, or an unused invitation, off the roll. 0 is never."""
-    trainers: Annotated[int, Meta(ge=1, le=64)] = 32
-    """The most members that train in one step of local rounds. The others repeat their work."""
-    few_train: bool | None = None
-    """In single steps, one member of each line trains for all of it. None lets founding choose."""
     aggregation: str = CENTERED_CLIPPING
     """The robust rule: a built-in one, or `module:function`."""
     aggregation_digest: bytes = b""
     """Of such a function's source. Founding fills it in."""
-    layout_blocks: Annotated[int, Meta(ge=4)] = 48
-    absence_blocks: Annotated[int, Meta(ge=16)] = 64
+    open_ended: bool = False
+    """A lab's run. Its peers stop at the last step, but its ledger never ends, so it can go on later."""
     checkpoint_steps: Positive = 32
     mesh_peers: Positive = 100
-    """Up to this size every pair of peers is linked. Larger swarms relay along rows and columns."""
-    shuffle_batches: Annotated[int, Meta(ge=1, le=1 << 14)] = 1024
-    """Each batch is drawn from so many of its member's. More take more disk, and are harder to foresee."""
+    """Up to this size every pair of peers is linked. Larger swarms link through relays."""
     sources: Annotated[tuple[PeerId, ...], Meta(min_length=1, max_length=MAX_SOURCES)] = (PeerId(0),)
     """The founders that hold all the data, and never drop any."""
-    max_left_out: Annotated[int, Meta(ge=0)] | UnsetType = UNSET
-    """A run that leaves out more batches than this ends with an error. Unset means none."""
+    max_left_out: Count = 0
+    """A run that leaves out more failing batches than this is reported as a failure."""
 
 
-class Passes(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """What has become of an earlier run's invitations. The others still admit."""
+class Remainder(Struct, frozen=True, forbid_unknown_fields=True):
+    """The rest of an epoch that a run of an earlier format began, in an order of its own."""
 
-    run_id: bytes
-    spent: tuple[bytes, ...]
-    """The keys that its ledger has as used or withdrawn."""
-    void_below: int
-    issued: Annotated[int, Meta(ge=0)]
-    unused: Annotated[int, Meta(ge=0)]
-    signed_up: tuple[tuple[bytes, int], ...] = ()
-    """How many each sign-up key has admitted, in it and before."""
+    end: Count
+    """The position at which that epoch ends. These batches take the positions just before it."""
+    shards: bytes
+    """A bitmap of the shards of which no batch has been dealt in it."""
+    batches: bytes
+    """The numbers of the other batches that are still to count, as `>u4`."""
+
+
+class Place(Struct, frozen=True, forbid_unknown_fields=True):
+    """How far a run has come in its order of batches."""
+
+    next: Count = 0
+    returned: tuple[Count, ...] = ()
+    """The earlier positions that have neither counted nor been left out."""
+    left_out: Count = 0
+    first_left_out: tuple[Count, ...] = ()
+    remainder: Remainder | None = None
 
 
 class Origin(Struct, frozen=True, forbid_unknown_fields=True):
     """The earlier run that this one continues. Its members are the founders, under their old numbers."""
 
     run_id: bytes
-    step: int
-    """Its last step. The first checkpoint holds the parameters and the optimizer's state after it."""
-    banned: tuple[PeerId, ...]
-    absent: tuple[PeerId, ...]
-    """Members who had no seat at that step, the latest to leave first. They get one when they come back."""
-    former: tuple[PeerId, ...] = ()
-    """Members who are off the roll, so that nobody waits for them. They too may come back."""
-    data_since: int = 0
-    """The step after which that data began."""
+    step: Count
+    """The first checkpoint holds the parameters and the optimizer's state after this step."""
     ancestors: tuple[tuple[bytes, int], ...] = ()
     """The runs before the earlier one, newest first, each with the last of its steps that was kept."""
-    admitted: Annotated[int, Meta(ge=0)] = 0
-    """How many invitations were used in all those runs."""
-    passes: Annotated[tuple[Passes, ...], Meta(max_length=HONOURED_RUNS)] = ()
-    """Newest first. Only earlier releases wrote any, since invitations now lapse with their run."""
-    state: dict[str, Any] = {}
-    """What is inherited of the ledger's last state, by the names of its fields."""
-    height: int | UnsetType = UNSET
-    """Of the founder's last block. Only release 0.4.0 wrote it, and nothing reads it."""
+    banned: tuple[MemberId, ...] = ()
+    former: tuple[MemberId, ...] = ()
+    """Members who are off the roll, so that nobody waits for them. They may come back."""
+    newcomers: tuple[MemberId, ...] = ()
+    """Members who are on the roll, but whom no census had counted."""
+    absent: tuple[MemberId, ...] = ()
+    """Members of the census who were not there, the latest to leave first."""
+    counted: Count = 0
+    """The size of the census, with the invited that it had counted."""
+    invited: Count = 0
+    """How many more members were expected. Their invitations have lapsed, but their places are kept."""
+    admitted: Count = 0
+    """How many invitations were used in all the earlier runs."""
+    names: dict[MemberId, tuple[Name, Name]] = {}
+    """With the names of their teams."""
+    credit: dict[MemberId, Count] = {}
+    convictions: dict[MemberId, Annotated[int, Meta(ge=1, le=1000)]] = {}
+    batches: Count = 0
+    """How many the earlier runs' steps have counted."""
+    data_since: Count = 0
+    """The step after which the present data began."""
+    place: Place = Place()
+    radii: bytes = b""
+    """As `numeric.radii.Radii` stores them. If there are none, they begin at the calibration's radius."""
 
     @property
     def lineage(self) -> dict[bytes, int]:
@@ -336,15 +371,6 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
         return self.origin.admitted if self.origin else 0
 
     @property
-    def passes(self) -> tuple[Passes, ...]:
-        return self.origin.passes if self.origin else ()
-
-    @property
-    def invitations(self) -> int:
-        """How many this ledger may accept, since `max_invitations` counts those of earlier runs too."""
-        return max(0, self.rules.max_invitations - self.admitted)
-
-    @property
     def start_is_prunable(self) -> bool:
         """A successor's first state is a checkpoint like any other, if machines can be tested without it."""
         return self.start > 0 and self.task.portable_initial
@@ -399,7 +425,7 @@ def format_of(data: bytes) -> int:
 def origin_of(data: bytes) -> Origin | None:
     """Only the lineage, of a run of any format."""
     found = _decode(data, _Descended).origin
-    return Origin(found.run_id, found.step, (), (), ancestors=found.ancestors) if found else None
+    return Origin(found.run_id, found.step, found.ancestors) if found else None
 
 
 def decode_run(data: bytes) -> Run:

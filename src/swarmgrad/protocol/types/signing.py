@@ -1,10 +1,13 @@
 """The exact bytes behind every signature. Each names the run and its purpose."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.crypto.keys import Identity, Verifier
+from swarmgrad.protocol.types.amendments import Motion
 from swarmgrad.protocol.types.commits import Phase
+from swarmgrad.protocol.types.entries import InvitationNews, Model, Profile, Result
 from swarmgrad.protocol.types.joining import Application, Delegation, Invitation
 from swarmgrad.protocol.types.records import Signed, Statement, encode
 from swarmgrad.protocol.types.run import Member, PeerId
@@ -22,23 +25,33 @@ class Domain:
     def vote(self, height: int, round: int, phase: Phase, subject: bytes) -> bytes:
         return derive("vote", self.run_id, height, round, phase, subject)
 
-    def beacon(self, height: int, previous: bytes) -> bytes:
-        return derive("beacon", self.run_id, height, previous)
+    def announcement(self, member: PeerId, height: int, profile: Profile) -> bytes:
+        return derive("announcement", self.run_id, member, height, encode(profile))
 
-    def dealing(self, seed: bytes, dealer: PeerId) -> bytes:
-        return derive("dealing", self.run_id, seed, dealer)
+    def heard(self, clock: int) -> bytes:
+        return derive("heard", self.run_id, clock)
 
-    def coin(self, height: int) -> bytes:
-        return derive("coin", self.run_id, height)
+    def share(self, try_number: int, job: bytes, result: Result) -> bytes:
+        return derive("share", self.run_id, try_number, job, encode(result))
 
-    def ballot(self, case: bytes, finding: int) -> bytes:
-        return derive("ballot", self.run_id, case, finding)
+    def draw(self, call: int) -> bytes:
+        """An honest drawer signs this only once the block of that height is committed."""
+        return derive("draw", self.run_id, call)
 
-    def presence(self, height: int) -> bytes:
-        return derive("presence", self.run_id, height)
+    def stored(self, try_number: int, roots: Iterable[bytes], before: Model) -> bytes:
+        return derive("stored", self.run_id, try_number, b"".join(roots), encode(before))
 
-    def lapse(self, height: int, owner: PeerId) -> bytes:
-        return derive("lapse", self.run_id, height, owner)
+    def publication(self, model: Model) -> bytes:
+        return derive("publication", self.run_id, encode(model))
+
+    def time_up(self, phase: str, number: int) -> bytes:
+        return derive("time up", self.run_id, phase.encode(), number)
+
+    def invitation_news(self, news: InvitationNews) -> bytes:
+        return derive("invitation news", self.run_id, encode(news))
+
+    def amendment(self, height: int, motion: Motion) -> bytes:
+        return derive("amendment", self.run_id, height, encode(motion))
 
     def application(self, member: Member, height: int, nonce: bytes) -> bytes:
         return derive(

@@ -20,7 +20,6 @@ class Status(Record, tag="status", frozen=True):
     mode: Literal["hello", "tell", "ask", "follow"]
     height: Count
     round: Count = 0
-    plan_round: LastRound = -1
     has_proposal: bool = False
     proofs: Annotated[tuple[Certified, ...], Meta(max_length=2)] = ()
     """The certificates behind my round and my lock."""

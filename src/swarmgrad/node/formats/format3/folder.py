@@ -3,10 +3,9 @@
 from collections.abc import Callable, Iterator
 from math import ceil, inf
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
-from msgspec.structs import astuple
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.node.formats.damage import stop_at_damage
@@ -14,7 +13,7 @@ from swarmgrad.node.formats.folder import OldFolder
 from swarmgrad.node.formats.format3 import arithmetic, records
 from swarmgrad.node.formats.format3.arithmetic import Floats
 from swarmgrad.node.formats.format3.ledger import Ledger
-from swarmgrad.node.formats.hand_on import HandOn, Heir, Roll, latest_first
+from swarmgrad.node.formats.hand_on import HandOn, Roll, latest_first
 from swarmgrad.node.formats.records import Manifest, decode, require
 from swarmgrad.node.storage.store import DATABASE, Store
 
@@ -37,7 +36,7 @@ class Folder(OldFolder):
     def __init__(self, path: Path) -> None:
         data = (path / "run.bin").read_bytes()
         self.run: records.Run = decode(data, records.Run)
-        self.path, self.run_id = path, digest(data)
+        self.path, self.run_id, self.fields = path, digest(data), decode(data, dict[str, Any])
         self.ledger = Ledger(self.run, self.run_id)
         self._store = Store(path, readonly=True) if (path / DATABASE).exists() else None
         self.damage = stop_at_damage(self._store, records.Block) if self._store else None
@@ -55,24 +54,16 @@ class Folder(OldFolder):
         absent = set(range(len(ledger.members))) - ledger.last_voters - ledger.banned
         untried = absent.intersection(ledger.probation)
         return Roll(
-            members=[Heir(*astuple(member)) for member in ledger.members],
+            members=ledger.members,
             banned=sorted(ledger.banned),
             absent=latest_first(absent - untried, ledger.last_seated, ()),
             former=sorted(untried),
         )
 
-    def hand_on(self, state: State) -> HandOn:
-        ledger, roll = self.ledger, self.roll()
-        trained, checked = ledger.tally.packed(len(ledger.members), self.run.task.get("local_steps", 1))
-        return HandOn(
-            run_id=self.run_id,
-            step=state.step,
-            arrays=[state.parameters, state.moments],
-            roll=roll,
-            credit=trained,
-            checked=checked,
-            records={"probation": {peer: ledger.probation[peer] for peer in roll.former}},
-        )
+    def hand_on(self, step: int) -> HandOn:
+        ledger = self.ledger
+        trained, checked = ledger.tally.credit(len(ledger.members), self.run.task.get("local_steps", 1))
+        return HandOn(run_id=self.run_id, step=step, roll=self.roll(), credit=trained, checked=checked)
 
     def latest(self, initial: Callable[[], Floats], up_to: float = inf) -> State | None:
         """The last state that the stored steps reach. `initial` computes what a folder need not store."""

@@ -6,24 +6,21 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from msgspec.structs import astuple
-
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Verifier
-from swarmgrad.node.formats import unused_batches
+from swarmgrad.node.formats import dealing
 from swarmgrad.node.formats.damage import stop_at_damage
 from swarmgrad.node.formats.folder import OldFolder
 from swarmgrad.node.formats.format4 import hands, ledger
 from swarmgrad.node.formats.format4.records import Block, Origin, Run
 from swarmgrad.node.formats.format4.state import State
-from swarmgrad.node.formats.hand_on import HandOn, Heir, Roll, latest_first
+from swarmgrad.node.formats.hand_on import HandOn, Roll, latest_first
 from swarmgrad.node.formats.models import Aggregate, Initializer, Models, Published
 from swarmgrad.node.formats.records import Commit, decode
 from swarmgrad.node.formats.tally import Tally
 from swarmgrad.node.sectors import read_whole
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.pieces import Shape
 
 PAGE = 256
@@ -34,8 +31,7 @@ class Folder(OldFolder):
         run_file = read_whole(path / "run.bin")
         run: Run = decode(run_file, Run)
         self.path, self.run_id, self.format = path, digest(run_file), run.format
-        self.fields: dict[str, Any] = decode(run_file, dict[str, Any])
-        """The whole run file as plain values."""
+        self.fields = decode(run_file, dict[str, Any])
         if not run.exact:
             self.fields["task"]["arithmetic"] = "plain"
         self.state = self.at_last_step = self._first = ledger.genesis(run, self.run_id)
@@ -56,7 +52,7 @@ class Folder(OldFolder):
             checkpoint_interval=run.rules.checkpoint_steps,
             optimizer_of=lambda _: run.optimizer,
             codec_for=lambda slices: Codec(
-                run.calibration.floats, slices, run.precision, cut=Shape.by_column
+                run.calibration.floats, slices, run.precision.for_codec, cut=Shape.by_column
             ),
             initial=initial and partial(initial, self.fields["task"]),
         )
@@ -74,34 +70,29 @@ class Folder(OldFolder):
         spared = last.away if 3 * len(seated - last.away) > 2 * len(seated) else set()
         present = (seated - spared) or (on_roll - state.away)
         return Roll(
-            members=[Heir(*astuple(member)) for member in state.members],
+            members=state.members,
             banned=sorted(state.banned),
             absent=latest_first(on_roll - present, last.away_since, last.voters),
             former=sorted(state.off_roll - state.banned),
+            waiting=sorted(state.waiting - state.banned),
             admitted=(state.run.origin or Origin()).admitted + len(state.invitations),
             invited=state.unused_invitations,
             counted=state.roll_size + min(state.counted_invitations, state.unused_invitations),
         )
 
-    def hand_on(self, model: Model) -> HandOn:
-        """The members and their credit are those of the last block, whichever step the model is of."""
-        state, then, origin = self.state, self._state_after(model.step), self.state.run.origin
-        trained, checked = self.tally.packed(len(state.members), state.run.task.local_steps)
+    def hand_on(self, step: int) -> HandOn:
+        state, then, origin = self.state, self._state_after(step), self.state.run.origin
+        trained, checked = self.tally.credit(len(state.members), state.run.task.local_steps)
         return HandOn(
             run_id=self.run_id,
             ancestors=((origin.run_id, origin.step), *origin.ancestors) if origin else (),
-            step=model.step,
-            arrays=model.arrays,
+            step=step,
             roll=self.roll(),
             data_since=origin.data_since if origin else 0,
             dealt=then.dealt,
-            unused=unused_batches.pack([then.returned, hands.kept(then), *then.hands.values()]),
+            unused=dealing.numbers_in([then.returned, hands.kept(then), *then.hands.values()]),
             credit=trained,
             checked=checked,
-            records={
-                "probation": dict(sorted(state.probation.items())),
-                "awaited": sorted(state.waiting - state.banned),
-            },
         )
 
     def _blocks(self) -> Iterator[tuple[Block, State]]:

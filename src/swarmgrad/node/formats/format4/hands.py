@@ -1,11 +1,9 @@
 """How formats 4 and 5 dealt a dataset's batches to the members, and which of them were not used."""
 
-import zlib
-from itertools import accumulate, count
-from math import gcd
+from itertools import count
 
-from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
+from swarmgrad.node.formats import dealing
 from swarmgrad.node.formats.format4.lanes import LANES, Dues
 from swarmgrad.node.formats.format4.records import Dataset, Run
 from swarmgrad.node.formats.format4.state import State
@@ -82,9 +80,8 @@ def inherited(run: Run, packed: bytes) -> bytes:
     """The batches that the run before had not used."""
     if not packed or (dataset := run.task.dataset) is None:
         return b""
-    data = zlib.decompressobj().decompress(packed, 1 << 28)
-    gaps = (int.from_bytes(data[at : at + WIDTH]) for at in range(0, len(data), WIDTH))
-    return b"".join((number % (1 << 32) % dataset.batches).to_bytes(WIDTH) for number in accumulate(gaps))
+    numbers = dealing.numbers_in([dealing.inherited_hand(packed)])
+    return b"".join((number % dataset.batches).to_bytes(WIDTH) for number in numbers)
 
 
 def kept(state: State) -> bytes:
@@ -121,10 +118,6 @@ def _next_shard(state: State, dataset: Dataset) -> bytes:
 
 
 def _shard(seed: int, dataset: Dataset, turn: int) -> list[bytes]:
-    size, shards = 1 << dataset.shard_level, dataset.shards
-    epoch, place = divmod(turn, shards)
-    stride = draws.below(shards, derive("shard stride", seed, epoch))
-    while gcd(stride, shards) != 1:
-        stride += 1
-    first = (draws.below(shards, derive("first shard", seed, epoch)) + place * stride) % shards * size
+    size = 1 << dataset.shard_level
+    first = next(iter(dealing.rest_of_epoch(seed, dataset.shards, turn))) * size
     return [number.to_bytes(WIDTH) for number in range(first, min(first + size, dataset.batches))]

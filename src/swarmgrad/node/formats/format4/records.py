@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 from msgspec import Raw, Struct
 
-from swarmgrad.node.formats.records import Calibration as Sizes
 from swarmgrad.node.formats.records import (
+    Bits,
     Certificate,
     Member,
     Outcome,
@@ -14,7 +14,8 @@ from swarmgrad.node.formats.records import (
     decode,
     is_marked,
 )
-from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.node.formats.records import Calibration as Sizes
+from swarmgrad.numeric.specs import OptimizerSpec
 
 INNOCENT, UNCOMPUTABLE, GUILTY, NEAR = range(4)
 GRADIENT, TILE, SLICE, WITHHOLDING = range(4)
@@ -75,7 +76,7 @@ class Run(Struct, frozen=True):
     task: Task
     calibration: Calibration
     optimizer: OptimizerSpec
-    precision: Precision
+    precision: Bits
     rules: Rules
     checkpoint: bytes
     founders: tuple[Member, ...]

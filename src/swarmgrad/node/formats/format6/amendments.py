@@ -128,6 +128,7 @@ class Version(NamedTuple):
     run: Run
     data_since: int
     """The step after which its batches began."""
+    edition: Edition | None = None
 
 
 def versions(run_file: bytes, editions: Iterable[Edition]) -> list[Version]:
@@ -139,7 +140,7 @@ def versions(run_file: bytes, editions: Iterable[Edition]) -> list[Version]:
         fields = _changed(old.fields, old.run.task, decode(edition.change, Change))
         run = convert(fields, Run)
         data_since = old.data_since if run.task.batches == old.run.task.batches else edition.after
-        found.append(Version(edition.after, fields, run, data_since))
+        found.append(Version(edition.after, fields, run, data_since, edition))
     return found
 
 

@@ -8,25 +8,26 @@ from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any
+
+import numpy as np
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
-from swarmgrad.node.formats import unused_batches
+from swarmgrad.node.formats import dealing
 from swarmgrad.node.formats.damage import Damage
 from swarmgrad.node.formats.folder import OldFolder
 from swarmgrad.node.formats.format6 import seals
 from swarmgrad.node.formats.format6.amendments import Version, versions
 from swarmgrad.node.formats.format6.records import FORMAT, Run
 from swarmgrad.node.formats.format6.state import State, first_state
-from swarmgrad.node.formats.hand_on import HandOn
+from swarmgrad.node.formats.format6.training import CREDIT
+from swarmgrad.node.formats.hand_on import HandOn, Roll
 from swarmgrad.node.formats.models import Aggregate, Initializer, Models, Published
 from swarmgrad.node.formats.records import decode, require
 from swarmgrad.node.sectors import read_whole
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.numeric.model import Model
 
 CACHED_STATE = "state-3"
 LAST_REVISION = 2
@@ -58,6 +59,8 @@ class Folder(OldFolder):
             )
             """The heights of the blocks that fail their checksums or are missing."""
             self._state = next(self._stored_states())
+            self._step_voters = frozenset[int]()
+            """The voters of the last step."""
             self.link = self._follow(published, verifier or Verifier())
             """That of the last block which could be followed."""
             self.blocks, self.steps, self.damage = self.link.height, self.link.step, None
@@ -66,6 +69,7 @@ class Folder(OldFolder):
                 self.damage = Damage(self.blocks + 1, saved)
             self.versions = versions(run_file, self._state.amendments.editions)
             opened.pop_all()
+        self.fields = self.versions[0].fields
         self.models = Models(
             store=self.store,
             published=published,
@@ -73,8 +77,8 @@ class Folder(OldFolder):
             sizes=run.calibration,
             checkpoint_interval=run.rules.checkpoint_steps,
             optimizer_of=lambda step: self.version_of(step).run.optimizer,
-            codec_for=lambda slices: Codec(run.calibration.floats, slices, run.precision),
-            initial=initial and partial(initial, self.versions[0].fields["task"]),
+            codec_for=lambda slices: Codec(run.calibration.floats, slices, run.precision.for_codec),
+            initial=initial and partial(initial, self.fields["task"]),
         )
 
     def close(self) -> None:
@@ -94,40 +98,35 @@ class Folder(OldFolder):
         """The settings with which this step was taken, or was to be taken."""
         return next((each for each in reversed(self.versions) if each.after < step), self.versions[0])
 
-    def hand_on(self, model: Model) -> HandOn:
-        """The members and their credit are those of the last block, whichever step the model is of.
+    def roll(self) -> Roll:
+        return self._state.membership.roll(self._run, self.link.voters, self._step_voters)
 
-        The place in the data is that of the last stored state up to the model's step, since only the rules
-        could tell which batches later steps have drawn. Those batches are therefore dealt again.
+    def hand_on(self, step: int) -> HandOn:
+        """The place in the data is that of the last stored state up to this step.
+
+        Only the rules could tell which batches later steps have drawn, so those are dealt again.
         """
         run, state, last = self._run, self._state, self.versions[-1]
-        then = self._state_for(model.step)
-        data_since, place = min(last.data_since, model.step), then.training
+        then, membership = self._state_for(step), state.membership
+        data_since, place = min(last.data_since, step), then.training
         # The place means nothing if the data has changed since, and the new data begins at its start.
         same_data = self.versions[len(then.amendments.editions)].data_since == last.data_since
         has_place = same_data and last.run.task.dataset is not None
         place_step = place.step if same_data else data_since
-        membership = state.membership
-        marks = {peer: {"height": 0, "step": model.step} for peer in state.trials.marks}
-        records: dict[str, dict[int, Any]] = {
-            "names": membership.names,
-            "teams": membership.teams,
-            "probation": membership.probation,
-            "marks": {peer: mark for peer, mark in marks.items() if peer not in membership.banned},
-        }
         return HandOn(
             run_id=self.run_id,
             ancestors=((run.origin.run_id, run.origin.step), *run.origin.ancestors) if run.origin else (),
-            step=model.step,
-            arrays=model.arrays,
-            roll=membership.roll(run, self.link.voters),
+            step=step,
+            roll=self.roll(),
             data_since=data_since,
             dealt=place.dealt if has_place else 0,
-            unused=unused_batches.pack(place.unused()) if has_place else b"",
-            place_step=place_step if last.run.task.dataset and place_step != model.step else None,
-            credit=state.training.credit,
-            checked=state.training.checked,
-            records={name: dict(sorted(each.items())) for name, each in records.items() if each},
+            unused=dealing.numbers_in(place.unused()) if has_place else [],
+            place_step=place_step if last.run.task.dataset and place_step != step else None,
+            credit=np.frombuffer(state.training.credit, CREDIT).tolist(),
+            checked=np.frombuffer(state.training.checked, CREDIT).tolist(),
+            names=membership.names,
+            teams=membership.teams,
+            marked=sorted(state.trials.marks.keys() - membership.banned),
         )
 
     def _follow(self, published: Published, verifier: Verifier) -> seals.Link:
@@ -144,6 +143,8 @@ class Folder(OldFolder):
             work = block.work
             aggregate = Aggregate(work.radii, [each.outcome.digest for each in work.slices]) if work else None
             published.add(block.step, aggregate, block.state_hash, block.checkpoint)
+            if work and height == before.height + 1:
+                self._step_voters = before.voters
             if height > stored_at:
                 state.follow(self._run, before, block, chain.link)
         lost = chain.link.height + 1 < self.store.first()

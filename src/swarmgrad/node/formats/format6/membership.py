@@ -8,7 +8,7 @@ seat, nothing expires, and a probationer is promoted once it has a seat.
 from typing import NamedTuple
 
 from msgspec import Struct
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from swarmgrad.node.formats.format6.records import (
     Application,
@@ -21,7 +21,7 @@ from swarmgrad.node.formats.format6.records import (
     statements,
 )
 from swarmgrad.node.formats.format6.seals import Link, fewest_voters
-from swarmgrad.node.formats.hand_on import Heir, Roll, latest_first
+from swarmgrad.node.formats.hand_on import Roll, latest_first
 from swarmgrad.node.formats.records import Member, Record
 
 PROBATION_BATCHES = 3
@@ -86,14 +86,16 @@ class Membership(Struct, kw_only=True):
         self.waiting -= link.voters
         self.census = Census(max(counted, len(self._on_roll())))
 
-    def roll(self, run: Run, voters: frozenset[int]) -> Roll:
+    def roll(self, run: Run, voters: frozenset[int], step_voters: frozenset[int] = frozenset()) -> Roll:
+        """Members stop one by one for a migration, so the voters of the last step count as present too."""
         on_roll = self._on_roll()
-        absent = on_roll - (voters - self.away)
+        absent = on_roll - (voters - self.away) - step_voters
         return Roll(
-            members=[Heir(*astuple(member)) for member in self.members],
+            members=self.members,
             banned=sorted(self.banned),
             absent=latest_first(absent, self.away_since, voters),
             former=sorted(set(range(len(self.members))) - on_roll - self.banned),
+            waiting=sorted(self.waiting.union(self.awaited) - self.banned),
             admitted=run.source.admitted + len(self.invitations),
             invited=self._expected(run) - len(self.awaited),
             counted=self._counted(run),

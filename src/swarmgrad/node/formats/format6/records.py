@@ -5,6 +5,7 @@ from typing import Any
 from msgspec import Raw, Struct
 
 from swarmgrad.node.formats.records import (
+    Bits,
     Calibration,
     Certificate,
     Member,
@@ -14,7 +15,7 @@ from swarmgrad.node.formats.records import (
     Statement,
     decode,
 )
-from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.numeric.specs import OptimizerSpec
 
 FORMAT = 6
 
@@ -92,7 +93,7 @@ class Run(Struct, frozen=True):
     task: Task
     calibration: Calibration
     optimizer: OptimizerSpec
-    precision: Precision
+    precision: Bits
     rules: Rules
     checkpoint: bytes
     founders: tuple[Member, ...]

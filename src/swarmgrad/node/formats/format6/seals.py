@@ -3,7 +3,7 @@
 The seal of each block names the voters of the next, and the run file names those of the first.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec import Raw, msgpack
@@ -109,12 +109,3 @@ class Chain:
         proved = self._verifier.verify_possession(member.key, member.bls_key, member.bls_proof)
         require(proved, "a member has no proof of its key")
         return member.bls_key
-
-
-def links(run_file: bytes, records: Iterable[bytes], verifier: Verifier) -> Iterator[Link]:
-    """That of the run's start, and then that of each record of a whole ledger, once its certificates hold."""
-    chain = Chain(decode(run_file, Run), digest(run_file), verifier)
-    yield chain.link
-    for height, record in enumerate(records, 1):
-        chain.take(height, record)
-        yield chain.link

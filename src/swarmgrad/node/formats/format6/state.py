@@ -4,7 +4,7 @@ from typing import Any
 
 from msgspec import Struct
 
-from swarmgrad.node.formats import unused_batches
+from swarmgrad.node.formats import dealing
 from swarmgrad.node.formats.format6.amendments import Amendments
 from swarmgrad.node.formats.format6.membership import Membership, first_membership
 from swarmgrad.node.formats.format6.records import Block, Run
@@ -44,7 +44,7 @@ class State(Struct, kw_only=True):
 def first_state(run: Run) -> State:
     origin = run.source
     given = origin.state
-    returned = unused_batches.unpack(given.returned)
+    returned = dealing.inherited_hand(given.returned)
     return State(
         membership=first_membership(run),
         training=Training(

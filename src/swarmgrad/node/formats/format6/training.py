@@ -6,9 +6,9 @@ from collections.abc import Iterable, Iterator, Mapping
 import numpy as np
 from msgspec import Raw, Struct
 
+from swarmgrad.node.formats.dealing import NUMBER
 from swarmgrad.node.formats.format6.records import Block, Effort, Refuted, Run, Verdict, Work, statements
 from swarmgrad.node.formats.records import Record, marked
-from swarmgrad.node.formats.unused_batches import NUMBER
 
 EIGHTHS = 8
 DRAW_BYTES, BATCH_NUMBER_BYTES = 16, 6

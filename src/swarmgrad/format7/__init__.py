@@ -1,1 +1,0 @@
-"""Run format 7, which no command starts yet. journal/ring-rules.md explains its rules."""

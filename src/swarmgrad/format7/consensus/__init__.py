@@ -1,1 +1,0 @@
-"""Agreement on blocks. It knows no gradient, and imports nothing from `training`."""

@@ -1,0 +1,140 @@
+"""Ways to let a crew or a call down without signing anything false."""
+
+from collections import deque
+from collections.abc import Collection, Iterable
+from statistics import median
+from typing import Annotated, Any
+
+from msgspec import Meta
+
+from swarmgrad.lab.attacks.base import Scene, Unprovable
+from swarmgrad.lab.attacks.gradients import drift_direction
+from swarmgrad.protocol.consensus.height import Wants
+from swarmgrad.protocol.core_jobs import Job
+from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.rules.state import Work
+from swarmgrad.protocol.training.jobs import ComputeUpdate, TaskFailed
+from swarmgrad.protocol.types.entries import MAX_BATCH_MS, Draw, Entry, Tally
+from swarmgrad.protocol.types.jobs import UpdateJob
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.training_messages import Proof, SliceShare, UpdateShare
+from swarmgrad.tasks.base import Vector
+
+
+class Withholder(Unprovable):
+    """The base of attacks that keep some of their signatures back. It says that it is ready all the same."""
+
+    def signs_update(self, work: Work) -> bool:
+        return True
+
+    def signs_slices(self) -> bool:
+        return True
+
+    def draws(self, drawers: Collection[PeerId]) -> bool:
+        return True
+
+    def is_my_turn(self, group: Collection[PeerId]) -> bool:
+        """One ally is enough to break a group. The one with the fewest misses does, to stay off the bench."""
+        scores = self.ctx.view.state.workers.scores
+        return self.ctx.me == min(self.allies.intersection(group), key=lambda m: (scores.get(m, 0), m))
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        if isinstance(send.message, UpdateShare) and self.work and not self.signs_update(self.work):
+            return []
+        return [] if isinstance(send.message, SliceShare | Proof) and not self.signs_slices() else [send]
+
+    def wants(self, wants: Wants) -> Wants:
+        return wants._replace(entries=list(filter(self._is_given, wants.entries)))
+
+    def _is_given(self, entry: Entry) -> bool:
+        if isinstance(entry, Draw) and (call := self.ctx.view.state.rings.call):
+            return self.draws(call.drawers)
+        is_mine = isinstance(entry, Tally) and self.ctx.me in entry.signed.signers
+        return not (is_mine and self.work) or self.signs_update(self.work)
+
+
+class Idle(Withholder):
+    """Keeps saying that it is ready, and signs no update, no slice and no draw."""
+
+    def signs_update(self, work: Work) -> bool:
+        return False
+
+    def signs_slices(self) -> bool:
+        return False
+
+    def draws(self, drawers: Collection[PeerId]) -> bool:
+        return False
+
+
+class Shirk(Idle):
+    """Allies take turns to break every crew and every call that one of them is in. None signs a slice."""
+
+    one_in: Annotated[int, Meta(ge=1)] = 1
+    """They break crews at one step in so many."""
+
+    def signs_update(self, work: Work) -> bool:
+        return work.job.step % self.one_in > 0 or not self.is_my_turn(work.crew)
+
+    def draws(self, drawers: Collection[PeerId]) -> bool:
+        return not self.is_my_turn(drawers)
+
+
+class SpoilCalls(Withholder):
+    """Allies take turns to refuse every call for a new ring, which spends the run's odds."""
+
+    def draws(self, drawers: Collection[PeerId]) -> bool:
+        return not self.is_my_turn(drawers)
+
+
+class Boast(Withholder):
+    """Claims the quickest machine, to be most of the ring. It signs true updates, but no slice."""
+
+    def stated_ms(self, honest: int) -> int:
+        return 1
+
+    def signs_slices(self) -> bool:
+        return False
+
+
+class Years(Idle):
+    """Is ready at once, states weeks for a batch to stretch the deadlines, and then signs nothing."""
+
+    def stated_ms(self, honest: int) -> int:
+        return MAX_BATCH_MS
+
+
+class Veto(Withholder):
+    """Says that a batch fails. Where allies are most of a crew all do, so that the honest get the miss."""
+
+    def result(self, job: Job[Any], result: Any) -> Any:
+        if not (isinstance(job, ComputeUpdate) and self.work):
+            return result
+        crew = self.work.crew
+        is_majority = 2 * len(self.allies.intersection(crew)) > len(crew)
+        return TaskFailed([0], "a veto") if is_majority or self.is_my_turn(crew) else result
+
+
+class Fickle(Veto):
+    """Vetoes, rests and boasts in turns, to force new rings and to leave the bench to the honest."""
+
+    def stated_ms(self, honest: int) -> int:
+        return (honest, 0, 1)[self.ctx.view.state.training.tries // 3 % 3]
+
+
+class Withhold(Withholder):
+    """Signs an update only if it leans along `drift_direction` more than most do, rounding included."""
+
+    def start(self) -> None:
+        self._leans: deque[float] = deque([0.0], maxlen=16)
+        self._unwelcome: UpdateJob | None = None
+
+    def gradient(self, honest: Vector, scene: Scene) -> Vector:
+        codec, name = scene.view.codec(1), scene.job.name(scene.view.domain.run_id)
+        rounded = codec.decode("input", 0, codec.encode(honest, name)[0])
+        lean = float(rounded @ codec.take(0, drift_direction(scene.view.run)))
+        self._unwelcome = scene.job if lean < median(self._leans) else None
+        self._leans.append(lean)
+        return honest
+
+    def signs_update(self, work: Work) -> bool:
+        return work.job != self._unwelcome

@@ -1,1 +1,0 @@
-"""Peers of format 7 in the simulator, which is all that starts them so far."""

@@ -1,1 +1,0 @@
-"""When a peer stops: after leaving, or at the end of the run."""

@@ -1,0 +1,239 @@
+"""Agreement on one block. It hands each message to its part, and moves the parts along together."""
+
+from collections.abc import Callable, Sequence
+from functools import cache, cached_property
+from typing import NamedTuple
+
+from swarmgrad.protocol import petitions
+from swarmgrad.protocol.consensus import pacemaker
+from swarmgrad.protocol.consensus.leader import Leader
+from swarmgrad.protocol.consensus.pacemaker import Pacemaker
+from swarmgrad.protocol.consensus.stopwatch import Stopwatch
+from swarmgrad.protocol.consensus.voter import Voter
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core_jobs import WalRecord
+from swarmgrad.protocol.net.quota import Quota
+from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.petitions import Petition
+from swarmgrad.protocol.rules import closing, course
+from swarmgrad.protocol.sync.recovery import Recovery
+from swarmgrad.protocol.types.commits import Certificate, Certified, Commit, Proposal, Vote
+from swarmgrad.protocol.types.entries import Entry
+from swarmgrad.protocol.types.messages import MAX_SUBMITTED, GivePetition, Submission, WantPetition
+from swarmgrad.protocol.types.records import Signed
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.sync_messages import Locked, Status
+
+OfHeight = Proposal | Vote | Submission | WantPetition | GivePetition
+HASTY_ROUNDS = 4
+REQUESTS_PER_BEAT = 16
+"""The statements, other than votes and proposals, that I take from one member between two heartbeats."""
+SUMS_PER_REQUEST = 8
+
+
+class Wants(NamedTuple):
+    """What this peer would have the next block hold."""
+
+    entries: Sequence[Entry] = ()
+    petitions: Sequence[Petition] = ()
+    presence: bool = False
+
+
+def _cost(request: Submission | WantPetition | GivePetition) -> int:
+    """A collector speaks for some hundred voters, so its sums are cheap."""
+    is_sum = isinstance(request, Submission) and request.summed and not (request.entries or request.lock)
+    return 1 if is_sum else SUMS_PER_REQUEST
+
+
+class Height:
+    def __init__(
+        self,
+        ctx: Context,
+        router: Router,
+        stopwatch: Stopwatch,
+        recovery: Recovery,
+        record: WalRecord | None,
+        parent: Certificate | None,
+        ask: Callable[[list[PeerId]], None],
+    ) -> None:
+        """`record` is the last that I have saved, and `ask` asks neighbours for what I have missed."""
+        self._ctx, self._view, self._router, self._stopwatch = ctx, ctx.view, router, stopwatch
+        self._recovery, self._parent, self._ask = recovery, parent, ask
+        self._scope = ctx.forever.child()
+        self._voter = Voter(ctx, router, self._scope, stopwatch, record, recovery.doubt, self.touch)
+        self.agreement = self._voter.agreement
+        self.quota = Quota(REQUESTS_PER_BEAT * SUMS_PER_REQUEST)
+        self._bls_sign = cache(ctx.options.identity.bls_sign)
+        self._wants = Wants()
+        self._submitted: Submission | None = None
+        self._proposed_at: float | None = None
+        self._round_scope = self._scope.child()
+        self._begin_round()
+        self._scope.at(stopwatch.due_at, self.touch)
+        self.dirty = True
+
+    @property
+    def leader(self) -> PeerId:
+        return self._view.leader(self.agreement.round)
+
+    @property
+    def silent(self) -> frozenset[PeerId]:
+        """The voters that have sent me no vote. In a stall each voter has its turn to be sent them all."""
+        heard = self._voter.heard
+        return self._view.voters - heard - {self._ctx.me} if len(heard) > 1 else frozenset()
+
+    @cached_property
+    def _leading(self) -> Leader:
+        """It copies the state, so only a peer that leads or is sent entries has one."""
+        return Leader(
+            self._ctx, self._router, self._scope, self._stopwatch, self.agreement, self._parent, self.touch
+        )
+
+    def touch(self) -> None:
+        self.dirty = True
+
+    def want(self, wants: Wants) -> None:
+        self._wants, self.dirty = wants, True
+
+    def review(self) -> Commit | None:
+        """Do whatever has become possible. Returns the decided block, once I have it."""
+        ctx, agreement, self.dirty = self._ctx, self.agreement, False
+        if commit := agreement.commit:
+            return commit
+        if self._round < agreement.round:
+            self._begin_round()
+        self._submit()
+        if self.leader == ctx.me:
+            self._leading.review()
+        if agreement.candidate and self._proposed_at is None:
+            self._proposed_at = ctx.now
+            ctx.missed_turns.pop(self.leader, None)
+        if ctx.me in self._view.voters and self._recovery.may_vote(agreement.round):
+            agreement.vote()
+        self._pacemaker.review(is_due=self._is_due, is_hopeless=agreement.is_spoiled or self._is_hopeless)
+        return None
+
+    def end(self) -> None:
+        self._scope.close()
+        if self._proposed_at is not None and self.agreement.commit:
+            self._ctx.pace.record(pacemaker.PACE, self._ctx.now - self._proposed_at)
+
+    def _begin_round(self) -> None:
+        self._round_scope.close()
+        self._round, self._round_scope = self.agreement.round, self._scope.child()
+        self._submitted = self._proposed_at = None
+        self._pacemaker = Pacemaker(
+            self._ctx, self._router, self._round_scope, self.agreement, self._on_overdue
+        )
+
+    @property
+    def _is_due(self) -> bool:
+        """A round ends only by a quorum's votes. If they all had petitions, so had the leader."""
+        state, agreement = self._view.state, self.agreement
+        is_tick_due = self._ctx.now >= self._stopwatch.due_at and not course.is_complete(state)
+        is_under_way = agreement.candidate or agreement.lock or agreement.decided
+        return bool(is_tick_due or closing.is_under_way(state) or is_under_way or self._wants.petitions)
+
+    @property
+    def _is_hopeless(self) -> bool:
+        """Too many voters sit out this round after a restart. Liars' word can cost only the first few."""
+        view, recovery, round = self._view, self._recovery, self.agreement.round
+        sits_out = round <= recovery.muted_through and not recovery.barred
+        if not (sits_out or round < HASTY_ROUNDS):
+            return False
+        absent = recovery.sitting_out(round) | ({self._ctx.me} if round <= recovery.muted_through else set())
+        is_short = bool(absent) and len(view.voters - absent - self._ctx.down) < view.quorum
+        return is_short or recovery.sits_out_with_many(round)
+
+    def _on_overdue(self) -> None:
+        self.repeat()
+        self._ask(self._ctx.some_links(1))
+
+    def repeat(self) -> None:
+        """The leader may have missed what I have sent."""
+        self._submitted, self.dirty = None, True
+        self._voter.repeat_vote()
+
+    def _submit(self) -> None:
+        view, wants = self._view, self._wants
+        if self.agreement.candidate:
+            return
+        messages = [petitions.message_of(view.domain, petition) for petition in wants.petitions]
+        messages += [view.domain.heard(view.state.clock)] if wants.presence else []
+        shares = tuple((message, self._bls_sign(message)) for message in messages)
+        lock = self.agreement.lock
+        submission = Submission(view.height, lock, tuple(wants.entries[:MAX_SUBMITTED]), shares)
+        if submission != self._submitted and (lock or wants.entries or shares):
+            self._submitted = submission
+            if self.leader == self._ctx.me:
+                self._leading.on_submission(self.leader, submission)
+                for petition in wants.petitions:
+                    self._leading.pool.add_petition(petition)
+            else:
+                self._router.to_leader(self.leader, self._ctx.sign(submission))
+
+    def on_statement(self, sender: PeerId, signed: Signed, statement: OfHeight) -> None:
+        if signed.signer not in self._view.seated:
+            return
+        if isinstance(statement, Proposal | Vote) and statement.round > self.agreement.round:
+            if self.quota.spend(sender, SUMS_PER_REQUEST):
+                self._ask([sender])
+        elif isinstance(statement, Proposal):
+            self.dirty = True
+            self.agreement.on_proposal(signed, statement)
+        elif isinstance(statement, Vote):
+            self._voter.on_vote(signed, statement)
+        elif self.quota.spend((sender, signed.signer), _cost(statement)):
+            self._view.check_signed(signed)
+            self._on_request(signed.signer, statement)
+
+    def on_proof(self, sender: PeerId, proof: Certified | Locked) -> None:
+        if isinstance(proof, Locked):
+            self.agreement.on_block(proof.block)
+            self.dirty = True
+            return
+        self.agreement.on_certified(proof)
+        if self.agreement.lacks_block and self.quota.spend(sender, SUMS_PER_REQUEST):
+            self._ask([sender])
+
+    def _on_request(self, member: PeerId, request: Submission | WantPetition | GivePetition) -> None:
+        view, self.dirty = self._view, True
+        match request:
+            case Submission():
+                if request.lock:
+                    self.agreement.on_certified(request.lock)
+                self._leading.on_submission(member, request)
+            case WantPetition():
+                for petition in self._wants.petitions:
+                    if petitions.message_of(view.domain, petition) == request.message:
+                        self._router.to(member, self._ctx.sign(GivePetition(view.height, petition)))
+            case GivePetition():
+                if petitions.message_of(view.domain, request.petition) in self._leading.pool.lacking():
+                    self._leading.pool.add_petition(request.petition)
+
+    def status(self) -> Status:
+        agreement, recovery = self.agreement, self._recovery
+        return Status(
+            "tell",
+            self._view.height,
+            agreement.round,
+            has_proposal=agreement.candidate is not None,
+            proofs=agreement.proofs,
+            lacks_block=agreement.lacks_block,
+            blank=recovery.blank,
+            saved_round=-1 if recovery.forgetful else agreement.saved_round,
+            muted_through=recovery.muted_through,
+        )
+
+    def repair(self, peer: PeerId, said: Status, allow: Callable[[PeerId, bytes], bool]) -> None:
+        """Send a neighbour of this height what it has missed. `allow` limits the copies of each block."""
+        ctx, agreement = self._ctx, self.agreement
+        for proof in agreement.proofs:
+            if proof not in said.proofs:
+                ctx.send([peer], proof)
+        candidate, lock = agreement.candidate, agreement.lock
+        if candidate and (said.round < agreement.round or not said.has_proposal):
+            if allow(peer, candidate.subject):
+                ctx.send([peer], candidate.signed)
+        elif said.lacks_block and lock and lock.subject in agreement.blocks and allow(peer, lock.subject):
+            ctx.send([peer], Locked(self._view.height, agreement.blocks[lock.subject]))

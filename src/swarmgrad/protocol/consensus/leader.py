@@ -1,0 +1,107 @@
+"""Collecting what the members want in the next block, and proposing it when my turn has come."""
+
+from collections.abc import Callable
+from math import inf
+
+from swarmgrad.protocol.consensus.agreement import Agreement
+from swarmgrad.protocol.consensus.collector import summed_voters
+from swarmgrad.protocol.consensus.pacemaker import patience
+from swarmgrad.protocol.consensus.pool import Pool
+from swarmgrad.protocol.consensus.stopwatch import Stopwatch
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Scope
+from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.rules import closing, course, ledger
+from swarmgrad.protocol.types.commits import Certificate, Proposal
+from swarmgrad.protocol.types.messages import Submission, WantPetition
+from swarmgrad.protocol.types.run import PeerId
+
+HANDOVER_SECONDS = 0.5
+"""News of seats waits for no tick, but for so long after a block, since members can come and go at will."""
+ROUND_TRIP_SHARE = 1 / 4
+"""This share of a round's patience is ample for one round trip."""
+
+
+class Leader:
+    def __init__(
+        self,
+        ctx: Context,
+        router: Router,
+        scope: Scope,
+        stopwatch: Stopwatch,
+        agreement: Agreement,
+        parent: Certificate | None,
+        on_change: Callable[[], None],
+    ) -> None:
+        self._ctx, self._view, self._router, self._scope = ctx, ctx.view, router, scope
+        self._stopwatch, self._agreement, self._parent, self._on_change = (
+            stopwatch,
+            agreement,
+            parent,
+            on_change,
+        )
+        self.pool = Pool(ctx, ctx.view)
+        self._round = self._proposed = -1
+        self._ready_at = self._heard_at = self._ask_at = self._alarm = -inf
+
+    def on_submission(self, sender: PeerId, submission: Submission) -> None:
+        summed = summed_voters(self._view, submission.summed)
+        for message, signature in submission.shares:
+            self.pool.add_share(sender, message, signature, summed)
+        for entry in submission.entries:
+            self.pool.add(entry)
+
+    def review(self) -> None:
+        """Call this only while I lead the present round."""
+        ctx, round, lock = self._ctx, self._agreement.round, self._agreement.lock
+        if self._round < round:
+            # In a later round the members' entries and locks have yet to reach me. While there is no crew,
+            # I wait for all who are ready, or the first few would be dealt a whole step.
+            waits = round > 0 or not self._view.crews
+            self._round, self._heard_at = round, self._after_round_trip()
+            self._ready_at = self._heard_at if waits else ctx.now
+            if rest := ctx.stragglers.rest_seconds():
+                self._ready_at = ctx.committed_at + rest
+                self._scope.at(self._ready_at, self._on_change)
+        if self._proposed == round or self._agreement.candidate:
+            return
+        self._ask_for_petitions()
+        if ctx.now < self._ready_at:
+            return
+        if lock:
+            if lock.round < round and (block := self._agreement.blocks.get(lock.subject)):
+                self._propose(Proposal(self._view.height, round, block, lock))
+            return
+        seconds = 0 if course.is_complete(self._view.state) else self._stopwatch.seconds(round)
+        # A block that was due from the start would be empty, unless the members' entries can reach me first.
+        is_due = (seconds or closing.is_under_way(self._view.state)) and ctx.now >= self._heard_at
+        if is_due or self.pool.is_urgent or self._is_time_for_seats():
+            block = ledger.build(self._view, round, self._parent, seconds, self.pool.candidates())
+            self._propose(Proposal(self._view.height, round, block, None))
+
+    def _is_time_for_seats(self) -> bool:
+        ctx, due = self._ctx, self._ctx.committed_at + HANDOVER_SECONDS
+        if ctx.has_ended or not self.pool.changes_seats:
+            return False
+        if ctx.now < due != self._alarm:
+            self._alarm = due
+            self._scope.at(due, self._on_change)
+        return ctx.now >= due
+
+    def _propose(self, proposal: Proposal) -> None:
+        self._proposed = proposal.round
+        self._agreement.on_proposal(self._ctx.sign(proposal), proposal)
+
+    def _ask_for_petitions(self) -> None:
+        ctx = self._ctx
+        if ctx.now >= self._ask_at and (lacking := self.pool.lacking()):
+            self._ask_at = self._after_round_trip()
+            for message, signers in lacking.items():
+                signer = ctx.random.choice(sorted(signers))
+                self._router.to(signer, ctx.sign(WantPetition(self._view.height, message)))
+
+    def _after_round_trip(self) -> float:
+        """Returns a time at which `review` is called again."""
+        when = self._ctx.now + ROUND_TRIP_SHARE * patience(self._ctx, 0)
+        self._scope.at(when, self._on_change)
+        return when

@@ -1,1 +1,0 @@
-"""Accusations, jury duty and the evidence behind them."""

@@ -1,0 +1,84 @@
+"""After the last step, a peer stays for the members that lack the model."""
+
+from collections.abc import Iterable
+
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.follower import Follower
+from swarmgrad.protocol.lifecycle import Wait
+from swarmgrad.protocol.net.serving import Server
+from swarmgrad.protocol.types.run import PeerId
+
+QUIET_SECONDS = 3.0
+"""Longer than a peer that lacks something waits between two requests."""
+LINGER_SECONDS = 120.0
+"""I wait this long for a neighbour that lacks the model and is fetching nothing from me."""
+SERVING_SECONDS = 3600.0
+"""The longest that I serve one, which may only pretend to lack it."""
+ABSENT_SECONDS = 90.0
+"""If I can be dialled, I wait so long for members that have only lately gone."""
+LATELY_SECONDS = 3600
+
+
+class Lingerer:
+    def __init__(self, ctx: Context, server: Server, follower: Follower) -> None:
+        self._ctx, self._server, self._follower = ctx, server, follower
+        self.sending_to: frozenset[PeerId] = frozenset()
+        """The peers whose uploads my host would cut short if it exited now."""
+        self._served_at = 0.0
+        self._is_expecting = False
+
+    def lacking(self, peers: Iterable[PeerId], height: int, step: int) -> list[PeerId]:
+        """Those of these that have not told me that their disks and their models have come so far."""
+        said = self._follower.poll.latest
+        return [
+            peer
+            for peer in sorted(peers)
+            if peer not in said or said[peer].saved_height < height or said[peer].model_step < step
+        ]
+
+    def wanted_at(self, peers: Iterable[PeerId]) -> float:
+        """Now if I am sending to one of these, and otherwise when anybody last asked me for a blob."""
+        return self._server.asked_at if self.sending_to.isdisjoint(peers) else self._ctx.now
+
+    def begin(self) -> None:
+        ctx, self._served_at = self._ctx, self._ctx.now
+        ctx.note("lingering", step=ctx.view.step, stay=ctx.options.stay)
+        # Or they could take my exit for a crash, and wait for me.
+        self._follower.greet(self._neighbours)
+
+    def end(self) -> None:
+        if not self._ctx.options.stay and (absent := self._absent()):
+            self._ctx.note("left_behind", peers=absent)
+
+    @property
+    def _neighbours(self) -> list[PeerId]:
+        return sorted(peer for peer in self._ctx.links - self._ctx.view.membership.banned if peer >= 0)
+
+    def wait(self, since: float) -> Wait | None:
+        ctx = self._ctx
+        if behind := self.lacking(self._neighbours, ctx.view.last_height, ctx.view.step):
+            self._served_at = max(self._served_at, self.wanted_at(behind))
+        if ctx.now < min(self._served_at + LINGER_SECONDS, since + SERVING_SECONDS):
+            if behind:
+                self._follower.greet(behind)
+                return Wait.LAST_STEP
+            if ctx.now < max(since, self._server.asked_at) + QUIET_SECONDS:
+                return Wait.QUIET
+        left, roll = since + ABSENT_SECONDS - ctx.now, ctx.view.state.roll
+        lately = [
+            peer for peer in self._absent() if roll.heard[peer] >= ctx.view.state.clock - LATELY_SECONDS
+        ]
+        expected = [peer for peer in lately if ctx.view.membership.seen[peer]]
+        if not (ctx.options.address and left > 0 and expected):
+            return None
+        if not self._is_expecting:
+            ctx.note("expecting", peers=expected, seconds=round(left))
+        self._is_expecting = True
+        return Wait.ABSENTEES
+
+    def _absent(self) -> list[PeerId]:
+        """The members that may come back, and have not told me that they have the model."""
+        ctx, roll = self._ctx, self._ctx.view.state.roll
+        # The ledger does not show yet that a neighbour has crashed in its last blocks.
+        gone = (ctx.view.membership.away | ctx.down).difference(roll.former, roll.banned, [ctx.me])
+        return self.lacking(gone, 0, ctx.view.step)

@@ -1,0 +1,38 @@
+"""How a try, an exchange or a call ends when its deadline has passed.
+
+No single leader decides who was late. After a quorum's `TimeUp`, several different leaders each make a
+block, and one honest leader among them is enough to add whatever the others have left out.
+"""
+
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol.rules import odds, roll
+from swarmgrad.protocol.rules.draft import Draft
+from swarmgrad.protocol.rules.state import Call, Closing, State, Try
+from swarmgrad.protocol.types.entries import TimeUp
+
+
+def enter_time_up(draft: Draft, entry: TimeUp) -> None:
+    call, current = draft.state.rings.call, draft.state.training.current
+    subject: Call | Try | None = None
+    if call and (entry.phase, entry.number) == ("call", call.height):
+        subject = call
+    elif current and (entry.phase, entry.number) == (current.phase, current.number):
+        subject = current
+    if subject is None or subject.closing:
+        raise Invalid("a deadline of nothing that is open")
+    draft.check_quorum(entry.signed, draft.domain.time_up(entry.phase, entry.number))
+    subject.closing = Closing()
+
+
+def is_under_way(state: State) -> bool:
+    return any(each and each.closing for each in (state.training.current, state.rings.call))
+
+
+def closes(draft: Draft, subject: Call | Try) -> bool:
+    """Count this block's maker, and say whether enough leaders have now had their turn."""
+    if subject.closing is None:
+        return False
+    state = draft.state
+    subject.closing = Closing(subject.closing.leaders | {draft.maker})
+    awake = sum(roll.is_here(state, voter) for voter in state.seats.voters)
+    return len(subject.closing.leaders) >= odds.closers(state.seats.hostile, awake)

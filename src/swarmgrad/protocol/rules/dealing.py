@@ -1,0 +1,74 @@
+"""How a try opens: the crews are cut from the ring, and each gets a job."""
+
+from swarmgrad.numeric.pieces import Shape
+from swarmgrad.protocol.rules import calls, queue, steps
+from swarmgrad.protocol.rules.draft import Draft
+from swarmgrad.protocol.rules.ring import Crew
+from swarmgrad.protocol.rules.state import State, Try, Work
+from swarmgrad.protocol.types.jobs import UpdateJob
+from swarmgrad.protocol.types.run import PeerId
+
+
+def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
+    """The next try, or None if the ring has no crew or the batches must wait."""
+    training, ring = draft.state.training, draft.state.rings.ring
+    if ring is None or calls.awaits_shuffle(draft.state.rings):
+        return None
+    # Each setback doubles what a crew can lose, until the whole ring is one crew.
+    slack = draft.rules.slack + 2 ** min(training.setbacks, len(ring.members).bit_length()) - 1
+    working, disputes = calls.within_pace(ring, free), _disputes(draft.state)
+    # Whoever has lost a dispute sits out this try, or liars would spoil each other's trials.
+    suspects = frozenset[PeerId]().union(*(work.missed for work in disputes))
+    if not (crews := ring.cut(working.keys() - suspects, least, slack) or ring.cut(working, least, slack)):
+        return None
+    trials = [
+        Work(work.job, work.name, crew, is_trial=True)
+        for work, crew in zip(disputes, crews[::-1], strict=False)
+    ]
+    busy = {trial.crew for trial in trials}
+    works = _new_works(draft, [crew for crew in crews if crew not in busy])
+    if not (works or trials):
+        return None
+    return Try(
+        number=training.tries + 1,
+        ring=ring,
+        least=least,
+        pace_ms=min(max(working.values()), ring.longest_ms),
+        crews=tuple(crews),
+        columns=min(len(crews), Shape.of(draft.run.calibration.floats, 1).pieces),
+        works=works + trials,
+    )
+
+
+def foresee(draft: Draft, tries: int) -> list[Work]:
+    """The jobs of the next tries, if each makes a step and the crews stay. This spoils the draft."""
+    training, works = draft.state.training, list[Work]()
+    for _ in range(tries):
+        training.step += 1
+        works += _new_works(draft, list(training.current.crews) if training.current else [])
+    return works
+
+
+def _disputes(state: State) -> list[Work]:
+    """The last try's jobs on whose root their crews could not agree. Another crew's root will settle each."""
+    return [
+        work
+        for work in (state.training.previous.works if state.training.previous else ())
+        if work.certified is None
+        and not work.is_trial
+        and work.job.edition == state.amendments.enacted
+        and sum(claim.result.kind == "root" for claim in work.claims) > 1
+    ]
+
+
+def _new_works(draft: Draft, crews: list[Crew]) -> list[Work]:
+    """The batches are dealt as evenly as possible. If there are few, the last crews get no job."""
+    training, workload = draft.state.training, draft.rules.workload
+    batches = queue.take(draft, min(workload.step_batches, len(crews) * workload.job_batches))
+    lag, works = training.step * workload.step_batches - steps.progress(draft), []
+    for first, crew in enumerate(crews[: len(batches)]):
+        job = UpdateJob(
+            training.step, draft.state.amendments.enacted, tuple(batches[first :: len(crews)]), lag
+        )
+        works.append(Work(job, job.name(draft.domain.run_id), crew, is_trial=False))
+    return works

@@ -1,0 +1,35 @@
+"""Who leads each round. Voters take turns in an order that is shuffled by each new seed, and now and then."""
+
+from functools import lru_cache
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.protocol.rules import roll
+from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.types.run import PeerId
+
+ORDER_BLOCKS = 256
+"""One order lasts so long. Before any seed it follows from the run's id, which the organizer can choose
+so that its allies lead in a row. It cannot find an id that does this in more than a few orders."""
+
+
+@lru_cache(maxsize=1 << 15)
+def rank(seed: bytes, number: int) -> bytes:
+    return derive("rank", seed, number)
+
+
+def turn_of(state: State, voter: PeerId) -> bytes:
+    """The voter's rank in the present order."""
+    return rank(state.rings.seed, state.height // ORDER_BLOCKS << 32 | voter)
+
+
+def order(state: State) -> list[PeerId]:
+    """The leaders of the next block's rounds.
+
+    Absent voters come last. They must have a turn too, since it takes a block to show that they are back.
+    """
+
+    def place(voter: PeerId) -> tuple[bool, bool, bytes]:
+        own = turn_of(state, voter)
+        return not roll.is_here(state, voter), own <= state.turn, own
+
+    return sorted(state.seats.voters, key=place)

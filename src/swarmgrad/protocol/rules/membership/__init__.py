@@ -1,1 +1,0 @@
-"""Who is admitted, who has a seat, and who rests."""

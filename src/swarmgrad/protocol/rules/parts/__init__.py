@@ -1,1 +1,0 @@
-"""Draws and accounts that know nothing of the ledger's whole state."""

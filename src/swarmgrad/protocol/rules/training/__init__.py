@@ -1,1 +1,0 @@
-"""Which inputs and tiles may count in a step."""

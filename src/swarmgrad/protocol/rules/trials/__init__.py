@@ -1,1 +1,0 @@
-"""Accusations, juries, and what a verdict costs."""

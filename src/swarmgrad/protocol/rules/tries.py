@@ -1,0 +1,87 @@
+"""The course of a try. Its crews compute their jobs, a plan is fixed, and the exchange makes the step."""
+
+from msgspec.structs import replace
+
+from swarmgrad.protocol.rules import closing, queue, tallies, workers
+from swarmgrad.protocol.rules.draft import Draft
+from swarmgrad.protocol.rules.state import State, Try, Work
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.jobs import Plan, Update
+from swarmgrad.protocol.types.run import PeerId
+
+
+def fix_plan_if_complete(draft: Draft) -> None:
+    """This follows each tally, so that one block can hold both the last tallies and the step."""
+    attempt = draft.state.training.current
+    if attempt and attempt.phase == "jobs" and all(work.certified for work in attempt.works):
+        _fix_plan(draft, attempt)
+
+
+def _fix_plan(draft: Draft, attempt: Try) -> None:
+    updates = tuple(
+        Update(work.job, work.certified.value)
+        for work in attempt.works
+        if work.certified and work.certified.kind == "root" and not work.is_trial
+    )
+    attempt.plan = Plan(updates, attempt.columns, draft.rules.workload.step_batches)
+    attempt.phase, attempt.closing = "exchange" if updates else "failed", None
+
+
+def conclude(draft: Draft) -> bool:
+    """Call this after a block's entries. Returns whether the present try is over."""
+    training, attempt = draft.state.training, draft.state.training.current
+    if attempt is None:
+        return True
+    if attempt.phase == "jobs" and closing.closes(draft, attempt):
+        _give_misses(draft.state, attempt)
+        _fix_plan(draft, attempt)
+    elif attempt.phase == "exchange" and closing.closes(draft, attempt):
+        attempt.phase = "failed"
+    if attempt.phase in ("jobs", "exchange"):
+        return False
+    _return_batches(draft, attempt)
+    if attempt.phase == "stepped":
+        training.setbacks = 0
+    elif not all(
+        work.is_trial or (work.certified and work.certified.kind == "failed") for work in attempt.works
+    ):
+        # Larger crews and longer deadlines would not help if the task itself has failed on every job.
+        training.setbacks += 1
+    training.previous, training.current = attempt, None
+    return True
+
+
+def _give_misses(state: State, attempt: Try) -> None:
+    for at, work in enumerate(attempt.works):
+        if work.certified is None:
+            missed = frozenset(work.crew) - _excused(work)
+            workers.add_to_scores(state, missed, 1)
+            workers.stand_down(state, missed - tallies.has_signed(work))
+            attempt.works[at] = replace(work, missed=missed)
+
+
+def _excused(work: Work) -> frozenset[PeerId]:
+    """The signers of the crew's most signed result. In a tie there is none.
+
+    Nobody is excused for having no root while a mate has one. That word can never convict its signers, so
+    attackers who are most of a crew could otherwise veto its job for nothing.
+    """
+    most = max((len(claim.signers) for claim in work.claims), default=0)
+    largest = [claim for claim in work.claims if len(claim.signers) == most]
+    has_root = any(claim.result.kind == "root" for claim in work.claims)
+    is_clear = len(largest) == 1 and (largest[0].result.kind == "root" or not has_root)
+    return largest[0].signers if is_clear else frozenset()
+
+
+def _return_batches(draft: Draft, attempt: Try) -> None:
+    """Batches that a certificate names as being at fault are postponed. Other unused ones come first."""
+    counted = set(attempt.plan.batches if attempt.plan and attempt.phase == "stepped" else ())
+    unused = []
+    for work in attempt.works:
+        result = work.certified
+        for place, batch in enumerate(() if work.is_trial else work.job.batches):
+            if result and result.kind != "root" and bitmap.contains(result.value, place):
+                queue.postpone(draft, batch, failed=result.kind == "failed")
+            elif batch not in counted:
+                unused.append(batch)
+    queue.give_back(draft.state.training, sorted(unused))

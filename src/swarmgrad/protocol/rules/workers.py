@@ -1,0 +1,89 @@
+"""Which members are free to train, and what it costs them to let a crew down.
+
+Being late is never taken for lying. It only adds to a score, by which the least reliable members sit out.
+"""
+
+from collections.abc import Iterable
+
+from swarmgrad.protocol.rules import clock, roll
+from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.types.run import PeerId, Rules
+
+BENCH_SCORE = 2
+FORGIVING_STEPS, FORGIVING_SECONDS = 128, 12 * clock.HOUR_SECONDS
+
+
+def is_on_notice(state: State, member: PeerId, try_number: int) -> bool:
+    notice = state.workers.notices.get(member)
+    return notice is not None and notice.first <= try_number <= notice.last
+
+
+def computes_twice(state: State, member: PeerId) -> bool:
+    """For as long again as its notice has lasted, honest code signs only what it has got twice.
+
+    That halves its speed, which would keep it out of most crews for good if it never ended.
+    """
+    notice = state.workers.notices.get(member)
+    return notice is not None and state.training.tries - notice.last <= notice.last + 1 - notice.first
+
+
+def _may_train(state: State, member: PeerId) -> bool:
+    return member in state.roll.census.members and not is_on_notice(state, member, state.training.tries + 1)
+
+
+def _able(state: State) -> set[PeerId]:
+    return {member for member in state.workers.ready if _may_train(state, member)}
+
+
+def benched(rules: Rules, state: State) -> list[PeerId]:
+    """The bench has room for all the hostile, but always leaves more honest members free than hostile."""
+    able, scores, hostile = _able(state), state.workers.scores, roll.hostile(rules, state.roll.census)
+    room = max(0, min(hostile, len(able) - max(2 * hostile + 1, rules.least_signers)))
+    unreliable = (member for member in able if scores.get(member, 0) >= BENCH_SCORE)
+    return sorted(unreliable, key=lambda member: (scores[member], member), reverse=True)[:room]
+
+
+def free(rules: Rules, state: State) -> dict[PeerId, int]:
+    """The members that can be in the next try's crews, with their milliseconds for a batch."""
+    return {member: state.workers.ready[member] for member in _able(state).difference(benched(rules, state))}
+
+
+def least_signers(rules: Rules, state: State) -> int:
+    """The run's setting, unless fewer honest members may want to train.
+
+    Only a run's sole member goes without a second signer. Others also state no time while they restart.
+    """
+    listed = state.roll
+    willing = sum(
+        roll.is_here(state, member) and _may_train(state, member)
+        for member in listed.census.members
+        if listed.profiles[member].batch_ms or not listed.announced[member]
+    )
+    fewest = 2 if len(listed.census.members & roll.members(state)) > 1 else 1
+    return min(rules.least_signers, max(fewest, willing - roll.hostile(rules, listed.census)))
+
+
+def add_to_scores(state: State, members: Iterable[PeerId], change: int) -> None:
+    scores = state.workers.scores
+    for member in members:
+        if (score := scores.pop(member, 0) + change) > 0:
+            scores[member] = score
+
+
+def stand_down(state: State, members: Iterable[PeerId]) -> None:
+    """These members were silent. They train again once they have announced themselves after this block."""
+    for member in members:
+        state.workers.ready.pop(member, None)
+        state.roll.announced[member] = state.height
+
+
+def review(state: State) -> None:
+    """Drop those who are no longer there, and now and then forgive everybody one miss."""
+    workers, step = state.workers, state.training.step
+    workers.ready = {member: ms for member, ms in workers.ready.items() if roll.is_here(state, member)}
+    if (
+        step >= workers.forgiven_step + FORGIVING_STEPS
+        or state.clock >= workers.forgiven_at + FORGIVING_SECONDS
+    ):
+        workers.forgiven_step, workers.forgiven_at = step, state.clock
+        add_to_scores(state, list(workers.scores), -1)

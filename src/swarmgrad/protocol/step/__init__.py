@@ -1,1 +1,0 @@
-"""The work of one training step: gradients, tiles, slices and checks."""

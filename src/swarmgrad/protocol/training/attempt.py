@@ -1,0 +1,121 @@
+"""My part in one try, from the block that opens it to the block that ends it."""
+
+from collections.abc import Iterator
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.petitions import UNSIGNED, Petition
+from swarmgrad.protocol.rules.state import Try
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.training.crew import CrewJob
+from swarmgrad.protocol.training.exchange import Exchange
+from swarmgrad.protocol.training.shares import ShareCollector
+from swarmgrad.protocol.training.stage import Stage
+from swarmgrad.protocol.types import training_messages as wire
+from swarmgrad.protocol.types.entries import Model, Step, Tally, TimeUp
+from swarmgrad.protocol.types.run import PeerId
+
+
+class Attempt:
+    def __init__(self, stage: Stage) -> None:
+        stage.mark("opened")
+        self.stage, self._exchange = stage, Exchange(stage)
+        places = (at for at, work in enumerate(stage.attempt.works) if stage.ctx.me in work.crew)
+        place = next(places, None)
+        self._job = None if place is None else CrewJob(stage, place, self._exchange.on_computed)
+        self._model: Model | None = None
+        self._phase, self._phase_began, self._overdue_phase = "", stage.ctx.now, ""
+
+    @property
+    def is_working(self) -> bool:
+        return self._job is not None and self._phase == "jobs"
+
+    def on_block(self, view: View, attempt: Try) -> None:
+        stage = self.stage
+        stage.view, stage.attempt = view, attempt
+        if attempt.phase != self._phase:
+            phase = self._phase = attempt.phase
+            self._phase_began = stage.ctx.now
+            stage.after(
+                lambda: stage.timing.for_jobs(attempt) if phase == "jobs" else stage.timing.for_exchange,
+                lambda: self._on_deadline(phase),
+            )
+            if self._job and phase == "exchange":
+                self._job.on_plan()
+        self._exchange.on_block()
+
+    def on_model(self, model: Model, *, computes: bool) -> None:
+        """My model is at the try's step. A peer that `computes` nothing still vouches for what it stores."""
+        stage = self.stage
+        if self._model is None:
+            stage.timing.record_lateness(stage.ctx.now - stage.marks["opened"], stage.attempt)
+            if computes and self._job and self._phase == "jobs":
+                self._job.start()
+        stage.mark("model")
+        self._model = model
+        if computes:
+            self._exchange.on_model()
+
+    def _on_deadline(self, phase: str) -> None:
+        if phase == self._phase:
+            self._overdue_phase = phase
+            if self._job and phase == "jobs":
+                self._job.on_deadline()
+            self.stage.host.changed()
+
+    def end(self, *, has_stepped: bool) -> None:
+        stage = self.stage
+        stage.scope.close()
+        stage.mark("committed")
+        if self._model is None:
+            stage.timing.record_lateness(stage.ctx.now - stage.marks["opened"], stage.attempt)
+        if self._phase == "jobs" and self._job:
+            self._job.on_plan()
+        elif has_stepped:
+            stage.timing.pace.record("exchange", stage.ctx.now - self._phase_began)
+
+    def is_early(self, message: wire.Message) -> bool:
+        """Whether its sender has seen the plan, and I have not."""
+        names_slice = isinstance(message, wire.Offer) and any(part.is_slice for part in message.parts)
+        return self._phase == "jobs" and (names_slice or isinstance(message, wire.SliceShare | wire.Proof))
+
+    def on_message(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
+        exchange = self._exchange
+        match message:
+            case wire.UpdateShare() if self._job:
+                self._job.on_share(sender, message)
+            case wire.SliceShare() if exchange.columns:
+                exchange.columns.on_share(sender, message)
+            case wire.Proof():
+                exchange.on_proof(sender, message, blob)
+            case wire.Input() if blob:
+                exchange.on_input(sender, message, blob)
+            case wire.Offer():
+                exchange.intake.on_offer(sender, message)
+            case wire.Take():
+                exchange.offers.on_take(sender, message)
+            case wire.Got():
+                exchange.offers.on_got(sender, message)
+            case wire.Ask():
+                exchange.offers.on_ask(sender, message)
+
+    def on_link(self, peer: PeerId) -> None:
+        if self._job:
+            self._job.on_link(peer)
+        self._exchange.intake.on_link(peer)
+        self._exchange.offers.on_link(peer)
+
+    def entries(self) -> list[Tally]:
+        return self._job.entries() if self._job else []
+
+    def collectors(self) -> list[ShareCollector]:
+        """Their shares can convict once the ledger has certified other roots."""
+        slices = self._exchange.columns.shares.values() if self._exchange.columns else ()
+        return [*slices, *([self._job.shares] if self._job else [])]
+
+    def petitions(self) -> Iterator[Petition]:
+        stage, attempt = self.stage, self.stage.attempt
+        # While my disk is full, a write may have gone only to memory.
+        if self._exchange.stored and self._model and stage.ctx.held_after is None:
+            yield Step(attempt.number, self._exchange.stored, self._model, UNSIGNED)
+        if self._overdue_phase == attempt.phase and not attempt.closing:
+            yield TimeUp("jobs" if attempt.phase == "jobs" else "exchange", attempt.number, UNSIGNED)

@@ -1,0 +1,140 @@
+"""My part in my crew's job: computing it, trading shares with my mates, and getting them into the ledger."""
+
+from collections.abc import Callable
+
+from swarmgrad.protocol.effects import Milestone
+from swarmgrad.protocol.rules import tallies
+from swarmgrad.protocol.rules.state import Work
+from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate, Outcome, TaskFailed, Unable, Unsteady
+from swarmgrad.protocol.training.shares import ShareCollector
+from swarmgrad.protocol.training.stage import Stage
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.entries import Result, Shares, Tally
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.training_messages import UpdateShare
+
+
+class CrewJob:
+    def __init__(self, stage: Stage, place: int, on_computed: Callable[[int, Computed], None]) -> None:
+        """`place` is that of my crew's job in the try."""
+        self._stage, self._place, self._on_computed = stage, place, on_computed
+        self.shares = ShareCollector(stage.ctx, stage.view.domain, stage.attempt, self._work.name)
+        self._began: float | None = None
+        """When my model was ready. It is None again once I have recorded how long that took."""
+        self._is_overdue = False
+        self._mine: UpdateShare | None = None
+        self._certificate: Tally | None = None
+        """It is set once it is my turn to send my crew's certificate to the leader."""
+        self._awaited = {"model", "batches"}
+        if stage.attempt.phase == "jobs":
+            stage.host.loader.load(self._work, self._stage.scope, lambda: self._has("batches"))
+
+    @property
+    def _work(self) -> Work:
+        return self._stage.attempt.works[self._place]
+
+    def start(self) -> None:
+        """Call this once my model is at the try's step."""
+        self._began = self._stage.ctx.now
+        self._has("model")
+
+    def _has(self, what: str) -> None:
+        stage, work = self._stage, self._work
+        stage.mark(what)
+        self._awaited.remove(what)
+        if self._awaited or stage.ctx.membership.shuns(work.job.edition):
+            return
+        job = ComputeUpdate(work.job, work.name, stage.attempt.columns, stage.computes_twice, self._is_wanted)
+        stage.scope.run(job, self._computed)
+
+    def _is_wanted(self) -> bool:
+        return self._stage.scope.open and self._stage.attempt.phase == "jobs"
+
+    def _computed(self, outcome: Outcome) -> None:
+        stage, job = self._stage, self._work.job
+        if isinstance(outcome, Computed):
+            self._record_time()
+        self._began = None
+        match outcome:
+            case Computed():
+                stage.mark("computed")
+                self._sign(Result("root", outcome.root))
+                self._on_computed(self._place, outcome)
+                stage.ctx.reach(Milestone.COMPUTED, job.step + 1, batches=len(job.batches))
+            case TaskFailed():
+                batches = [job.batches[place] for place in outcome.places]
+                stage.ctx.note("batch_failed", step=job.step + 1, batches=batches, reason=outcome.reason)
+                self._sign(Result("failed", bitmap.pack(outcome.places)))
+            case Unsteady():
+                stage.on_trouble(outcome)
+            case Unable():
+                stage.on_trouble(outcome)
+                self._sign(Result("missing", b""))
+            case None if self._is_wanted():
+                self._sign(Result("missing", b""))
+
+    def _record_time(self, factor: float = 1) -> None:
+        if self._began is not None:
+            seconds, self._began = factor * (self._stage.ctx.now - self._began), None
+            self._stage.timing.record_batch(seconds / len(self._work.job.batches))
+
+    def _sign(self, result: Result) -> None:
+        self._mine = UpdateShare(self._stage.number, result, self.shares.sign(result))
+        self._stage.send(self._work.crew, self._mine)
+        self._stage.host.changed()
+
+    def on_deadline(self) -> None:
+        self._is_overdue = True
+        loader = self._stage.host.loader
+        if self._mine is None and (places := loader.missing(self._stage.scope)):
+            if loader.is_unobtainable(self._stage.scope):
+                self._began = None  # A batch that nobody serves says nothing about my machine or my line.
+            self._sign(Result("missing", bitmap.pack(places)))
+
+    def on_plan(self) -> None:
+        """If I have missed the deadline, I need longer than all the time until now."""
+        if self._is_overdue:
+            self._record_time(1.5)
+
+    def on_share(self, sender: PeerId, share: UpdateShare) -> None:
+        stage, crew = self._stage, self._work.crew
+        if sender in crew and (certificate := self.shares.add(sender, share.result, share.signature)):
+            # Mates take turns, so that the leader usually hears from only one of each crew.
+            turn = (crew.index(stage.ctx.me) - stage.number) % len(crew)
+            stage.scope.after(turn * 2 * stage.timing.round_trip, lambda: self._take_turn(certificate))
+
+    def _take_turn(self, certificate: Tally) -> None:
+        self._certificate = certificate
+        self._stage.host.changed()
+
+    def on_link(self, peer: PeerId) -> None:
+        if self._mine and peer in self._work.crew:
+            self._stage.send([peer], self._mine)
+
+    def entries(self) -> list[Tally]:
+        if self._certificate and not self._work.certified:
+            return [self._certificate]
+        return [*self._own_share(), *self._rival_shares()]
+
+    def _own_share(self) -> list[Tally]:
+        """After the deadline the ledger must show my share, or I would get a miss. Later it earns credit."""
+        work, mine, me = self._work, self._mine, self._stage.ctx.me
+        if (
+            not mine
+            or not (self._is_overdue or work.certified)
+            or me in tallies.signers_of(work, mine.result)
+        ):
+            return []
+        total = None if work.certified else self.shares.total(mine.result)
+        if total and me in total.signed.signers:
+            return [total]
+        return [Tally(self._stage.number, work.name, mine.result, Shares((me,), mine.signature))]
+
+    def _rival_shares(self) -> list[Tally]:
+        """A liar may show its root only to its mates. The ledger holds a trial only if it has both roots."""
+        work, mine = self._work, self._mine
+        if not (mine and mine.result.kind == "root" and self._is_overdue) or work.certified:
+            return []
+        known = tallies.has_signed(work)
+        rivals = self.shares.other_roots(mine.result.value)
+        return [tally for tally in rivals if not known.issuperset(tally.signed.signers)]

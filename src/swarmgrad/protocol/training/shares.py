@@ -1,0 +1,62 @@
+"""Adding up the shares that members send me for one job."""
+
+from collections import Counter
+
+from swarmgrad.protocol.consensus.tally import Tally as Signatures
+from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.rules.state import Try
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.commits import Certificate
+from swarmgrad.protocol.types.entries import Result, Shares, Tally
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.signing import Domain
+
+RESULTS_PER_SIGNER = 2
+"""An honest member may say that its data is missing, and then get a root after all."""
+
+
+class ShareCollector:
+    def __init__(self, ctx: Core, domain: Domain, attempt: Try, job: bytes) -> None:
+        self._ctx, self._domain, self._attempt, self.job = ctx, domain, attempt, job
+        self._signatures: dict[Result, Signatures] = {}
+        self._results_of: Counter[PeerId] = Counter()
+        self._totals: dict[Result, Tally | None] = {}
+
+    def sign(self, result: Result) -> bytes:
+        return self._ctx.options.identity.bls_sign(self._message(result))
+
+    def add(self, signer: PeerId, result: Result, signature: bytes) -> Tally | None:
+        """Returns the certificate, if this share completes one."""
+        ring, least = self._attempt.ring, self._attempt.least
+        if signer not in ring.places or self._results_of[signer] >= RESULTS_PER_SIGNER:
+            return None
+        if result not in self._signatures:
+            self._signatures[result] = Signatures(
+                self._ctx, self._message(result), 0, lambda signers: ring.is_enough(signers, least)
+            )
+        if not self._signatures[result].wants(signer):
+            return None
+        self._results_of[signer] += 1
+        self._totals.pop(result, None)
+        return self._tally(result, self._signatures[result].add(signer, signature))
+
+    def total(self, result: Result) -> Tally | None:
+        """The sum of the valid shares for a result, however few they are."""
+        if result in self._signatures and result not in self._totals:
+            signatures = self._signatures[result]
+            self._totals[result] = self._tally(result, signatures.certificate or signatures.total())
+        return self._totals.get(result)
+
+    def other_roots(self, root: bytes) -> list[Tally]:
+        """The sums for all roots but this one."""
+        results = [result for result in self._signatures if result.kind == "root" and result.value != root]
+        return [tally for tally in map(self.total, results) if tally]
+
+    def _message(self, result: Result) -> bytes:
+        return self._domain.share(self._attempt.number, self.job, result)
+
+    def _tally(self, result: Result, summed: Certificate | None) -> Tally | None:
+        if summed is None:
+            return None
+        shares = Shares(tuple(bitmap.unpack(summed.signers)), summed.signature)
+        return Tally(self._attempt.number, self.job, result, shares)

@@ -1,0 +1,89 @@
+"""How long this peer waits for things, by what they have lately taken. No result depends on these times."""
+
+from collections import deque
+from collections.abc import Callable
+from math import ceil
+from statistics import median_low
+
+from swarmgrad.protocol.pace import Pace
+from swarmgrad.protocol.rules.state import Try
+from swarmgrad.protocol.training.uplink import Uplink
+
+JITTER_SECONDS = 0.5
+GUESSED_SECONDS_PER_BYTE = 1e-6
+GUESSED_ROUND_TRIP_SECONDS = 0.2
+EXCHANGE_WAITS = 8
+TELLING_TRIES = 3
+NOTICED_SECONDS = 0.05
+"""No job is stated to take less."""
+STATED_MARGIN = 1.25
+"""A member states so many times its usual time for a batch, so that it seldom has to state another."""
+
+
+class Timing:
+    def __init__(self, vector_bytes: int, untimed_seconds: Callable[[], float]) -> None:
+        """`untimed_seconds` is as in `Core`. It shows slow lines before their first blob has arrived."""
+        self._untimed_seconds = untimed_seconds
+        self.pace = Pace()
+        self.setbacks = 0
+        self.batch_ms = 0
+        """What I state for a batch. It is 0 until I have timed one."""
+        self.uplink, self._vector_bytes = Uplink(), vector_bytes
+        self._batch_seconds: deque[float] = deque(maxlen=5)
+        self._job_batches = 1
+
+    @property
+    def round_trip(self) -> float:
+        return self.pace.typical("round trip", GUESSED_ROUND_TRIP_SECONDS)
+
+    @property
+    def wait(self) -> float:
+        """Ample for a column's inputs to arrive and be added up, once the plan is fixed."""
+        usual = self.pace.typical("inputs", 0) + self.pace.typical("slice", 0)
+        # Inputs begin to travel before the plan, so their times alone would hide how long the last ones take.
+        usual = max(usual, self._vector_bytes / self.uplink.rate, self._untimed_seconds() / 2)
+        return (1.5 * usual + 2 * self.round_trip + JITTER_SECONDS) * (1 + self.setbacks)
+
+    def for_jobs(self, attempt: Try) -> float:
+        computing = self.pace.typical("model", 0) + 1.1 * _most_batches(attempt) * attempt.pace_ms / 1000
+        return computing * (1 + self.setbacks) + self.wait / 2
+
+    @property
+    def for_exchange(self) -> float:
+        return max(EXCHANGE_WAITS * self.wait, 3 * self.pace.typical("exchange", 0))
+
+    @property
+    def for_call(self) -> float:
+        return max(JITTER_SECONDS, 3 * self.round_trip) * (1 + self.setbacks)
+
+    def for_bytes(self, size: int) -> float:
+        """Ample for so many bytes that I have asked for."""
+        seconds_per_byte = self.pace.typical("byte", GUESSED_SECONDS_PER_BYTE)
+        return JITTER_SECONDS + 2 * self.round_trip + 3 * size * seconds_per_byte
+
+    def record_batch(self, seconds: float) -> None:
+        """The time includes any wait for the batch's data."""
+        self._batch_seconds.append(seconds)
+        self._restate()
+
+    def record_lateness(self, seconds: float, attempt: Try) -> None:
+        """My model has reached a try's step so long after the try opened."""
+        self.pace.record("model", seconds)
+        self._job_batches = _most_batches(attempt)
+        self._restate()
+
+    def _restate(self) -> None:
+        """My crew waits for my download of the last step too, so my stated time must cover that."""
+        if not self._batch_seconds:
+            return
+        # One slow job may be chance. Two in a row count at once, before they cost me further misses.
+        computing = max(median_low(self._batch_seconds), min(list(self._batch_seconds)[-2:]))
+        lateness = max(0, self.pace.typical("model", 0, TELLING_TRIES) - self.wait / 2)
+        # Differences that no step would notice must not keep a member out of the crews.
+        needed_ms = 1000 * max(computing + lateness / self._job_batches, NOTICED_SECONDS / self._job_batches)
+        if not needed_ms < self.batch_ms <= 1.1 * STATED_MARGIN * needed_ms:
+            self.batch_ms = max(1, ceil(STATED_MARGIN * needed_ms))
+
+
+def _most_batches(attempt: Try) -> int:
+    return max(len(work.job.batches) for work in attempt.works)

@@ -1,0 +1,87 @@
+"""What members send each other during a try. The link or the letter shows who has sent each message."""
+
+from typing import Annotated, NamedTuple
+
+from msgspec import Meta
+
+from swarmgrad.numeric import pieces
+from swarmgrad.protocol.types.entries import Result, Slice
+from swarmgrad.protocol.types.records import DIGEST_BYTES, BlsSignature, Count, Digest, Record
+
+SLICE = -1
+MAX_PARTS = 1024
+"""The most parts that one message names."""
+
+
+class Part(NamedTuple):
+    """One column of an update, which is an input, or one column of the aggregate, which is a slice."""
+
+    column: Count
+    work: Annotated[int, Meta(ge=SLICE, le=1 << 20)] = SLICE
+    """For an input, the place of its job in the try."""
+
+    @property
+    def is_slice(self) -> bool:
+        return self.work == SLICE
+
+
+Parts = Annotated[tuple[Part, ...], Meta(max_length=MAX_PARTS)]
+
+
+class OfTry(Record, frozen=True):
+    try_number: Count
+
+
+class UpdateShare(OfTry, tag="update share", frozen=True):
+    """My result for our crew's job."""
+
+    result: Result
+    signature: BlsSignature
+
+
+class SliceShare(OfTry, tag="slice share", frozen=True):
+    column: Count
+    root: Digest
+    signature: BlsSignature
+
+
+class Proof(OfTry, tag="proof", frozen=True):
+    """A slice's certificate. If a blob comes with it, that is the slice."""
+
+    column: Count
+    slice: Slice
+
+
+class Input(OfTry, tag="input", frozen=True):
+    """The blob is this part of the update with this root."""
+
+    part: Part
+    root: Digest
+    path: Annotated[bytes, Meta(max_length=2 * DIGEST_BYTES * pieces.MOST.bit_length())]
+
+
+class Offer(OfTry, tag="offer", frozen=True):
+    """I hold these parts, and my uplink has room for so many of them now."""
+
+    parts: Parts
+    room: Annotated[int, Meta(ge=1, le=MAX_PARTS)]
+
+
+class Take(OfTry, tag="take", frozen=True):
+    """The answer to an offer: send me these now, and offer me those again."""
+
+    now: Parts
+    later: Parts
+
+
+class Got(OfTry, tag="got", frozen=True):
+    part: Part
+
+
+class Ask(OfTry, tag="ask", frozen=True):
+    """These parts are overdue. Please offer me those that you hold."""
+
+    parts: Parts
+
+
+Message = UpdateShare | SliceShare | Proof | Input | Offer | Take | Got | Ask

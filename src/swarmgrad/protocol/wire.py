@@ -1,0 +1,39 @@
+"""Every message that peers send each other, and how it is read."""
+
+from msgspec import msgpack
+
+from swarmgrad.protocol.types import net_messages as net
+from swarmgrad.protocol.types import sync_messages as sync
+from swarmgrad.protocol.types import training_messages as training
+from swarmgrad.protocol.types.commits import Certified, Proposal, Vote
+from swarmgrad.protocol.types.messages import GivePetition, Submission, Submit, WantPetition
+from swarmgrad.protocol.types.records import Signed, parse
+
+Message = (
+    Signed | Certified | Submit | training.Message
+    | net.Routed | net.Batch | net.Parcel | net.Returned | net.Meet | net.Want | net.Give | net.Lack
+    | net.Apply | net.Refusal | net.CallBack
+    | sync.Status | sync.Locked | sync.WantCommits | sync.Commits | sync.Pruned | sync.WantBase | sync.Base
+    | sync.Compare | sync.Rival
+)  # fmt: skip
+Sent = (
+    Proposal
+    | Vote
+    | Submission
+    | WantPetition
+    | GivePetition
+    | sync.Poll
+    | sync.StatusReply
+    | net.Whereabouts
+)
+"""The statements that travel in `Signed`."""
+_MESSAGE: msgpack.Decoder[Message] = msgpack.Decoder(Message)
+_SENT: msgpack.Decoder[Sent] = msgpack.Decoder(Sent)
+
+
+def read_sent(signed: Signed) -> Sent:
+    return parse(_SENT, signed.body)
+
+
+def decode_message(data: bytes) -> Message:
+    return parse(_MESSAGE, data)

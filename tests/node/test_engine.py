@@ -1,0 +1,203 @@
+"""The engine's answers to the jobs of training, with real arithmetic."""
+
+from itertools import count
+
+import numpy as np
+import pytest
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Diverged, UserError
+from swarmgrad.lab.simulator import simulation
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute import failures, updates
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.protocol.rules.order import seeds
+from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.training.jobs import (
+    ComputeSlice,
+    ComputeUpdate,
+    OpenInput,
+    TaskFailed,
+    Unable,
+    Unsteady,
+)
+from swarmgrad.protocol.types.jobs import Plan, Update, UpdateJob
+from swarmgrad.protocol.types.run import Workload
+
+BATCHES = 1000, 1001, 1002
+
+
+def engine_at(step, **options):
+    swarm = WatchedSwarm(1, options={"floats": 3000}, precision=Precision(), **options)
+    swarm.advance(step, swarm.hosts)
+    assert swarm.step_of(swarm.hosts[0]) == step
+    return swarm.hosts[0].engine
+
+
+def compute(engine, *, age=0, columns=1, twice=False, wanted=lambda: True):
+    job = UpdateJob(engine.model.step - age, 0, BATCHES)
+    return engine.perform(ComputeUpdate(job, b"job", columns, twice, wanted))
+
+
+def spoil(engine, change):
+    """`change` gets each batch's seed and true gradient."""
+    true = engine.task.gradient
+    engine.task.gradient = lambda parameters, seed, share: change(seed, true(parameters, seed, share))
+
+
+def test_an_update_is_the_mean_of_its_batches_under_one_root_for_any_columns():
+    engine = engine_at(3)
+    made, batches = compute(engine, columns=4), seeds(engine.run, UpdateJob(3, 0, BATCHES))
+    assert made.root == compute(engine, twice=True).root
+    for column, (blob, path) in enumerate(zip(made.inputs, made.paths, strict=True)):
+        assert engine.perform(OpenInput(b"job", made.root, column, 4, path, blob))
+        assert not engine.perform(OpenInput(b"other", made.root, column, 4, path, blob))
+    mean = np.mean([engine.task.gradient(engine.model.parameters, seed, 1).copy() for seed in batches], 0)
+    sent = updates.codec_of(engine.run, 1).decode("input", 0, compute(engine).inputs[0].data)[: len(mean)]
+    assert np.linalg.norm(sent - mean) < 0.03 * np.linalg.norm(mean)
+
+
+def test_a_trial_can_repeat_a_job_of_the_last_step_but_no_older():
+    later = engine_at(4)
+    assert compute(later, age=1).root == compute(engine_at(3)).root != compute(later).root
+    assert compute(later, age=2) is None and compute(later, age=-1) is None
+
+
+def test_an_update_that_nobody_wants_any_more_is_abandoned():
+    engine, calls = engine_at(1), count()
+    assert compute(engine, wanted=lambda: next(calls) < 2) is None
+    assert compute(engine).root
+
+
+@pytest.mark.parametrize("fault", [lambda _: 1 / 0, lambda gradient: gradient * np.nan])
+def test_only_the_batches_that_fail_are_named(fault):
+    engine = engine_at(1)
+    bad = seeds(engine.run, UpdateJob(1, 0, BATCHES))[1]
+    spoil(engine, lambda seed, gradient: fault(gradient) if seed == bad else gradient)
+    assert isinstance(outcome := compute(engine), TaskFailed) and outcome.places == [1]
+
+
+@pytest.mark.parametrize(("fault", "error"), [(lambda _: 1 / 0, UserError), (lambda x: x * np.nan, Diverged)])
+def test_a_peer_on_which_every_batch_fails_stops_and_blames_none(fault, error):
+    spoil(engine := engine_at(1), lambda _, gradient: fault(gradient))
+    with pytest.raises(error):
+        compute(engine)
+
+
+def test_a_lack_of_memory_blames_no_batch(monkeypatch):
+    def exhausted(*_):
+        raise MemoryError
+
+    monkeypatch.setattr(failures, "MEMORY_WAITS", (0,))
+    spoil(engine := engine_at(1), exhausted)
+    assert isinstance(compute(engine), Unable)
+
+
+def test_a_machine_that_does_not_repeat_itself_finds_out_when_it_computes_twice():
+    engine, calls = engine_at(1), count(1)
+    spoil(engine, lambda _, gradient: gradient * next(calls))
+    assert compute(engine).root and isinstance(compute(engine, twice=True), Unsteady)
+
+
+def test_parameters_that_have_changed_in_memory_give_no_update_and_are_replayed():
+    root = compute(engine := engine_at(5)).root
+    engine.model.parameters[7] += 1
+    assert compute(engine) is None and compute(engine).root == root
+
+
+def test_a_slice_is_not_signed_if_an_input_has_changed_in_memory():
+    made = compute(engine := engine_at(2))
+    plan, blob = Plan((Update(UpdateJob(2, 0, BATCHES), made.root),), 1, 4), made.inputs[0]
+    blob = Blob(blob.digest, bytearray(blob.data))
+    job = ComputeSlice(plan, b"slice", 0, [blob], twice=True)
+    assert engine.perform(job).size == updates.codec_of(engine.run, 1).size("slice")
+    blob.data[100] ^= 1
+    assert isinstance(engine.perform(job), Unsteady)
+
+
+@pytest.mark.parametrize("piece_bytes", [1 << 22, 1024], ids=["one stripe", "stripes of several steps"])
+def test_the_radii_of_every_step_come_back_from_the_checkpoints(monkeypatch, piece_bytes):
+    monkeypatch.setattr(stripes, "CHUNK_BYTES", piece_bytes)
+    engine = engine_at(40, archive=True, rules={"checkpoint_steps": 16})
+    history, model = engine.history, engine.history.model_at(0)
+    for step in range(1, 41):
+        work, _, radii = next(history.radii_from(step))
+        assert work.number == step and radii == model.radii.published(history.tune(model, work), model.spec)
+        history.advance(model, work)
+    assert history.checkpoint_steps() == [0, 16, 32]
+    assert history.model_at(40).radii.to_bytes() == model.radii.to_bytes() == engine.model.radii.to_bytes()
+
+
+def test_peers_that_may_not_compute_still_vouch_for_the_steps_that_they_store():
+    swarm = WatchedSwarm(4, options={"floats": 300})
+    swarm.advance(2)
+    for host in swarm.hosts[2:]:
+        host.engine._update_once = lambda *_: Unsteady("a faulty chip")
+    swarm.advance(10, swarm.hosts)
+    assert sum(note.event == "unfit" for *_, note in swarm.notes) == 2
+
+
+def test_a_peer_whose_memory_is_full_leaves_the_crews_until_it_can_compute_again(monkeypatch):
+    def exhausted(*_, **__):
+        raise MemoryError
+
+    monkeypatch.setattr(failures, "MEMORY_WAITS", ())
+    swarm = WatchedSwarm(2, options={"floats": 300})
+    swarm.advance(2)
+    engine = (full := swarm.hosts[1]).engine
+    with monkeypatch.context() as patch:
+        patch.setattr(engine, "_on_sound_data", exhausted)
+        swarm.advance(10, swarm.hosts)
+    swarm.wait(10)
+    swarm.expect(lambda: swarm.contributed(full))
+    assert not swarm.view.state.workers.notices
+
+
+def test_a_peer_whose_radii_have_changed_in_memory_finds_out_at_the_next_step():
+    swarm = WatchedSwarm(4, options={"floats": 300}, rules={"checkpoint_steps": 1000})
+    swarm.advance(3, swarm.hosts)
+    swarm.hosts[3].engine.model.radii.rare[0] = swarm.hosts[3].engine.model.radii.first / 1000
+    swarm.advance(4, swarm.hosts)
+    assert [number for _, number, note in swarm.notes if note.event == "diverged"] == [3]
+    swarm.expect(lambda: len({host.engine.model.radii.digest for host in swarm.hosts}) == 1)
+
+
+@pytest.mark.parametrize("local_steps", [1, 2])
+def test_a_run_by_batches_follows_its_schedule_by_batches(local_steps, monkeypatch):
+    """One member fills a quarter of each step, so the ten steps of the schedule take forty."""
+    falling = OptimizerSpec(decay_steps=10, final_rate_share=0)
+    monkeypatch.setattr(simulation, "default_optimizer", lambda *_: falling)
+    rules, options = {"workload": Workload(4, 1, 40)}, {"floats": 300, "local_steps": local_steps}
+    swarm = WatchedSwarm(1, steps=10, options=options, rules=rules, archive=True)
+    swarm.advance(40, swarm.hosts)
+    models = [model.parameters.copy() for model in swarm.hosts[0].engine.history.models_from(0)]
+    moves = np.linalg.norm(np.diff(models, axis=0), axis=1)
+    assert moves[39] < moves[20] / 2 and moves[20] > moves[8] / 4
+
+
+def test_a_quick_machine_that_fails_its_batches_keeps_no_slower_pair_from_training():
+    swarm = WatchedSwarm(3, options={"floats": 300})
+    swarm.hosts[2].profile.gradient_seconds *= 3
+    swarm.advance(10)
+    assert swarm.view.crews in (((0, 1),), ((1, 0),))
+    swarm.hosts[0].engine._update_once = lambda job, _: TaskFailed([0], "a rare operator")
+    swarm.advance(5)
+    assert not swarm.view.state.training.queue.left_out
+
+
+def test_nobody_vouches_for_a_certified_slice_of_another_size():
+    """Two liars are a whole crew here, so the ring is captured."""
+    swarm = WatchedSwarm(4, options={"floats": 300})
+    swarm.advance(3, swarm.hosts)
+    swarm.observers.clear()  # The promises do not hold against so many liars.
+    liars = [swarm.hosts[peer] for peer in swarm.hosts[0].peer.ctx.view.crews[0]]
+    for engine in (host.engine for host in liars):
+        true = engine.perform
+        engine.perform = lambda job, true=true: (
+            Blob.of(b"short") if isinstance(job, ComputeSlice) else true(job)
+        )
+    swarm.wait(20)
+    for host in swarm.hosts:
+        stored = [host.store.pack_digests("aggregate", step) for step, _ in host.store.packs("aggregate")]
+        assert host in liars or not any(Blob.of(b"short").digest in names for names in stored)
+        assert swarm.step_of(host) >= host.peer.ctx.view.step - 1
