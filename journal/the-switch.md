@@ -14,14 +14,10 @@ About 60 files of `node/`, `cli/` and `lab/` used the types and rules of format 
 | Copy them beside the old ones | Not built. Their importers would have needed copies too |
 | Make the whole switch in place, on a line of commits of its own | Chosen. The old step was deleted first, and the type checker then listed the work |
 
-## Why it is not released yet
+## What it cost
 
-On that line every command runs format 7 and nothing else, and folders of formats 3 to 6 migrate and train on. But [the measurements](where-the-time-goes.md) show that 1,800 peers do not get a ring, and the first timing on home links was slower than format 6. Its whole test suite has not passed either. So the release stays at format 6.
+The line was finished before it was fit to release. [1,800 peers got no ring](where-the-time-goes.md), it was slower than format 6 on home links, and its whole test suite had not passed. So the release stayed at format 6 for a while, and the line was kept as the second parent of a merge that changed no file. Any later fix to format 6 would have had to be made twice, so we made none, and took up the line as the next change.
 
-## Where it is
+## Where the old step is
 
-The merge "Record the switch to format 7" holds that line as its second parent, and changes no file. The line has all of the release's own changes up to that merge. To take it up, run this and commit:
-
-    git read-tree -m -u "$(git log -1 --format=%H --merges --grep='^Record the switch to format 7')^2"
-
-That replaces the whole tree, so it must come before any other change. `src/swarmgrad/format7/` in the release is an earlier draft of the same protocol, and is not worth editing.
+6d76c1d2 is the last commit that runs format 6. It has tiles, attesters, debts, carries, late lines, the coin, juries, beats, hurries, efforts and probation, with their tests, benchmarks and pages.

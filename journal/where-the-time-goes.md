@@ -1,6 +1,6 @@
 # Where the time goes
 
-**Status: current.** These are the first measurements of format 7 on real peers. It runs on [a line of commits that is not released yet](the-switch.md), and `benchmarks/phases.py` there makes the tables for a step.
+**Status: current.** These are measurements of format 7 on real peers. `benchmarks/phases.py` makes the tables for a step.
 
 ## A question for many machines
 
