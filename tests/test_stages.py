@@ -83,7 +83,9 @@ def stages(tmp_path):
 def test_each_test_runs_in_one_stage_and_any_failure_counts(stages, tmp_path, options, failing, status, ran):
     (tmp_path / "ran").touch()
     assert stages(CASES, *options.split(), failing=failing) == status
-    assert (tmp_path / "ran").read_text().split() == ran
+    names = (tmp_path / "ran").read_text().split()
+    # The stages run side by side, and each keeps its own order.
+    assert sorted(names, key=lambda name: "peers" in name) == ran
 
 
 def test_no_test_inherits_a_module_or_a_folder(stages):

@@ -142,12 +142,13 @@ def test_a_peer_whose_memory_is_full_leaves_the_crews_until_it_can_compute_again
         raise MemoryError
 
     monkeypatch.setattr(failures, "MEMORY_WAITS", ())
-    swarm = WatchedSwarm(2, options={"floats": 300})
+    swarm = WatchedSwarm(3, options={"floats": 300})
     swarm.advance(2)
-    engine = (full := swarm.hosts[1]).engine
+    engine = (full := swarm.hosts[swarm.view.crews[0][1]]).engine
     with monkeypatch.context() as patch:
         patch.setattr(engine, "_on_sound_data", exhausted)
         swarm.advance(10, swarm.hosts)
+        assert not swarm.contributed(full)
     swarm.wait(10)
     swarm.expect(lambda: swarm.contributed(full))
     assert not swarm.view.state.workers.notices
