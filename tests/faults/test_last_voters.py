@@ -74,3 +74,16 @@ def test_all_the_others_resume_although_their_heir_has_died():
     swarm.wait(30)
     swarm.restart(others)
     swarm.advance(3)
+
+
+def test_leavers_do_not_wait_for_a_busy_heir_to_apply_steps_that_are_on_its_disk():
+    swarm = WatchedSwarm(5, gradient=0.5)
+    swarm.advance(5)
+    heir = swarm.hosts[swarm.view.crews[0][0]]
+    other, *leavers = (host for host in swarm.hosts if host is not heir)
+    heir.profile.gradient_seconds = 300
+    swarm.expect(lambda: swarm.step > swarm.step_of(heir) + 1)
+    assert swarm.leave(leavers, 60) < 30
+    assert swarm.step_of(heir) < swarm.step, "it was not busy"
+    heir.profile.gradient_seconds = 0.5
+    swarm.advance(3, [heir, other], 600)

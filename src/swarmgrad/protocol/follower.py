@@ -131,6 +131,7 @@ class Follower:
             step_seconds=ctx.step_seconds,
             saved_height=self.sync.saved_height if ctx.held_after is None else ctx.held_after,
             model_step=model.step if model else 0,
+            held_step=self.replica.held_step,
             revision=ctx.view.revision,
         )
 

@@ -209,7 +209,7 @@ class Leaving:
         linked = ctx.links & ctx.view.voters
         if ctx.now > self._began + QUIET_SECONDS:
             linked = set(filter(ctx.is_lively, linked))
-        lacking = self.lingerer.lacking(linked, height, step)
+        lacking = self.lingerer.lacking(linked, height, step, held=True)
         self._follower.greet(lacking)
         if self._hands_over_data():
             if ctx.options.data_bytes is None:  # A source or an archive stays for as long as it takes.

@@ -27,13 +27,18 @@ class Lingerer:
         self._served_at = 0.0
         self._is_expecting = False
 
-    def lacking(self, peers: Iterable[PeerId], height: int, step: int) -> list[PeerId]:
-        """Those of these that have not told me that their disks and their models have come so far."""
-        said = self._follower.poll.latest
+    def lacking(self, peers: Iterable[PeerId], height: int, step: int, *, held: bool = False) -> list[PeerId]:
+        """Those of these that have not told me that their disks and their models have come so far.
+
+        With `held`, a step counts before it is applied, which may have to wait for a long gradient.
+        """
+        latest = self._follower.poll.latest
         return [
             peer
             for peer in sorted(peers)
-            if peer not in said or said[peer].saved_height < height or said[peer].model_step < step
+            if (said := latest.get(peer)) is None
+            or said.saved_height < height
+            or (said.held_step if held else said.model_step) < step
         ]
 
     def wanted_at(self, peers: Iterable[PeerId]) -> float:

@@ -90,6 +90,14 @@ class Replica:
         return self.model is not None and self._held >= self._ctx.view.step
 
     @property
+    def held_step(self) -> int:
+        """Unlike `stocked`, this counts only aggregates that I have written or read since my start."""
+        if self.model is None:
+            return 0
+        ahead = range(self.model.step, self.model.step + FAR_STEPS)
+        return next((step for step in ahead if not self._holds(step + 1)), ahead.stop)
+
+    @property
     def stocking(self) -> bool:
         """I lack some step of my ledger, and it may still come."""
         ctx = self._ctx

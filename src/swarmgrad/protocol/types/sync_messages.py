@@ -35,6 +35,8 @@ class Status(Record, tag="status", frozen=True):
     saved_height: Count = 0
     """The last block on my disk."""
     model_step: Count = 0
+    held_step: Count = 0
+    """The step that my model can reach with the aggregates on my disk."""
     revision: Count = 1
     """Of my ledger's rules. An older release may be unable to read anything else that says so."""
 
