@@ -88,6 +88,8 @@ def lost_disks_trust_themselves(patch):
 
 def one_signer_is_enough(patch):
     patch.setattr(ring.Ring, "is_enough", lambda self, signers, least: bool(signers))
+    # The lie would also convict its honest rivals, and the checker might report that first.
+    patch.setattr(evidence, "convict", lambda *_: None)
 
 
 def resume_unasked(patch):
