@@ -41,6 +41,10 @@ FAILING_PROPOSALS = Edit(
 NO_LIARS = Edit("protocol/types/run.py", "le=HOSTILE_PERCENT)] = HOSTILE_PERCENT", "le=HOSTILE_PERCENT)] = 0")
 LONE_SIGNERS = [NO_LIARS, Edit("protocol/types/run.py", "Meta(ge=1, le=64)] = 2", "Meta(ge=1, le=64)] = 1")]
 """Each member is a crew. The ledger still keeps its rules, so `verify` cannot give the fault away."""
+NO_EVIDENCE = Edit(
+    "protocol/rules/evidence.py", "return member not in state.roll.banned and", "return False and"
+)
+"""Otherwise a liar may be banned before any of its slices has counted, if honest ones were quicker."""
 REPLICA, MISSED = "protocol/sync/replica.py", 30
 FORCED_JUMP = [
     Edit(
@@ -109,7 +113,10 @@ MUTANTS = {
         by_own_rules=frozenset({"batches-once"}),
     ),
     "slices_passed_unseen": Mutant(
-        LONE_SIGNERS, trials.wrong_slices, {"slice-audit", "contributors"}, frozenset({"shift"})
+        [*LONE_SIGNERS, NO_EVIDENCE],
+        trials.few_wrong_slices,
+        {"slice-audit", "contributors"},
+        frozenset({"shift"}),
     ),
     "two_allies_suffice": Mutant(
         [Edit("protocol/rules/ring.py", "if len(places) > self.hostile:", "if len(places) > 1:")],

@@ -241,6 +241,11 @@ def wrong_slices(swarm: Swarm) -> list[Verdict]:
     return _archived(swarm, "bad-slice")
 
 
+def few_wrong_slices(swarm: Swarm) -> list[Verdict]:
+    """For a build in which the liar stays, and slows every step."""
+    return _archived(swarm, "bad-slice", steps=16)
+
+
 def allied_pair(swarm: Swarm) -> list[Verdict]:
     """Two allies sign the same false slices."""
     return _archived(swarm, "bad-slice", founders=14)
