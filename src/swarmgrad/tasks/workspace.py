@@ -1,6 +1,6 @@
 """Where a round keeps its arrays and computes its gradients."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -30,6 +30,18 @@ class Workspace(Arithmetic):
         """The values on the host. They may share the array's memory."""
         return np.asarray(array)
 
+    def evaluate(
+        self, formula: Callable[..., Sequence[Array]], *arrays: Array, into: Sequence[Array] = ()
+    ) -> Sequence[Array]:
+        """The results of an elementwise formula, in one pass if possible. The first are written `into` these.
+
+        The first array has the shape of the results.
+        """
+        results = formula(*arrays)
+        for out, result in zip(into, results, strict=False):
+            out[...] = result
+        return [*into, *results[len(into) :]]
+
     def stow(self, array: Array, earlier: Array | None, *, short: bool = False) -> Array:
         """Put something away in place of `earlier`: on the host, if the device has no room.
 
@@ -38,4 +50,5 @@ class Workspace(Arithmetic):
         return array
 
     def fetch(self, array: Array) -> Array:
+        """Something that was put away, on the device and for `evaluate`."""
         return array

@@ -14,7 +14,8 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.accuracy import AccuracyCheck
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.types.run import Workload
-from swarmgrad.tasks.exact import fused, mode, operators
+from swarmgrad.tasks.exact import attention, compute, mode, operators
+from swarmgrad.tasks.exact.kernels import Kernels
 from swarmgrad.tasks.pytorch import torch_task
 
 TASK = """
@@ -134,8 +135,9 @@ def test_attention_is_judged_rightly_where_float32_itself_loses_the_scores(task_
     task = task_of(f"({names}, ({output} - x).square().mean())[-1]")
     assert task.inaccuracy(task.initial(), SEEDS) is None
     task.test_accuracy(task.initial())
-    monkeypatch.setattr(fused, "_conditioned", lambda *pair: pair)
-    assert "magnifies their rounding" in task.inaccuracy(task.initial(), SEEDS)
+    monkeypatch.setattr(attention, "conditioning", lambda query, key: (query.new_ones(()), 0))
+    with compute.using(Kernels()):
+        assert "magnifies their rounding" in task.inaccuracy(task.initial(), SEEDS)
 
 
 @pytest.mark.parametrize("distance", [0, 1e-7, 1e-6, 1e-5, 1e-4, 1e-3])

@@ -12,8 +12,8 @@ torch = pytest.importorskip("torch")
 
 from swarmgrad.errors import UserError  # noqa: E402
 from swarmgrad.numeric.muon import Arithmetic  # noqa: E402
-from swarmgrad.tasks.exact import device_test  # noqa: E402
-from swarmgrad.tasks.exact.compute import fastest, kernels_for, product, using  # noqa: E402
+from swarmgrad.tasks.exact import compute, device_test  # noqa: E402
+from swarmgrad.tasks.exact.compute import evaluate, fastest, kernels_for, product, using  # noqa: E402
 from swarmgrad.tasks.exact.cpu import BUILDS, CpuKernels  # noqa: E402
 from swarmgrad.tasks.exact.kernels import Kernels  # noqa: E402
 from swarmgrad.tasks.exact.mode import ExactMode, QuickMode  # noqa: E402
@@ -90,6 +90,89 @@ def test_norms_and_gathered_rows_match_the_specification(device, poison):
         return device_test.fingerprint([y, *slopes, kernels.gathered(x, places, 301)])
 
     assert results(kernels_for(x)) == results(Kernels())
+
+
+@pytest.mark.parametrize("poison", [0, 1e-42, 3e38, torch.inf, torch.nan])
+@pytest.mark.parametrize("shape", [(3, 1, 2), (5, 170, 38), (1, 2, 17_000)])
+def test_formulas_match_the_specification(device, poison, shape):
+    x, other = (torch.randn(2, *shape, generator=torch.Generator().manual_seed(0)) ** 9).to(device)
+    x[0, 0, 1] = poison
+
+    def by_rows(x, short, table, column):
+        sums = compute.row_totals(x * table)
+        return [short * 0.3 + x, compute.swapped(x, shape[2] // 2) / column - sums, sums.clip(-1, 2)]
+
+    def flat(x, short):
+        return [x + short, compute.curve_of("silu", 2 * x).clip(min=0.1)]
+
+    def results():
+        short = other.bfloat16()
+        found = evaluate(by_rows, x, short, other[0], other[..., :1], into=[short])[1:]
+        found += evaluate(flat, x, short, into=[short])
+        return device_test.fingerprint(y.float() for y in found)
+
+    own = results()
+    with using(Kernels()):
+        assert own == results()
+
+
+def test_attention_of_a_tensor_to_itself_adds_its_gradients_in_the_order_of_stored_runs(device):
+    def case(device):
+        attend = torch.nn.functional.scaled_dot_product_attention
+        for shape in (2, 2, 70, 24), (1, 3, 5, 1):
+            x = device_test._wild(device, *shape)
+            yield from device_test._with_gradients(lambda x: attend(x, x, x) + x, x)
+
+    assert device_test.hash_of(case, device) == "626cc86e3e9a7b54"
+
+
+KIN = {
+    "llama": {"model_type": "llama"},
+    "biases": {"model_type": "llama", "attention_bias": True, "mlp_bias": True, "attention_dropout": 0.1},
+    "long products": {"model_type": "llama", "intermediate_size": 8200, "num_hidden_layers": 1},
+    "mistral": {"model_type": "mistral", "sliding_window": 9, "head_dim": 24},
+    "qwen2": {"model_type": "qwen2", "num_key_value_heads": 4},
+    "frozen": {"model_type": "llama"},
+    "lora": {"model_type": "llama"},
+    "recomputed": {"model_type": "llama"},
+}
+
+
+@pytest.mark.parametrize("mode", [ExactMode, QuickMode])
+@pytest.mark.parametrize("kind", KIN)
+def test_fused_layers_give_the_bytes_of_transformers_own(device, kind, mode):
+    transformers, peft = pytest.importorskip("transformers"), pytest.importorskip("peft")
+    from swarmgrad.tasks.builtin.hf_layers import fuse_layers
+
+    sizes = {"vocab_size": 99, "hidden_size": 72, "intermediate_size": 100, "num_hidden_layers": 2}
+    sizes |= {"num_attention_heads": 4, "num_key_value_heads": 2}
+    torch.manual_seed(0)
+    model = transformers.AutoModelForCausalLM.from_config(
+        transformers.AutoConfig.for_model(**sizes | KIN[kind])
+    )
+    if kind == "lora":
+        peft.inject_adapter_in_model(peft.LoraConfig(target_modules=["q_proj", "v_proj", "down_proj"]), model)
+    if kind == "recomputed":
+        enable = getattr(model, "activation_checkpointing_enable", model.gradient_checkpointing_enable)
+        enable({"use_reentrant": False})
+    for name, weight in model.to(device).train().named_parameters():
+        weight.data += torch.randn(weight.shape).to(device) / 50
+        weight.requires_grad &= not (
+            kind == "frozen" and any(x in name for x in ("embed", "input", "k_", "up"))
+        )
+    tokens = torch.randint(99, (2, 35)).to(device)
+
+    def results():
+        torch.manual_seed(1)
+        with mode():
+            scores = model(tokens, use_cache=False).logits
+            trained = [weight for weight in model.parameters() if weight.requires_grad]
+            return device_test.fingerprint([scores, *torch.autograd.grad(scores.square().mean(), trained)])
+
+    due = results()
+    fuse_layers(model)
+    model.model.layers[0].mlp.forward = None
+    assert results() == due
 
 
 @pytest.mark.parametrize("settings", [OLD_PROCESSOR, {"ATEN_CPU_CAPABILITY": "avx2"}], ids=["old", "avx2"])

@@ -26,6 +26,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.builtin.hf_adapter import merge_into, save_adapter
 from swarmgrad.tasks.builtin.hf_files import CONFIG, GENERATION, TOKENIZER, Files, untied, write_files
+from swarmgrad.tasks.builtin.hf_layers import fuse_layers
 from swarmgrad.tasks.builtin.hf_options import ALL_LINEAR, HfOptions, Lora
 from swarmgrad.tasks.builtin.language_model import (
     LanguageModelTask,
@@ -220,6 +221,7 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         first_data_shard = self._first_tensor_shard + _shard_count(stored)
         corpus = Corpus(setup, options.context + 1, first_data_shard)
         super().__init__(setup, self._pretrained, corpus, options)
+        fuse_layers(self._model)
         self.portable_initial = not options.lora
         self._usual_experts = self._model.config._experts_implementation
 

@@ -5,10 +5,11 @@ from typing import NamedTuple
 
 import torch
 from torch import Tensor
+from torch._C import _DisableTorchDispatch as below_mode
 
-from swarmgrad.tasks.exact.functions import exp, peak
+from swarmgrad.tasks.exact.functions import TINY, exp, peak
 from swarmgrad.tasks.exact.noise import Dropout
-from swarmgrad.tasks.exact.products import snap
+from swarmgrad.tasks.exact.products import evener, snap
 
 BLOCK = 64
 WEIGHT_PEAK = 1024
@@ -28,6 +29,24 @@ class Attention(NamedTuple):
     causal: bool
     scale: float
     dropout: Dropout
+
+
+def conditioning(query: Tensor, key: Tensor) -> tuple[Tensor, Tensor]:
+    """For each head and feature, a factor to move from the keys to the queries, and the keys' centre."""
+    high, low = key.amax(-2, keepdim=True) * 0.5, key.amin(-2, keepdim=True) * 0.5
+    centre = high + low + 0.0  # Devices choose differently between zeros of two signs.
+    return evener(peak(query, -2), (high - low).clamp(min=TINY)), centre
+
+
+def conditioned(query: Tensor, key: Tensor) -> tuple[Tensor, Tensor, Tensor]:
+    """A pair with the same softmax, whose scores survive rounding, and the factor of the queries.
+
+    In some trained models all keys share a large part, and queries are huge in features where keys hardly
+    differ. Twelve bits then leave nothing of the scores' differences (journal/exact-arithmetic.md).
+    """
+    with below_mode(), torch.no_grad():
+        factor, centre = conditioning(query, key)
+    return query * factor, (key - centre) * factor.reciprocal(), factor
 
 
 def forward(call: Attention) -> tuple[Tensor, Tensor, Tensor]:

@@ -6,11 +6,13 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from importlib import import_module
 from importlib.util import find_spec
+from typing import Any
 
 import torch
 from torch import Tensor
 
 from swarmgrad.tasks.exact.cpu import CpuKernels
+from swarmgrad.tasks.exact.formulas import Formula, Term
 from swarmgrad.tasks.exact.kernels import Kernels
 from swarmgrad.tasks.exact.products import LONGEST, ROTATED
 from swarmgrad.tasks.true_averages import averages_are_true
@@ -63,6 +65,24 @@ def curve(name: str, x: Tensor, factor: Tensor | None = None) -> Tensor:
     return kernels_for(x).curve(name, x.contiguous(), factor)
 
 
+def evaluate(formula: Formula, *operands: Tensor, into: Sequence[Tensor] = ()) -> list[Tensor]:
+    """See `Kernels.evaluate`. Besides `+ - * /` and `clip`, a formula may use the next three functions."""
+    return kernels_for(operands[0]).evaluate(formula, operands, into)
+
+
+def curve_of(name: str, x: Any) -> Any:
+    return x.curve(name) if isinstance(x, Term) else curve(name, x)
+
+
+def row_totals(x: Any) -> Any:
+    return x.total() if isinstance(x, Term) else total(x, -1, keepdim=True)
+
+
+def swapped(x: Any, half: int) -> Any:
+    """Along each row, every stretch of `half` values changes places with its partner."""
+    return x.swapped(half) if isinstance(x, Term) else x.unflatten(-1, (-1, 2, half)).flip(-2).flatten(-3)
+
+
 def reduced_dims(x: Tensor, dims: Dims) -> list[int]:
     listed = [dims] if isinstance(dims, int) else dims or range(x.ndim)
     return sorted(dim % x.ndim for dim in listed) if x.ndim else []
@@ -97,7 +117,13 @@ def average(x: Tensor, dims: Dims = None, keepdim: bool = False) -> Tensor:
 
 
 def product(
-    left: Tensor, right: Tensor, start: Tensor | None = None, *, parts: int = 0, quick: bool = False
+    left: Tensor,
+    right: Tensor,
+    start: Tensor | None = None,
+    *,
+    parts: int = 0,
+    quick: bool = False,
+    forward: bool = False,
 ) -> Tensor:
     """`left @ right + start`, for matrices. `parts` insists on so many int8 products."""
     (rows, inner), columns = left.shape, right.shape[1]
@@ -113,7 +139,7 @@ def product(
     out, kernels, parts = (
         left.new_empty(rows, columns),
         kernels_for(left),
-        parts or _parts(left, columns, quick),
+        parts or _parts(left, columns, quick, forward),
     )
     if start is not None:
         start = start.to(out.device).expand(rows, columns)
@@ -146,17 +172,18 @@ def _whole_product(left: Tensor, right: Tensor) -> Tensor | None:
     return (left.double() @ right.double()).float().contiguous()
 
 
-def _parts(left: Tensor, columns: int, quick: bool) -> int:
+def _parts(left: Tensor, columns: int, quick: bool, forward: bool) -> int:
     """How many int8 products to spend. journal/exact-arithmetic.md has what each choice gains.
 
     Activation checkpointing repeats a forward pass within the backward one, but with gradients enabled.
+    Within an autograd function they never are, so it must say that it goes `forward`.
     """
     sides = *left.shape, columns
     if min(sides) < ROTATED or max(sides) >= VOCABULARY:
         return 3
     if quick:
         return 1
-    if torch._C._current_graph_task_id() < 0 or torch.is_grad_enabled():
+    if forward or torch._C._current_graph_task_id() < 0 or torch.is_grad_enabled():
         return 3
     # A weight's gradient, whose left operand is transposed, passes its error on to no other layer.
     return 2 if left.stride(1) == 1 else 1

@@ -1,6 +1,7 @@
 """The kernels in C. The structures that are packed here are declared in native/."""
 
 import struct
+from collections.abc import Sequence
 from enum import IntEnum
 
 import torch
@@ -9,21 +10,22 @@ from torch import Tensor
 from swarmgrad.numeric.muon import ITERATIONS, TERMS
 from swarmgrad.tasks.exact import _native
 from swarmgrad.tasks.exact.attention import Attention
-from swarmgrad.tasks.exact.functions import CURVES
+from swarmgrad.tasks.exact.formulas import CURVE_NUMBERS, Formula, Program
 from swarmgrad.tasks.exact.kernels import Kernels
 from swarmgrad.tasks.exact.noise import Dropout
 from swarmgrad.tasks.exact.products import LONGEST, signs
 
 BUILDS = _native.builds()
 """What this processor can run, from the slowest to the fastest."""
-_CURVE_NUMBERS = {name: number for number, name in enumerate(CURVES)}
 
 Field = Tensor | int | float | None
 _PLAIN = int, float, type(None)
 
 
 class _Kernel(IntEnum):
-    CURVE, TOTAL, DROP, EXP_SUMS, SCALED_EXP, PRODUCT, ATTEND, NORMALIZE, GATHER, ITERATE = range(10)
+    CURVE, TOTAL, DROP, EXP_SUMS, SCALED_EXP, PRODUCT, ATTEND, NORMALIZE, GATHER, ITERATE, EVALUATE = range(
+        11
+    )
 
 
 class CpuKernels(Kernels):
@@ -33,8 +35,13 @@ class CpuKernels(Kernels):
 
     def curve(self, name: str, x: Tensor, factor: Tensor | None = None) -> Tensor:
         out = x.new_empty(x.shape)
-        self._call(_Kernel.CURVE, _CURVE_NUMBERS[name], x.numel(), x, factor, out)
+        self._call(_Kernel.CURVE, CURVE_NUMBERS[name], x.numel(), x, factor, out)
         return out
+
+    def evaluate(self, formula: Formula, operands: Sequence[Tensor], into: Sequence[Tensor]) -> list[Tensor]:
+        program = Program(formula, operands, into)
+        self._call(_Kernel.EVALUATE, program.count, program.columns, len(program.steps) // 4, *program.steps)
+        return program.results
 
     def total(self, x: Tensor) -> Tensor:
         outer, length, inner = x.shape
@@ -91,19 +98,17 @@ class CpuKernels(Kernels):
         return out
 
     def attend(self, call: Attention, output: Tensor, top: Tensor, mass: Tensor) -> None:
-        self._attend(call, top, mass, None, [output])
+        self._attend(call, top, mass, [output])
 
     def attend_backward(
-        self, call: Attention, slope: Tensor, top: Tensor, mass: Tensor, drift: Tensor, out: list[Tensor]
+        self, call: Attention, slope: Tensor, top: Tensor, mass: Tensor, output: Tensor, out: list[Tensor]
     ) -> None:
-        self._attend(call, top, mass, drift, [slope, *out])
+        self._attend(call, top, mass, [output, slope, *out])
 
-    def _attend(
-        self, call: Attention, top: Tensor, mass: Tensor, drift: Tensor | None, others: list[Tensor]
-    ) -> None:
+    def _attend(self, call: Attention, top: Tensor, mass: Tensor, others: list[Tensor]) -> None:
         batch, heads, queries, features = call.query.shape
         fields: list[Field] = [batch, heads, queries, call.key.shape[2], features, call.causal]
-        fields += float(call.scale), *call.dropout.fields(), top, mass, drift
+        fields += float(call.scale), *call.dropout.fields(), top, mass, len(others) > 1
         for x in call.query, call.key, call.value, call.bias, *others:
             fields += (None,) * 4 if x is None else (x, *x.stride()[:3])
         self._call(_Kernel.ATTEND, *fields)

@@ -14,29 +14,33 @@ from torch.autograd import Function
 
 from swarmgrad.errors import Inexact
 from swarmgrad.tasks.exact import functions
-from swarmgrad.tasks.exact.attention import Attention
-from swarmgrad.tasks.exact.compute import kernels_for, total
+from swarmgrad.tasks.exact.attention import Attention, conditioned
+from swarmgrad.tasks.exact.compute import kernels_for
 from swarmgrad.tasks.exact.noise import Dropout
-from swarmgrad.tasks.exact.products import LONGEST_SNAP, distances, evener, weighted_differences
+from swarmgrad.tasks.exact.products import LONGEST_SNAP, distances, weighted_differences
 
 NO_REDUCTION, MEAN = 0, 1
 
 
-class _Fused(Function):
+class Fused(Function):
     @classmethod
     def run(cls, *arguments: object) -> Tensor:
         result: Tensor = cls.apply(*arguments)  # type: ignore[no-untyped-call]
         return result
 
+    @classmethod
+    def run_for_many(cls, *arguments: object) -> tuple[Tensor, ...]:
+        return tuple(cls.apply(*arguments))  # type: ignore[no-untyped-call]
 
-def _saved(context: Any, operator: str) -> Any:
+
+def saved(context: Any, operator: str) -> Any:
     """Call this under the mode: reading saved tensors can repeat a checkpointed forward pass."""
     if torch.is_grad_enabled():
         raise Inexact(f"the second derivative of aten.{operator} has no exact version")
     return context.saved_tensors
 
 
-class _Drop(_Fused):
+class _Drop(Fused):
     @staticmethod
     def forward(context: Any, x: Tensor, dropout: Dropout) -> Tensor:
         context.dropout = dropout
@@ -75,11 +79,12 @@ def _heads_like(x: Tensor) -> Tensor:
     return x.new_empty_strided(x.shape, (length * heads * features, features, heads * features, 1))
 
 
-class _Attend(_Fused):
+class _Attend(Fused):
     @staticmethod
     def forward(
-        context: Any, query: Tensor, key: Tensor, value: Tensor, bias: Tensor | None, *rest: Any
+        context: Any, value: Tensor, key: Tensor, query: Tensor, bias: Tensor | None, *rest: Any
     ) -> Tensor:
+        """If one tensor is given three times, its gradients add up in the order of these inputs."""
         causal, scale, chance = rest
         with below_mode():
             context.options = causal, scale, Dropout.draw(chance)
@@ -91,29 +96,12 @@ class _Attend(_Fused):
 
     @staticmethod
     def backward(context: Any, *slopes: Tensor) -> tuple[Tensor | None, ...]:
-        query, key, value, bias, output, top, mass = _saved(context, "scaled_dot_product_attention")
+        query, key, value, bias, output, top, mass = saved(context, "scaled_dot_product_attention")
         with below_mode():
             call = Attention(_adjacent(query), _adjacent(key), _adjacent(value), bias, *context.options)
             slope, out = _adjacent(slopes[0]), [_heads_like(x) for x in (query, key, value)]
-            drift = total((output * slope).transpose(1, 2), -1).transpose(1, 2).contiguous()
-            kernels_for(query).attend_backward(call, slope, top, mass, drift, out)
-        return *out, None, None, None, None
-
-
-def _conditioned(query: Tensor, key: Tensor) -> tuple[Tensor, Tensor]:
-    """A pair with the same softmax, whose scores survive rounding.
-
-    In some trained models all keys share a large part, and queries are huge in features where keys hardly
-    differ. Twelve bits then leave nothing of the scores' differences (journal/exact-arithmetic.md).
-    """
-    if not all(x.dtype == torch.float32 and x.numel() for x in (query, key)):
-        return query, key
-    with below_mode(), torch.no_grad():
-        high, low = key.amax(-2, keepdim=True) * 0.5, key.amin(-2, keepdim=True) * 0.5
-        centre = high + low + 0.0  # Devices choose differently between zeros of two signs.
-        factor = evener(functions.peak(query, -2), (high - low).clamp(min=functions.TINY))
-        inverse = factor.reciprocal()
-    return query * factor, (key - centre) * inverse
+            kernels_for(query).attend_backward(call, slope, top, mass, output, out)
+        return *reversed(out), None, None, None, None
 
 
 def attention(
@@ -131,8 +119,6 @@ def attention(
     scale, bias = 1 / math.sqrt(query.shape[-1]) if scale is None else scale, attn_mask
     if enable_gqa and key.shape[-3] != query.shape[-3]:
         key, value = (x.repeat_interleave(query.shape[-3] // x.shape[-3], -3) for x in (key, value))
-    if rounded:
-        query, key = _conditioned(query, key)
     if bias is not None and bias.dtype == torch.bool:
         bias = query.new_zeros(bias.shape).masked_fill_(~bias, -math.inf)
     fits = (
@@ -150,7 +136,9 @@ def attention(
     if fits:
         if bias is not None:
             bias = _adjacent(bias.expand(*bias.shape[:-1], key.shape[2])).expand(*query.shape[:3], -1)
-        return _Attend.run(query, key, value, bias, is_causal, scale, dropout_p)
+        return _Attend.run(value, key, query, bias, is_causal, scale, dropout_p)
+    if rounded and all(x.dtype == torch.float32 and x.numel() for x in (query, key)):
+        query, key, _ = conditioned(query, key)
     scores = query @ key.mT * scale
     if is_causal:
         scores = scores.masked_fill(scores.new_ones(scores.shape[-2:], dtype=torch.bool).triu(1), -math.inf)
@@ -173,7 +161,7 @@ def _unrounded_attention(query: Tensor, key: Tensor, *arguments: Any, **options:
     return own
 
 
-class _CrossEntropy(_Fused):
+class _CrossEntropy(Fused):
     @staticmethod
     def forward(context: Any, scores: Tensor, target: Tensor) -> Tensor:
         with below_mode():
@@ -184,7 +172,7 @@ class _CrossEntropy(_Fused):
 
     @staticmethod
     def backward(context: Any, *slopes: Tensor) -> tuple[Tensor, None]:
-        scores, target, top, sums = _saved(context, "cross_entropy_loss")
+        scores, target, top, sums = saved(context, "cross_entropy_loss")
         with below_mode():
             slope = kernels_for(scores).scaled_exp(scores, top, (slopes[0] / sums).contiguous())
             places = target[:, None]
@@ -220,7 +208,7 @@ def batch_norm(x: Tensor, *arguments: Any) -> Tensor | None:
     return torch.native_batch_norm(x, *arguments[:-1])[0] if x.numel() else None
 
 
-class _Distances(_Fused):
+class _Distances(Fused):
     """For stacks of points. Their usual product would lose the near points' pull beside far ones."""
 
     @staticmethod

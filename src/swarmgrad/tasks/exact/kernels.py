@@ -4,11 +4,14 @@ A subclass may compute any of them faster, but must give the same bits. Results 
 the caller made, or are contiguous: torch picks some algorithms by strides, so those must not vary either.
 """
 
+from collections.abc import Sequence
+
 import torch
 from torch import Tensor
 
 from swarmgrad.tasks.exact import attention, functions, products
 from swarmgrad.tasks.exact.attention import Attention
+from swarmgrad.tasks.exact.formulas import Formula
 from swarmgrad.tasks.exact.noise import Dropout
 
 
@@ -21,6 +24,15 @@ class Kernels:
         """One of `functions.CURVES` at `x`, times `factor`. Both are contiguous, and of one shape."""
         y = functions.CURVES[name](x)
         return y if factor is None else y * factor
+
+    def evaluate(self, formula: Formula, operands: Sequence[Tensor], into: Sequence[Tensor]) -> list[Tensor]:
+        """The formula's results, of which the first are written `into` contiguous tensors.
+
+        Each operand has the first one's shape, or one value for each row, or lacks leading dimensions. One of
+        the full shape may be bfloat16, as may those of `into`. A formula divides by no Python number.
+        """
+        results = formula(*(x.float() for x in operands))
+        return [*map(Tensor.copy_, into, results), *(y.contiguous() for y in results[len(into) :])]
 
     def total(self, x: Tensor) -> Tensor:
         """The sums over the middle one of three dimensions. `x` is contiguous."""
@@ -83,15 +95,27 @@ class Kernels:
         return None
 
     def attend(self, call: Attention, output: Tensor, top: Tensor, mass: Tensor) -> None:
-        """Write the results of `attention.forward`. `top` and `mass` are contiguous."""
-        results = attention.forward(call)
-        for target, result in zip((output, top, mass), results, strict=True):
-            target.copy_(result)
+        """Write the results of `attention.forward` on conditioned inputs. `top` and `mass` are contiguous."""
+        query, key, _ = attention.conditioned(call.query, call.key)
+        self._forward(call._replace(query=query, key=key), output, top, mass)
 
     def attend_backward(
+        self, call: Attention, slope: Tensor, top: Tensor, mass: Tensor, output: Tensor, out: list[Tensor]
+    ) -> None:
+        """Write the gradients of query, key and value."""
+        query, key, factor = attention.conditioned(call.query, call.key)
+        terms = (output * slope).contiguous().view(top.numel(), -1, 1)
+        drift = self.total(terms) if terms.shape[1] > 1 else terms
+        self._backward(call._replace(query=query, key=key), slope, top, mass, drift.view(top.shape), out)
+        out[0].mul_(factor)
+        out[1].mul_(factor.reciprocal())
+
+    def _forward(self, call: Attention, output: Tensor, top: Tensor, mass: Tensor) -> None:
+        for target, result in zip((output, top, mass), attention.forward(call), strict=True):
+            target.copy_(result)
+
+    def _backward(
         self, call: Attention, slope: Tensor, top: Tensor, mass: Tensor, drift: Tensor, out: list[Tensor]
     ) -> None:
-        """Write the results of `attention.backward`."""
-        results = attention.backward(call, slope, top, mass, drift)
-        for target, result in zip(out, results, strict=True):
+        for target, result in zip(out, attention.backward(call, slope, top, mass, drift), strict=True):
             target.copy_(result)

@@ -59,10 +59,10 @@ def _is_usual(x: Tensor) -> bool:
 
 def is_exact() -> bool:
     """Whether this thread is within an ExactMode."""
-    return (mode := _innermost()) is not None and mode.covers(())
+    return (mode := innermost_mode()) is not None and mode.covers(())
 
 
-def _innermost() -> ExactMode | None:
+def innermost_mode() -> ExactMode | None:
     modes = reversed(_get_current_dispatch_mode_stack())
     return next((mode for mode in modes if isinstance(mode, ExactMode)), None)
 
@@ -78,7 +78,7 @@ def _intercept_composites() -> torch.library.Library:
 
 
 def _composite(name: str, /, *args: Any, **kwargs: Any) -> Any:
-    mode = _innermost()
+    mode = innermost_mode()
     if mode and (stand_in := (COMPOSITES if mode.covers((args, kwargs)) else SAME_DRAWS).get(name)):
         result = stand_in(*args, **kwargs)
         if result is not None:

@@ -12,6 +12,7 @@ from swarmgrad.errors import is_machines_fault
 from swarmgrad.numeric.muon import Array
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.exact import compute
+from swarmgrad.tasks.exact.formulas import Formula
 from swarmgrad.tasks.pytorch.device_memory import Footprint
 from swarmgrad.tasks.workspace import Workspace
 
@@ -82,10 +83,13 @@ class TorchWorkspace(Workspace):
         return array
 
     def fetch(self, array: Array) -> Array:
-        return array.to(self._device).float()
+        return array.to(self._device)
+
+    def evaluate(self, formula: Formula, *arrays: Array, into: Sequence[Array] = ()) -> Sequence[Array]:
+        return compute.evaluate(formula, *arrays, into=into)
 
     def sqrt(self, x: Array) -> Array:
-        return compute.curve("sqrt", x)
+        return compute.curve_of("sqrt", x)
 
     def mean(self, x: Array, axes: tuple[int, ...]) -> Array:
         return compute.mean(x, axes, keepdim=True)

@@ -5,8 +5,8 @@ and with rare tokens that ruins a run. So each second moment begins as a mean ov
 way to its own squares (journal/moments-in-rounds.md).
 """
 
-from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, NamedTuple
 
 from swarmgrad.numeric.muon import MATRIX, Array, orthogonalized
 from swarmgrad.numeric.rates import for_tensor, learning_rate, momentum
@@ -15,6 +15,8 @@ from swarmgrad.tasks.workspace import Workspace
 
 POOL_WEIGHT = 19
 """For how many gradients the mean over many rows counts in a second moment. That is a `beta2` of 0.95."""
+
+Formula = Callable[..., Array]
 
 
 class Place(NamedTuple):
@@ -72,11 +74,16 @@ class LocalOptimizer:
                 continue
             rate = spec.learning_rate if time is None else learning_rate(spec, time, stride)
             slope = slope if excess is None else slope / excess
+            shrink = 1 - rate * spec.weight_decay
             if spec.weight_decay and spec.name in ("sgd", "adam"):
-                slope = slope + weights * spec.weight_decay  # It passes through the momentum, as in PyTorch.
-            elif spec.weight_decay:
-                weights *= 1 - rate * spec.weight_decay
-            weights -= self._direction(number, slope, kept) * rate
+                # It passes through the momentum, as in PyTorch.
+                slope, shrink = slope + weights * spec.weight_decay, 1
+            self._move(weights, shrink, rate, *self._direction(number, slope, kept))
+
+    def _move(self, weights: Array, shrink: float, rate: float, direction: Formula, *arrays: Array) -> None:
+        self._space.evaluate(
+            lambda old, *others: [old * shrink - direction(*others) * rate], weights, *arrays, into=[weights]
+        )
 
     def _slope(self, gradient: Array, place: Place) -> Array:
         return place.shaped(self._space.part(gradient, place.span))
@@ -93,22 +100,38 @@ class LocalOptimizer:
                 square = self._space.mean(slope * slope, MATRIX) * place.tensor.size + square
         return self._space.sqrt(square)
 
-    def _direction(self, number: int, slope: Array, kept: float) -> Array:
+    def _direction(self, number: int, slope: Array, kept: float) -> tuple[Any, ...]:
+        """A formula for it, and the arrays that it takes."""
         spec, space, earlier = self._spec, self._space, self._sums.get(number)
         muon = spec.name == "muon" and bool(self._places[number].tensor.hidden)
         if spec.name == "sgd" and earlier is None:
             # From rest, a full step could start a swing that ends the round farther away than it began.
             slope = slope * (1 / (1 + kept))
-        total = (0.0 if earlier is None else space.fetch(earlier)) * kept + slope
+
+        def advanced(slope: Array, total: Array = 0.0) -> list[Array]:
+            total = total * kept + slope
+            return (
+                [total, total * kept + slope] if muon or (spec.name == "sgd" and spec.nesterov) else [total]
+            )
+
+        def scaled(total: Array, square: Array, pool: Array = None) -> Array:
+            if pool is not None:
+                square = square + pool * (self._pooled / (1 - self._pooled))
+            direction = total / (space.sqrt(square) + spec.epsilon) * ((1 - kept) / (1 - self._forgotten))
+            # The mean of mostly unused rows would make a busy row's steps far longer than Adam's.
+            return direction if spec.name == "muon" else direction.clip(min=-1, max=1)
+
+        held = [] if earlier is None else [space.fetch(earlier)]
+        totals = space.evaluate(advanced, slope, *held, into=held)
         # Muon's iterations round it to 8 bits anyway.
-        self._sums[number] = space.stow(total, earlier, short=muon)
+        self._sums[number] = space.stow(totals[0], earlier, short=muon)
         if spec.name == "sgd":
-            return total * kept + slope if spec.nesterov else total
+            return (lambda total: total), totals[-1]
         if muon:
-            return self._orthogonalized(total * kept + slope, self._places[number].tensor) * spec.muon_gain
-        direction = total / self._spread(number, slope) * ((1 - kept) / (1 - self._forgotten))
-        # Among rows that are mostly unused, their mean would make a busy row's steps far longer than Adam's.
-        return direction if spec.name == "muon" else direction.clip(min=-1, max=1)
+            return (lambda x: x * spec.muon_gain), self._orthogonalized(
+                totals[1], self._places[number].tensor
+            )
+        return scaled, totals[0], *self._second_moment(number, slope)
 
     def _orthogonalized(self, ahead: Array, tensor: TensorSpec) -> Array:
         if tensor.hidden != "stack":
@@ -118,24 +141,19 @@ class LocalOptimizer:
             row[...] = orthogonalized(row.reshape(*row.shape[:-1], *sides), self._space).reshape(row.shape)
         return ahead
 
-    def _spread(self, number: int, slope: Array) -> Array:
-        """AdamW's divisor. Its moment is a plain mean until `beta2` would forget faster than that.
+    def _second_moment(self, number: int, slope: Array) -> list[Array]:
+        """AdamW's, with any mean that it leans on. It is a plain mean until `beta2` would forget faster.
 
         Beside Muon it begins at the first gradient's mean square. Otherwise it leans on its column's mean in
         all gradients so far, since features may differ in size, and a batch may miss a whole tensor.
         """
-        spec, space, square = self._spec, self._space, slope * slope
+        spec, space, beta2 = self._spec, self._space, self._beta2
         earlier, alone = self._squares.get(number), self._places[number].tensor.name in spec.unlike_rows
         seeded = spec.name == "muon" and not alone
-        if earlier is None:
-            kept = space.mean(square, MATRIX) * self._beta2 if seeded else 0.0
-        else:
-            kept = space.fetch(earlier) * self._beta2
-        square *= 1 - self._beta2
-        square += kept
-        del kept
+        held = [] if earlier is None else [space.fetch(earlier)]
+        start = [space.mean(slope * slope, MATRIX)] if seeded and not held else held
+        (square,) = space.evaluate(
+            lambda slope, old=0.0: [slope * slope * (1 - beta2) + old * beta2], slope, *start, into=held
+        )
         self._squares[number] = space.stow(square, earlier)
-        if not seeded:
-            pool = square if alone else space.mean(square, MATRIX[:1])
-            square = square + pool * (self._pooled / (1 - self._pooled))
-        return space.sqrt(square) + spec.epsilon
+        return [square] if seeded else [square, square if alone else space.mean(square, MATRIX[:1])]

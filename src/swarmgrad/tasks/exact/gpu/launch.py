@@ -118,12 +118,12 @@ class GpuKernels(Kernels):
             num_stages=tile.stages,
         )
 
-    def attend(self, call: Attention, output: Tensor, top: Tensor, mass: Tensor) -> None:
+    def _forward(self, call: Attention, output: Tensor, top: Tensor, mass: Tensor) -> None:
         queries, keys = (self._snap(x, rows=True)[0] for x in (call.query, call.key))
         values = self._snap(call.value, columns=True)[1]
         self._attend(attention.forward, call, output, [queries, keys, values, _strided(output), top, mass])
 
-    def attend_backward(
+    def _backward(
         self, call: Attention, slope: Tensor, top: Tensor, mass: Tensor, drift: Tensor, out: list[Tensor]
     ) -> None:
         queries, keys, slopes = (

@@ -1,7 +1,7 @@
 /* attention.py, one head at a time. Whole numbers are held and multiplied as floats. */
 #pragma once
 
-#include "lanes.h"
+#include "pointwise.h"
 
 #define BLOCK 64
 #define PANELS (BLOCK / WIDTH)
@@ -19,9 +19,8 @@ typedef struct {
     double scale;
     Dropout dropout;
     float *top, *mass;
-    const float *drift; /* NULL in the forward pass. */
-    Heads query, key, value, bias, output, query_slope, key_slope,
-        value_slope; /* Backward, `output` is its slope. */
+    int64_t backward;
+    Heads query, key, value, bias, output, slope, query_slope, key_slope, value_slope;
 } Attention;
 
 /* One head's matrix, snapped for dot products along its rows or for weighted sums of them. */
@@ -34,6 +33,46 @@ INLINE float *head_of(const Attention *call, const Heads *tensor, int64_t head) 
 }
 
 static float *take(float **scratch, int64_t floats) { return (*scratch += floats) - floats; }
+
+/* A copy of one head's matrix whose rows are adjacent, which keeps them apart in the cache. */
+static Heads gathered(const Attention *call, const Heads *tensor, int64_t head, int64_t rows,
+                      float **scratch) {
+    int64_t features = padded(call->features, 16);
+    const float *x = head_of(call, tensor, head);
+    Floats *to = (Floats *)take(scratch, rows * features);
+    EACH(row, rows) {
+        for (int64_t c = 0; c < features; c += WIDTH) {
+            __builtin_prefetch(x + (row + 16) * tensor->stride + c, 0, 2);
+            to[(row * features + c) / WIDTH] = load(x + row * tensor->stride + c, call->features - c);
+        }
+    }
+    return (Heads){(float *)to, .stride = features};
+}
+
+/* The call for one head, with attention.conditioned applied to copies. */
+static Attention conditioned(const Attention *given, int64_t head, float *factors, float *inverses,
+                             float **scratch) {
+    Attention call = *given;
+    call.query = gathered(given, &given->query, head, call.queries, scratch);
+    call.key = gathered(given, &given->key, head, call.keys, scratch);
+    call.value = gathered(given, &given->value, head, call.keys, scratch);
+    for (int64_t c = 0, step = call.key.stride / WIDTH; c < call.key.stride; c += WIDTH) {
+        Floats *query = (Floats *)(call.query.x + c), *key = (Floats *)(call.key.x + c);
+        Floats top = all(TINY), high = *key, low = *key, size = all(0);
+        EACH(i, call.queries) top = raise_peak(top, query[i * step]);
+        EACH(i, call.keys) {
+            Floats x = key[i * step];
+            high = at_least(high, x), low = at_most(low, x), size = raise_peak(size, x);
+        }
+        high *= 0.5f, low *= 0.5f;
+        Floats factor = evener(top, at_least(high - low, all(TINY))), inverse = 1 / factor;
+        Floats centre = high + low + (size - size);
+        EACH(i, call.queries) query[i * step] *= factor;
+        EACH(i, call.keys) key[i * step] = (key[i * step] - centre) * inverse;
+        store(factors + c, factor, WIDTH), store(inverses + c, inverse, WIDTH);
+    }
+    return call;
+}
 
 /* products.snap along `count` vectors, which go to `out`, `stride` floats apart. Returns the units. */
 INLINE Floats snap(Floats *x, int64_t count, float length, float *out, int64_t stride) {
@@ -147,20 +186,20 @@ INLINE int64_t keys_seen(const Attention *call, int64_t row) {
     return call->causal ? least(call->keys, row + 1) : call->keys;
 }
 
-/* Write panels of `features` vectors, times `scale`, to the rows from `first` to `end`. */
+/* Write panels of `features` vectors, times `scale` and any `factors`, to the rows from `first` to `end`. */
 static void write_rows(const Attention *call, const Heads *tensor, int64_t head, int64_t first, int64_t end,
-                       Floats *panels, Floats scale) {
+                       Floats *panels, Floats scale, const float *factors) {
     int64_t features = padded(call->features, 16);
     for (int64_t row = first; row < end; row += WIDTH, panels += features) {
-        EACH(c, features) panels[c] *= scale;
+        EACH(c, features) panels[c] = panels[c] * scale * (factors ? factors[c] : 1);
         store_panel(panels, head_of(call, tensor, head) + row * tensor->stride, tensor->stride, end - row,
                     call->features);
     }
 }
 
 static void forward_job(const void *arguments, int64_t head, void *memory) {
-    const Attention *call = arguments;
-    float *scratch = memory;
+    float *scratch = memory, unused[LONGEST_SNAP];
+    const Attention own = conditioned(arguments, head, unused, unused, &scratch), *call = &own;
     int64_t features = padded(call->features, 16);
     Snapped queries = snap_rows(call, &call->query, head, call->queries, &scratch);
     Snapped keys = snap_rows(call, &call->key, head, call->keys, &scratch);
@@ -185,7 +224,7 @@ static void forward_job(const void *arguments, int64_t head, void *memory) {
             mix(output, features, weights, values, column);
         }
         mass = at_least(mass, all(1));
-        write_rows(call, &call->output, head, row, least(call->queries, row + WIDTH), output, 1 / mass);
+        write_rows(call, &call->output, head, row, least(call->queries, row + WIDTH), output, 1 / mass, NULL);
         store(call->top + head * call->queries + row, top, call->queries - row);
         store(call->mass + head * call->queries + row, mass, call->queries - row);
     }
@@ -203,20 +242,29 @@ static void mix_transposed(Floats *out, int64_t features, Floats weights[PANELS]
 }
 
 static void backward_job(const void *arguments, int64_t head, void *memory) {
-    const Attention *call = arguments;
+    float *scratch = memory, query_factors[LONGEST_SNAP], key_factors[LONGEST_SNAP];
+    const Attention own = conditioned(arguments, head, query_factors, key_factors, &scratch), *call = &own;
+    const Heads slope = gathered(call, &call->slope, head, call->queries, &scratch);
+    const Heads terms = gathered(call, &call->output, head, call->queries, &scratch);
     int64_t features = padded(call->features, 16);
+    float *drifts = take(&scratch, padded(call->queries, BLOCK));
+    EACH(i, call->queries * features) terms.x[i] *= slope.x[i];
+    EACH(i, call->queries) {
+        const float *row = terms.x + i * features;
+        drifts[i] = call->features > 1 ? row_total(row, features) : *row;
+    }
     int64_t query_floats = padded(call->queries, BLOCK) * features,
             key_floats = padded(call->keys, BLOCK) * features;
-    float *scratch = memset(memory, 0, (query_floats + 2 * key_floats) * sizeof(float));
+    memset(scratch, 0, (query_floats + 2 * key_floats) * sizeof(float));
     Floats *query_slopes = (Floats *)take(&scratch, query_floats);
     Floats *key_slopes = (Floats *)take(&scratch, key_floats),
            *value_slopes = (Floats *)take(&scratch, key_floats);
     Snapped queries = snap_rows(call, &call->query, head, call->queries, &scratch);
-    Snapped slopes = snap_rows(call, &call->output, head, call->queries, &scratch);
+    Snapped slopes = snap_rows(call, &slope, head, call->queries, &scratch);
     Snapped keys = snap_rows(call, &call->key, head, call->keys, &scratch);
     Snapped values = snap_rows(call, &call->value, head, call->keys, &scratch);
     Snapped query_columns = snap_columns(call, &call->query, head, call->queries, &scratch);
-    Snapped slope_columns = snap_columns(call, &call->output, head, call->queries, &scratch);
+    Snapped slope_columns = snap_columns(call, &slope, head, call->queries, &scratch);
     Snapped key_columns = snap_columns(call, &call->key, head, call->keys, &scratch);
     Floats weights[PANELS][BLOCK], score_slopes[PANELS][BLOCK], factors[BLOCK];
     EACH(j, BLOCK) factors[j] = all(1);
@@ -224,7 +272,7 @@ static void backward_job(const void *arguments, int64_t head, void *memory) {
         for (int64_t column = 0; column < keys_seen(call, first); column += BLOCK) {
             EACH(p, PANELS) {
                 int64_t row = first + p * WIDTH, at = head * call->queries + row, rows = call->queries - row;
-                Floats top = load(call->top + at, rows), drift = load(call->drift + at, rows);
+                Floats top = load(call->top + at, rows), drift = load(drifts + row, rows);
                 Floats inverse = 1 / at_least(load(call->mass + at, rows), all(1));
                 scores(weights[p], call, head, queries, row, keys, column);
                 dots(score_slopes[p], features, slopes, row, values, column, 1);
@@ -243,15 +291,17 @@ static void backward_job(const void *arguments, int64_t head, void *memory) {
                     column);
         }
     }
-    write_rows(call, &call->query_slope, head, 0, call->queries, query_slopes, all(call->scale));
-    write_rows(call, &call->key_slope, head, 0, call->keys, key_slopes, all(call->scale));
-    write_rows(call, &call->value_slope, head, 0, call->keys, value_slopes, all(1));
+    write_rows(call, &call->query_slope, head, 0, call->queries, query_slopes, all(call->scale),
+               query_factors);
+    write_rows(call, &call->key_slope, head, 0, call->keys, key_slopes, all(call->scale), key_factors);
+    write_rows(call, &call->value_slope, head, 0, call->keys, value_slopes, all(1), NULL);
 }
 
 static bool attend(const void *arguments, int threads) {
     const Attention *call = arguments;
     int64_t positions = padded(call->queries, BLOCK) + padded(call->keys, BLOCK);
-    size_t matrices = call->drift ? 5 : 2, floats = matrices * positions * (padded(call->features, 16) + 5);
-    return share_out(call->drift ? backward_job : forward_job, call, call->batch * call->heads,
+    size_t matrices = call->backward ? 8 : 4,
+           floats = matrices * positions * (padded(call->features, 16) + 5);
+    return share_out(call->backward ? backward_job : forward_job, call, call->batch * call->heads,
                      floats * sizeof(float), threads);
 }

@@ -12,7 +12,20 @@
 /* Takes the structure that cpu.py packed, whose fields are all 8 bytes wide. False means out of memory. */
 typedef bool Kernel(const void *arguments, int threads);
 
-enum { CURVE, TOTAL, DROP, EXP_SUMS, SCALED_EXP, PRODUCT, ATTEND, NORMALIZE, GATHER, ITERATE, KERNEL_COUNT };
+enum {
+    CURVE,
+    TOTAL,
+    DROP,
+    EXP_SUMS,
+    SCALED_EXP,
+    PRODUCT,
+    ATTEND,
+    NORMALIZE,
+    GATHER,
+    ITERATE,
+    EVALUATE,
+    KERNEL_COUNT
+};
 
 typedef struct {
     const char *name;

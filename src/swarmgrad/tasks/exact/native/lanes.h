@@ -26,18 +26,15 @@ typedef long long Longs __attribute__((vector_size(4 * WIDTH)));
     } while (0)
 
 #if WIDTH == 4
-#define LANES                                                                                                \
-    { 0, 1, 2, 3 }
+#define LANES {0, 1, 2, 3}
 #define ZIP_LOW 0, 4, 1, 5
 #define ZIP_HIGH 2, 6, 3, 7
 #elif WIDTH == 8
-#define LANES                                                                                                \
-    { 0, 1, 2, 3, 4, 5, 6, 7 }
+#define LANES {0, 1, 2, 3, 4, 5, 6, 7}
 #define ZIP_LOW 0, 8, 1, 9, 2, 10, 3, 11
 #define ZIP_HIGH 4, 12, 5, 13, 6, 14, 7, 15
 #else
-#define LANES                                                                                                \
-    { 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15 }
+#define LANES {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 #define ZIP_LOW 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23
 #define ZIP_HIGH 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31
 #endif
@@ -47,6 +44,8 @@ typedef long long Longs __attribute__((vector_size(4 * WIDTH)));
 #define SHUFFLE(a, b, ...) __builtin_shuffle(a, b, (Ints){__VA_ARGS__})
 #endif
 
+/* How many floats ahead a stream is fetched. */
+#define AHEAD 1024
 #define TINY 0x1p-60f
 #define LOWEST -0x1.fffffep127f
 /* Adding this rounds a float to a whole number, and leaves that number in the low bits. */
@@ -169,6 +168,11 @@ static void store_panel(const Floats *panel, float *to, int64_t stride, int64_t 
         transpose(square);
         EACH(r, least(rows, WIDTH)) store(to + r * stride + c, square[r], columns - c);
     }
+}
+
+INLINE Ints capped_bits(Floats top) { return (Ints)choose(top < 1 / TINY, top, all(1 / TINY)); }
+INLINE Floats evener(Floats left, Floats right) {
+    return (Floats)(((capped_bits(right) - capped_bits(left)) >> 1) + (127 << 23));
 }
 
 /* Constants are rounded from doubles, as torch rounds Python's. */

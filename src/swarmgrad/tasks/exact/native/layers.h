@@ -1,4 +1,5 @@
-/* Kernels that only save passes over memory and calls from Python: norms, embeddings and Muon's iterations. */
+/* Kernels that only save passes over memory and calls from Python: norms, embeddings and Muon's iterations.
+ */
 #pragma once
 
 #include "pointwise.h"

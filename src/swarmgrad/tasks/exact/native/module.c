@@ -34,7 +34,7 @@ static PyObject *call(PyObject *self, PyObject *args) {
     int build, kernel, threads;
     const char *packed;
     Py_ssize_t size;
-    int64_t arguments[64];
+    int64_t arguments[256];
     if (!PyArg_ParseTuple(args, "iiy#i", &build, &kernel, &packed, &size, &threads)) return NULL;
     if (build < 0 || build >= build_count || kernel < 0 || kernel >= KERNEL_COUNT || threads < 1 ||
         size > (Py_ssize_t)sizeof(arguments)) {

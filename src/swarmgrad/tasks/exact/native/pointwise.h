@@ -52,16 +52,13 @@ typedef struct {
     float *out;
 } Curve;
 
-static void curve_job(const void *arguments, int64_t item, void *unused) {
-    const Curve *call = arguments;
-    const float *x = call->x + item * SHARE, *factor = call->factor ? call->factor + item * SHARE : NULL;
-    float *out = call->out + item * SHARE;
+static void apply_curve(int64_t which, int64_t count, const float *x, const float *factor, float *out) {
 #define CASE(number, function)                                                                               \
     case number:                                                                                             \
-        EACH_VECTOR(i, n, least(SHARE, call->count - item * SHARE), Floats y = function(load(x + i, n));     \
+        EACH_VECTOR(i, n, count, Floats y = function(load(x + i, n));                                        \
                     store(out + i, factor ? y * load(factor + i, n) : y, n));                                \
         break
-    switch (call->which) {
+    switch (which) {
         CASE(0, exponential);
         CASE(1, sigmoid);
         CASE(2, hyperbolic_tangent);
@@ -75,6 +72,13 @@ static void curve_job(const void *arguments, int64_t item, void *unused) {
         CASE(10, inverse_root);
     }
 #undef CASE
+}
+
+static void curve_job(const void *arguments, int64_t item, void *unused) {
+    const Curve *call = arguments;
+    int64_t at = item * SHARE;
+    apply_curve(call->which, least(SHARE, call->count - at), call->x + at,
+                call->factor ? call->factor + at : NULL, call->out + at);
 }
 
 static bool curve(const void *arguments, int threads) {

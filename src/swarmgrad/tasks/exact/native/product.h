@@ -73,8 +73,6 @@ static void column_peaks(const Operand *operand, int64_t first, int64_t count, F
     }
 }
 
-INLINE Ints capped_bits(Floats top) { return (Ints)choose(top < 1 / TINY, top, all(1 / TINY)); }
-
 static void balance_job(const void *arguments, int64_t item, void *unused) {
     const Plan *plan = arguments;
     int64_t first = item * PEAK_STRIP, count = least(PEAK_STRIP, plan->call.inner - first);
@@ -85,8 +83,7 @@ static void balance_job(const void *arguments, int64_t item, void *unused) {
     else
         column_peaks(&plan->call.right, first, count, right);
     for (int64_t i = 0; i < padded(count, ROTATED); i += WIDTH) {
-        Ints pattern = ((capped_bits(right[i / WIDTH]) - capped_bits(left[i / WIDTH])) >> 1) + (127 << 23);
-        Floats scale = (Floats)pattern * load(plan->call.signs + first + i, WIDTH);
+        Floats scale = evener(left[i / WIDTH], right[i / WIDTH]) * load(plan->call.signs + first + i, WIDTH);
         store(plan->scales[0] + first + i, scale * 0.125f, WIDTH);
         store(plan->scales[1] + first + i, 1 / scale * 0.125f, WIDTH);
     }
