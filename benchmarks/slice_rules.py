@@ -312,6 +312,8 @@ RULES = {
     "two-centred": replace(TWO, clip="tight", centred=True),
     "product": Product(),
     "product-no-brakes": Product(brakes=False),
+    "product-6-bits": Product(bits=(6, 6)),
+    "product-8-6-bits": Product(bits=(8, 6)),
     "product-4-bits": Product(bits=(4, 4)),
     "product-2-bits": Product(bits=(2, 2)),
     "product-2-4-bits": Product(bits=(2, 4)),

@@ -14,10 +14,10 @@ from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
 CASES = {
     (1, 1, (4, 8), "adamw"): "20d18db1bcf96d95",
-    (100, 2, (3, 3), "sgd"): "3cb3caf25fae915c",
-    (50001, 7, (3, 4), "adamw"): "726870a11479fa07",
-    (40_001, 1, (4, 4), "sgd"): "5f5d9c5bc81c5f31",
-    (40_001, 2, (6, 8), "adamw"): "efb99d494ec265d5",
+    (100, 2, (3, 3), "sgd"): "cc33985143a02898",
+    (50001, 7, (3, 4), "adamw"): "1fa2b8ebab3c1cbf",
+    (40_001, 1, (4, 4), "sgd"): "531ac0755ee86a87",
+    (40_001, 2, (6, 8), "adamw"): "39a356a202172739",
 }
 
 

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from swarmgrad.crypto.hashing import digest
+from swarmgrad.numeric import muon
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.muon import ADAM_RMS, Arithmetic, orthogonalized
@@ -95,3 +96,53 @@ def test_previews_give_the_same_bytes():
 
 def test_its_bytes_are_pinned():
     assert digest(trained(3).parameters.tobytes()).hex()[:16] == "de49dd8f0fd52a06"
+
+
+def devices():
+    torch = pytest.importorskip("torch")
+    return ["cpu", *["cuda"] * torch.cuda.is_available()]
+
+
+def device_mover(device):
+    from swarmgrad.tasks.pytorch.device_muon import DeviceMover
+
+    return DeviceMover(device)
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("shape", [(40, 200), (600, 300), (2, 9000), (1, 7), (64, 64)])
+@pytest.mark.parametrize("scale", [0, 1e-30, 1e-9, 1, 1e12])
+def test_a_device_gives_the_bytes_of_the_host(shape, scale):
+    weights, moments, gradient = (uniform(seed, *shape) ** 5 * np.float32(scale) for seed in range(3))
+    gradient[0] = moments[0] = 0
+    move, expected = muon.Move(weights, moments, gradient, 0.95, 0.3, 0.999, 0.02), np.empty_like(weights)
+    muon.move_on_host(move, expected)
+    for device in devices():
+        device_mover(device)(move, found := np.empty_like(weights))
+        assert found.tobytes() == expected.tobytes()
+
+
+@pytest.mark.filterwarnings("error")
+def test_a_device_that_cuts_its_products_gives_the_same_bytes(monkeypatch):
+    torch, expected = pytest.importorskip("torch"), trained(2).state_hash()
+
+    def cut(left, right):
+        short = left.dtype == torch.float32
+        return torch.matmul(left.bfloat16().float() if short else left, right)
+
+    monkeypatch.setattr(torch.Tensor, "__matmul__", cut)
+    monkeypatch.setattr(muon, "mover", device_mover("cpu"))
+    assert trained(2).state_hash() == expected
+
+
+def full(x):
+    raise RuntimeError("out of memory")
+
+
+@pytest.mark.parametrize("root", [full, lambda x: x**0.499])
+def test_the_host_takes_over_from_a_device_that_fails_or_differs(monkeypatch, root):
+    torch, expected = pytest.importorskip("torch"), trained(2).state_hash()
+    monkeypatch.setattr(torch.Tensor, "sqrt", lambda x: root(x))
+    monkeypatch.setattr(muon, "mover", device_mover("cpu"))
+    with pytest.warns(UserWarning, match="slowly on the host"):
+        assert trained(2).state_hash() == expected

@@ -11,7 +11,7 @@ from swarmgrad.numeric.braking import with_brakes
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.inputs import input_opens, pack_update
 from swarmgrad.numeric.model import Model
-from swarmgrad.numeric.radii import CAP, FLOOR, Radii, piece_lengths
+from swarmgrad.numeric.radii import CAP, FLOOR, Radii
 from swarmgrad.numeric.slices import compute_slice
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
@@ -113,7 +113,7 @@ def test_the_radii_follow_each_pieces_length_whatever_the_columns(floats, bits):
         slices = (codec := codec_of(floats, columns, bits)).encode(vector, b"")
         piece = np.arange(floats) // codec.shape.width % codec.shape.pieces
         expected = np.sqrt(np.bincount(piece, codec.aggregate(slices, 1e9) ** 2))
-        assert piece_lengths(codec, slices) == pytest.approx(expected, rel=1e-5, abs=0)
+        assert codec.piece_lengths(slices) == pytest.approx(expected, rel=1e-5, abs=0)
         found.add(Radii.initial(floats, 100).after(codec, slices).to_bytes())
     assert len(found) == 1
 
@@ -217,4 +217,4 @@ def test_every_build_gives_the_published_bytes(build):
             record.update(b"".join([root, *slices, radii.to_bytes(), model.state_hash()]))
     finally:
         _kernels.use_build(_kernels.builds()[-1])
-    assert record.hexdigest(8) == "5b3f69cc28c36e7d"
+    assert record.hexdigest(8) == "70e9b71dd4a6bfce"

@@ -23,7 +23,7 @@ def configure(parser: ArgumentParser) -> None:
     add = parser.add_argument
     add("--behind-nat", action="store_true", help="forget the address, and only dial out, as a new peer does")
     add("--open-port", action="store_true", help="have the router forward a port over UPnP while this runs")
-    add("--threads", type=between(1, 4096), metavar="N", help="for computing gradients (default: 1)")
+    add("--threads", type=between(1, 4096), metavar="N", help="for gradients and the optimizer (default: 1)")
     add("--device", help="the PyTorch device for gradients, such as cuda (default: cpu)")
     add("--upload-mbit", type=between(0.0, 1e6), metavar="X", help="a cap in Mbit/s (default: 0, for none)")
     add(

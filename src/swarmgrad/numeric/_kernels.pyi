@@ -14,33 +14,26 @@ def encode(
     shape: Shape, bits: int, vector: Floats, key: int, columns: tuple[int, ...], /
 ) -> list[Buffer]: ...
 def mix(
-    shape: Shape,
-    column: int,
-    parts: tuple[tuple[Buffer, int, float], ...],
-    result: tuple[int, int],
-    residue: tuple[int, int],
-    residue_gain: float,
-    /,
-) -> tuple[bytes, bytes | None, bytes]:
+    shape: Shape, column: int, parts: tuple[tuple[Buffer, int, float], ...], bits: int, key: int, /
+) -> tuple[bytes, bytes]:
     """Pack the sum of some parts, each given as packed bytes, their bits and their share.
 
-    `result` and `residue` are bits and a key. The residue is what rounding took from the sum, times the gain,
-    or None if that is 0. Last come doubles: each part's square and its product with the sum, then the sum's
-    square.
+    After it come doubles: each part's square and its product with the sum, then the sum's square.
     """
 
 def decode(shape: Shape, column: int, bits: int, packed: Buffer, out: Floats, /) -> None: ...
-def project(shape: Shape, bits: int, slices: tuple[Buffer, ...], longest: tuple[float, ...], /) -> bytes:
-    """For each slice, as a double, the factor that shortens it to at most its `longest`."""
+def lengths(shape: Shape, bits: int, slices: tuple[Buffer, ...], by_piece: bool, /) -> bytes:
+    """A double for each slice, or for each piece."""
 
-def aggregate(aggregate: Aggregate, out: Floats, /) -> None: ...
+def aggregate(aggregate: Aggregate, start: int, stop: int, out: Floats, /) -> None: ...
 def length(aggregate: Aggregate, floats: int, /) -> float:
     """The norm of its first so many floats."""
 
-def update(updates: tuple[Update, ...], on_piece: Callable[[memoryview], object], /) -> None:
+def update(updates: tuple[Update, ...], on_piece: Callable[[memoryview], object] | None, /) -> None:
     """Make all the updates to one piece of the vector after another.
 
-    `on_piece` is shown each piece's new parameters, in memory that it must not keep.
+    `on_piece` is shown each piece's new parameters, in memory that it must not keep. Without it the pieces
+    are shared among threads.
     """
 
 def leaves(shape: Shape, first: int, bits: int, inputs: tuple[tuple[Buffer, bytes], ...], /) -> bytes:
@@ -51,6 +44,11 @@ def nodes(pairs: bytes, key: bytes, /) -> bytes:
 
 def checksum(words: Buffer, first: int, /) -> int:
     """Of 32-bit words, numbered from `first`. Those of a vector's parts add up to its own, modulo 2**64."""
+
+def all_finite(values: Floats, /) -> bool: ...
+def add(total: Floats, part: Floats, begins: bool, divisor: float, /) -> None: ...
+def threads(count: int, /) -> int:
+    """Set how many threads a kernel may use, unless `count` is 0, and return that number."""
 
 def wholes(x: Floats, rows: int, columns: int, by_rows: bool, out: Floats, units: Floats, /) -> None:
     """Round each row or each column of a flattened matrix to whole numbers, about 4,080 long together."""

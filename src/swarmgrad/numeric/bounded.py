@@ -32,15 +32,16 @@ class BoundedModel(Model):
 
     def take_step(self, codec: Codec, slices: Sequence[Buffer]) -> bytes:
         """Apply a step's slices in place, and return the new state hash."""
-        radii = self.radii.after(codec, slices)
-        state_hash = self.apply(codec, slices, self.radii.published(codec, self.spec))
-        self.radii = radii
+        pieces, published = codec.piece_lengths(slices), self.radii.published(codec, self.spec)
+        state_hash = self.apply(codec, slices, published, codec.slice_lengths(pieces))
+        self.radii = self.radii.following(pieces)
         return state_hash
 
     def prepare_step(self, codec: Codec, slices: Sequence[Buffer], out: Floats) -> NextStep:
         """Write the next parameters into `out`, and leave the model as it is until `finish_step`."""
-        radii = self.radii.after(codec, slices)
-        return NextStep(self.preview(codec, slices, self.radii.published(codec, self.spec), out), radii)
+        pieces, published = codec.piece_lengths(slices), self.radii.published(codec, self.spec)
+        preview = self.preview(codec, slices, published, out, codec.slice_lengths(pieces))
+        return NextStep(preview, self.radii.following(pieces))
 
     def finish_step(self, prepared: NextStep) -> None:
         self.adopt(prepared.preview)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import Buffer
-from swarmgrad.numeric.codec import Aggregate, Codec, Floats, Radii
+from swarmgrad.numeric.codec import Aggregate, Codec, Floats, Lengths, Radii
 from swarmgrad.numeric.specs import OptimizerSpec
 
 MOST_GAIN = 2
@@ -29,9 +29,11 @@ def widening(spec: OptimizerSpec) -> int:
     return MOST_GAIN if spec.brakes else 1
 
 
-def unbraked(spec: OptimizerSpec, codec: Codec, slices: Sequence[Buffer], radii: Radii) -> Aggregate:
+def unbraked(
+    spec: OptimizerSpec, codec: Codec, slices: Sequence[Buffer], radii: Radii, lengths: Lengths
+) -> Aggregate:
     """What the optimizer takes of each slice whatever the momentum. `radii` are the published ones."""
-    return codec.project(slices, (np.asarray(radii) / widening(spec)).tolist())
+    return codec.project(slices, (np.asarray(radii) / widening(spec)).tolist(), lengths)
 
 
 def no_gains(codec: Codec) -> NDArray[np.float64]:

@@ -1,6 +1,7 @@
 """The arithmetic of one step: pack an update, add up a column, and unpack the aggregate."""
 
 import builtins
+import math
 from collections.abc import Callable, Sequence
 from typing import Literal, NamedTuple
 
@@ -16,6 +17,9 @@ from swarmgrad.numeric.pieces import Shape
 from swarmgrad.numeric.specs import Precision
 
 Floats = NDArray[np.float32]
+Doubles = NDArray[np.float64]
+Lengths = Sequence[float] | None
+"""Of a step's slices. Without them, each is measured as a whole, as the stored steps of formats 4 to 6 need."""
 Radii = Sequence[float] | float
 """One for each slice, or one for all."""
 Stage = Literal["input", "slice"]
@@ -34,6 +38,12 @@ class Aggregate(NamedTuple):
     bits: int
     slices: tuple[Buffer, ...]
     factors: bytes
+
+    def values(self, start: int, stop: int) -> Floats:
+        """A stretch of the vector."""
+        values = np.empty(stop - start, np.float32)
+        _kernels.aggregate(self, start, stop, values)
+        return values
 
 
 class Codec:
@@ -69,7 +79,7 @@ class Codec:
     def encode(self, gradient: Floats, seed: bytes, columns: Sequence[int] | None = None) -> list[Buffer]:
         """A packed input for each of `columns`, by default all. Values that are not finite count as 0."""
         wanted = tuple(range(self.columns) if columns is None else columns)
-        return _kernels.encode(self.shape, self.bits["input"], _flat(gradient), _key("input", seed), wanted)
+        return _kernels.encode(self.shape, self.bits["input"], flat(gradient), _key("input", seed), wanted)
 
     def leaves(self, first: int, inputs: Sequence[Buffer]) -> bytes:
         """A digest for each piece in one gradient's inputs to the columns from `first` on.
@@ -103,8 +113,7 @@ class Codec:
         result = self.bits["slice"], _key("slice", seed)
 
         def mix(*parts: tuple[Buffer, int, float]) -> tuple[bytes, bytes]:
-            data, _, found = _kernels.mix(self.shape, column, parts, result, result, 0)
-            return data, found
+            return _kernels.mix(self.shape, column, parts, *result)
 
         def sweep(shares: Sequence[float]) -> Sweep[bytes]:
             data, found = mix(
@@ -152,24 +161,36 @@ class Codec:
         span = self.shape.span(column)
         return np.s_[span.start * self._width : span.stop * self._width]
 
-    def project(self, slices: Sequence[Buffer], radii: Radii) -> Aggregate:
+    def piece_lengths(self, slices: Sequence[Buffer]) -> Doubles:
+        """The length of each piece of a step's slices, before the projection."""
+        return np.frombuffer(_kernels.lengths(self.shape, self.bits["slice"], tuple(slices), True))
+
+    def slice_lengths(self, piece_lengths: Doubles) -> list[float]:
+        """Each is the root of the summed squares of its pieces' lengths."""
+        squares, spans = np.square(piece_lengths).tolist(), map(self.shape.span, range(self.columns))
+        return [math.sqrt(math.fsum(squares[span.start : span.stop])) for span in spans]
+
+    def project(self, slices: Sequence[Buffer], radii: Radii, lengths: Lengths = None) -> Aggregate:
         """Shorten each slice to fit the ball of half its radius around zero."""
         each = radii if isinstance(radii, Sequence) else (radii,) * self.columns
+        if len(each) != self.columns or not all(radius >= 0 for radius in each):
+            raise ValueError("expected a radius for each slice, which cannot be negative or NaN")
         packed = self.shape, self.bits["slice"], tuple(slices)
-        return Aggregate(*packed, _kernels.project(*packed, tuple(radius / 2 for radius in each)))
+        pairs = zip(each, lengths or memoryview(_kernels.lengths(*packed, False)).cast("d"), strict=True)
+        factors = [radius / 2 / length if length > radius / 2 else 1.0 for radius, length in pairs]
+        return Aggregate(*packed, np.array(factors).tobytes())
 
     def aggregate(self, slices: Sequence[Buffer], radii: Radii) -> Floats:
-        """The whole vector, after `project`."""
-        vector = np.empty(self.floats, np.float32)
-        _kernels.aggregate(self.project(slices, radii), vector)
-        return vector
+        """The whole vector, after `project` as a peer does it."""
+        lengths = self.slice_lengths(self.piece_lengths(slices))
+        return self.project(slices, radii, lengths).values(0, self.floats)
 
     def _finely_packed(self, column: int, values: Floats, seed: bytes) -> Buffer:
         shape, mine = self.shape, self._within_turn(column)
         vector = np.zeros((shape.turns, shape.pieces * shape.width), np.float32)
         vector[:, mine] = values.reshape(shape.turns, -1)[:, : mine.stop - mine.start]
-        flat, key = vector.ravel()[: self.floats], _key("rule", seed)
-        return _kernels.encode(self.shape, FINEST_BITS, flat, key, (column,))[0]
+        whole, key = vector.ravel()[: self.floats], _key("rule", seed)
+        return _kernels.encode(self.shape, FINEST_BITS, whole, key, (column,))[0]
 
 
 def _key(stage: str, seed: bytes) -> int:
@@ -177,6 +198,7 @@ def _key(stage: str, seed: bytes) -> int:
     return int.from_bytes(derive("rounding", stage.encode(), seed)[:KEY_BYTES], "little")
 
 
-def _flat(vector: Floats) -> Floats:
+def flat(vector: Floats) -> Floats:
+    """As the kernels take it."""
     vector = np.ascontiguousarray(vector, np.float32)
     return vector if vector.flags.aligned else vector.copy()

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from swarmgrad.crypto.hashing import Blob, Buffer, derive
 from swarmgrad.numeric import trees
 from swarmgrad.numeric.codec import Codec, Floats
+from swarmgrad.numeric.threads import blob_of
 
 
 class PackedUpdate(NamedTuple):
@@ -19,7 +20,7 @@ def pack_update(codec: Codec, name: bytes, update: Floats) -> PackedUpdate:
     inputs = codec.encode(update, name)
     spans = [codec.shape.span(column) for column in range(codec.columns)]
     top, paths = trees.top_and_paths(codec.leaves(0, inputs), spans)
-    return PackedUpdate(_root(name, top), [Blob.of(data) for data in inputs], paths)
+    return PackedUpdate(_root(name, top), [blob_of(data) for data in inputs], paths)
 
 
 def input_opens(codec: Codec, name: bytes, root: bytes, column: int, path: bytes, data: Buffer) -> bool:

@@ -1,26 +1,23 @@
 """The state that all peers share, and the optimizer that advances it to the same bytes everywhere."""
 
-from collections.abc import Callable, Iterator, Sequence
+import math
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from swarmgrad.crypto.hashing import Buffer, digest
-from swarmgrad.numeric import _kernels
+from swarmgrad.crypto.hashing import Buffer
+from swarmgrad.numeric import _kernels, muon
 from swarmgrad.numeric.braking import STRIPE_FLOATS, braking_gains, no_gains, unbraked
-from swarmgrad.numeric.codec import Aggregate, Codec, Floats, Radii
-from swarmgrad.numeric.muon import Arithmetic, orthogonalized
+from swarmgrad.numeric.codec import Aggregate, Codec, Floats, Lengths, Radii
 from swarmgrad.numeric.rates import learning_rate as learning_rate
 from swarmgrad.numeric.rates import momentum, span_rates
 from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.numeric.threads import blob_of, threads_for
 
 PIECE_FLOATS = 1 << 16
-MEAN_BITS = np.uint32(0xFFFF0000)
-"""Of a word of AdamW's moments."""
-SMALLEST = 2.0**-100
-"""Smaller values become zero, so that it does not matter whether a processor flushes subnormal numbers."""
 
 _RULES = {"sgd": 0, "adamw": 1, "muon": 1, "adam": 2}
 """As native/kernels.h numbers them."""
@@ -62,6 +59,10 @@ class Hasher:
     @classmethod
     def of(cls, parameters: Floats) -> "Hasher":
         hasher = cls()
+        if (threads := threads_for(parameters.nbytes)) > 1:
+            hasher._hash = blake3(max_threads=threads)
+            hasher.update(parameters.view(np.uint8).data)
+            return hasher
         for start in range(0, len(parameters), PIECE_FLOATS):
             hasher.update(parameters[start : start + PIECE_FLOATS].view(np.uint8).data)
         return hasher
@@ -155,19 +156,22 @@ class Model:
             piece = average[start : start + PIECE_FLOATS]
             with np.errstate(all="ignore"):
                 piece += (self.parameters[start : start + len(piece)] - piece) * share
-            _flush(piece)
+            muon.flushed(piece)
 
-    def apply(self, codec: Codec, slices: Sequence[Buffer], radii: Radii) -> bytes:
+    def apply(self, codec: Codec, slices: Sequence[Buffer], radii: Radii, lengths: Lengths = None) -> bytes:
         """Take one step with the committed aggregate, in place, and return the new state hash."""
-        aggregate = unbraked(self.spec, codec, slices, radii)
+        aggregate = unbraked(self.spec, codec, slices, radii, lengths)
         self._fold_into(self._average)
-        made = self._update(codec, aggregate, self.parameters, moves_moments=True)
+        made = self._update(codec, aggregate, lengths, self.parameters, moves_moments=True)
         self.step, self.checksum = self.step + 1, made.checksum
         return made.state_hash
 
-    def preview(self, codec: Codec, slices: Sequence[Buffer], radii: Radii, out: Floats) -> Preview:
+    def preview(
+        self, codec: Codec, slices: Sequence[Buffer], radii: Radii, out: Floats, lengths: Lengths = None
+    ) -> Preview:
         """Write into `out` the parameters that `apply` would give, and leave the model as it is."""
-        return self._update(codec, unbraked(self.spec, codec, slices, radii), out, moves_moments=False)
+        aggregate = unbraked(self.spec, codec, slices, radii, lengths)
+        return self._update(codec, aggregate, lengths, out, moves_moments=False)
 
     def adopt(self, preview: Preview) -> None:
         """Take a previewed step at no cost. The old parameters may change only as the next `out`."""
@@ -180,14 +184,16 @@ class Model:
 
     def settle(self) -> None:
         """Bring the moments up to date, which lets go of the old parameters."""
-        _kernels.update(self._owed, lambda piece: None)
+        _kernels.update(self._owed, None)
         self._owed = ()
 
-    def _update(self, codec: Codec, aggregate: Aggregate, out: Floats, *, moves_moments: bool) -> Preview:
+    def _update(
+        self, codec: Codec, aggregate: Aggregate, lengths: Lengths, out: Floats, *, moves_moments: bool
+    ) -> Preview:
         spec, gain, gains = self.spec, 1.0, no_gains(codec)
         if spec.brakes and np.frombuffer(aggregate.factors).min() < 1:
             gains = braking_gains(codec, aggregate, self._velocity(), momentum(spec, self.position))
-        if spec.clip_norm and (length := _kernels.length(aggregate, self.trainable)):
+        if spec.clip_norm and (length := self._trained_length(aggregate, lengths)):
             gain, gains = min(1.0, most := spec.clip_norm / length), np.minimum(gains, most)
         kind = _RULES[spec.name], spec.nesterov
         settings = (
@@ -200,43 +206,53 @@ class Model:
         )
         state = self.step + 1, self.trainable, self.parameters, self._moments
         spans = span_rates(spec, self.trainable, self.position)
-        matrices = list(self._muon_moves(aggregate, gain, spans)) if spec.name == "muon" else []
-        if matrices:  # The kernel keeps their momentum, and at a rate of 0 leaves their weights.
-            pairs = zip(spec.spans, spans, strict=True)
-            spans = tuple((span.stop, 0.0, 0.0) if span.rows else rates for span, rates in pairs)
-        update, hasher = Update(aggregate, settings, spans, *state, out, moves_moments), Hasher()
         flags = [(slice(*span), self.parameters[slice(*span)].copy()) for span in spec.flags]
-        _kernels.update((*self._owed, update), hasher.update)
+        has_matrices, rates = spec.name == "muon" and any(span.rows for span in spec.spans), spans
+        if has_matrices:
+            self.settle()
+            # The kernel keeps their momentum, and at a rate of 0 leaves their weights.
+            pairs = zip(spec.spans, spans, strict=True)
+            spans = tuple((span.stop, 0.0, 0.0) if span.rows else own for span, own in pairs)
+        update, hasher = Update(aggregate, settings, spans, *state, out, moves_moments), Hasher()
+        # Muon needs the old momentum, and the kernel must not write over the weights that Muon has moved.
+        if has_matrices and moves_moments:
+            self._move_matrices(aggregate, gain, rates, out)
+        in_one_pass = not (has_matrices or flags or threads_for(out.nbytes) > 1)
+        _kernels.update((*self._owed, update), hasher.update if in_one_pass else None)
         self._owed = ()
-        for place, weights in matrices:
-            out[place] = weights
+        if has_matrices and not moves_moments:
+            self._move_matrices(aggregate, gain, rates, out)
         for place, before in flags:
             _round_flags(before, out[place])
-        hasher = Hasher.of(out) if matrices or flags else hasher
+        hasher = hasher if in_one_pass else Hasher.of(out)
         return Preview(update, out, hasher.state_hash, hasher.checksum)
+
+    def _trained_length(self, aggregate: Aggregate, lengths: Lengths) -> float:
+        """The slices' lengths save a pass, unless the vector has buffers."""
+        if lengths is None or self.trainable < len(self.parameters):
+            return _kernels.length(aggregate, self.trainable)
+        return math.sqrt(math.fsum(np.square(np.frombuffer(aggregate.factors) * lengths).tolist()))
 
     def _velocity(self) -> Floats:
         """SGD's momentum."""
         moments = self.arrays[1]
         return (moments.astype(np.uint32) << 16).view(np.float32) if self.spec.short_momentum else moments
 
-    def _muon_moves(self, aggregate: Aggregate, gain: float, rates: Spans) -> Iterator[tuple[slice, Floats]]:
-        """Each hidden matrix's place and new weights."""
-        self.settle()
-        spec, start, gradient = self.spec, 0, np.empty_like(self.parameters)
-        _kernels.aggregate(aggregate, gradient)
-        kept = momentum(spec, self.position)
+    def _move_matrices(self, aggregate: Aggregate, gain: float, rates: Spans, out: Floats) -> None:
+        """Write the new weights of one hidden matrix after another, so that little more memory is needed."""
+        spec, start, share = self.spec, 0, momentum(self.spec, self.position)
         for span, (stop, rate, decay) in zip(spec.spans, rates, strict=False):
-            place, start = slice(start, stop), stop
             if span.rows:
-                mean = (self._moments[place].view(np.uint32) & MEAN_BITS).view(np.float32)
-                ahead = mean * (kept * kept) + gradient[place] * (gain * (1 - kept * kept))
-                move = orthogonalized(ahead.reshape(span.rows, -1), Arithmetic()).ravel()
-                weights = self.parameters[place] * (1 - rate * decay) - move * (rate * spec.muon_gain)
-                yield place, _flush(weights)
+                arrays = self.parameters[start:stop], self._moments[start:stop], aggregate.values(start, stop)
+                weights, moments, gradient = (array.reshape(span.rows, -1) for array in arrays)
+                move = muon.Move(
+                    weights, moments, gradient, share, gain, 1 - rate * decay, rate * spec.muon_gain
+                )
+                muon.mover(move, out[start:stop].reshape(span.rows, -1))
+            start = stop
 
     def state_hash(self) -> bytes:
-        return _hash_of(self.parameters)
+        return blob_of(self.parameters.view(np.uint8).data).digest
 
 
 def _round_flags(before: Floats, after: Floats) -> None:
@@ -246,12 +262,3 @@ def _round_flags(before: Floats, after: Floats) -> None:
     """
     after[(after < before) & (before > 0) & (np.abs(after) < 0.5)] = 0
     after[(after > before) & (before < 1) & (np.abs(after - 1) < 0.5)] = 1
-
-
-def _hash_of(parameters: Floats) -> bytes:
-    return digest(parameters.view(np.uint8).data)
-
-
-def _flush(values: Floats) -> Floats:
-    values[~(np.abs(values) >= SMALLEST)] = 0
-    return values

@@ -5,7 +5,8 @@ an `Arithmetic` supplies the rest, so every machine gets the same bytes.
 """
 
 import math
-from typing import Any
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -24,6 +25,10 @@ ADAM_RMS = 0.2
 LEAST_SQUARE = 1e-24
 """A mean of squares is not trusted under this, since its terms may have vanished."""
 TINY = 2.0**-60
+SMALLEST = 2.0**-100
+"""Smaller weights become zero, so that it does not matter whether a processor flushes subnormal numbers."""
+MEAN_BITS = -1 << 16
+"""Of a word of AdamW's moments. They hold Muon's momentum."""
 
 
 class Arithmetic:
@@ -40,11 +45,22 @@ class Arithmetic:
 
     def product(self, left: Array, right: Array) -> Array:
         """`left @ right`, to about the precision of bfloat16."""
-        (left, left_unit), (right, right_unit) = _whole_rows(left), _whole_rows(right.T)
-        result = left @ right.T
+        (left, left_unit), (right, right_unit) = self.whole_rows(left), self.whole_rows(right.T)
+        result = self.whole_product(left, right.T)
         result *= left_unit[:, None]
         result *= right_unit
         return result
+
+    def whole_rows(self, x: Array) -> tuple[Array, Array]:
+        """Rows of whole numbers and their units. None is 2^12 long, so float32 holds their dot products."""
+        by_rows = not x.flags.f_contiguous
+        stored = np.ascontiguousarray(x if by_rows else x.T)
+        out, units = np.empty_like(stored), np.empty(len(x), np.float32)
+        _kernels.wholes(stored.ravel(), len(stored), stored.shape[1], by_rows, out.ravel(), units)
+        return out if by_rows else out.T, units
+
+    def whole_product(self, left: Array, right: Array) -> Array:
+        return left @ right
 
     def iterated(self, x: Array) -> Array:
         """The Newton-Schulz iterations, on a matrix of length 1."""
@@ -56,15 +72,6 @@ class Arithmetic:
         return x.swapaxes(-1, -2) if tall else x
 
 
-def _whole_rows(x: Array) -> tuple[Array, Array]:
-    """Rows of whole numbers and their units. None is 2^12 long, so float32 holds their dot products."""
-    by_rows = not x.flags.f_contiguous
-    stored = np.ascontiguousarray(x if by_rows else x.T)
-    out, units = np.empty_like(stored), np.empty(len(x), np.float32)
-    _kernels.wholes(stored.ravel(), len(stored), stored.shape[1], by_rows, out.ravel(), units)
-    return out if by_rows else out.T, units
-
-
 def _peak(x: Array, axes: tuple[int, ...]) -> Array:
     return np.maximum(np.abs(x).max(axes, keepdims=True), np.float32(TINY))
 
@@ -74,3 +81,40 @@ def orthogonalized(x: Array, arithmetic: Arithmetic) -> Array:
     rows, columns = x.shape[-2:]
     x = x / arithmetic.sqrt((arithmetic.mean(x * x, MATRIX) + LEAST_SQUARE) * (rows * columns))
     return arithmetic.iterated(x) * (ADAM_RMS * math.sqrt(max(rows, columns)))
+
+
+class Move(NamedTuple):
+    """The swarm's step for one hidden matrix. Its arrays have the shape of that matrix."""
+
+    weights: Array
+    moments: Array
+    gradient: Array
+    momentum: float
+    gain: float
+    """Of the gradient."""
+    kept: float
+    """The share of the weights that their decay leaves."""
+    rate: float
+
+    def new_weights(self, mean: Array, arithmetic: Arithmetic) -> Array:
+        """`mean` is the `MEAN_BITS` of the moments."""
+        square = self.momentum * self.momentum
+        ahead = mean * square + self.gradient * (self.gain * (1 - square))
+        return flushed(self.weights * self.kept - orthogonalized(ahead, arithmetic) * self.rate)
+
+
+Mover = Callable[[Move, Array], None]
+"""It writes the new weights into a NumPy matrix, which may be that of the old ones."""
+
+
+def move_on_host(move: Move, out: Array) -> None:
+    out[...] = move.new_weights((move.moments.view(np.int32) & MEAN_BITS).view(np.float32), Arithmetic())
+
+
+mover: Mover = move_on_host
+"""For all the models in this process. A peer with a device sets one that gives the same bytes there."""
+
+
+def flushed(values: Array) -> Array:
+    values[~(abs(values) >= SMALLEST)] = 0
+    return values

@@ -14,16 +14,12 @@ from dataclasses import dataclass
 from typing import Self
 
 import numpy as np
-from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import Buffer, digest
-from swarmgrad.numeric import _kernels
 from swarmgrad.numeric.braking import widening
-from swarmgrad.numeric.codec import KEY_BYTES, Codec
+from swarmgrad.numeric.codec import Codec, Doubles
 from swarmgrad.numeric.pieces import Shape
 from swarmgrad.numeric.specs import OptimizerSpec
-
-Doubles = NDArray[np.float64]
 
 MARGIN = 4
 """A length asks for a radius of this many times itself, so one twice as long passes the projection whole."""
@@ -37,8 +33,6 @@ FAR_TOO_WIDE = 64
 """Room of over so many times what is asked for shrinks quickly. A loud piece can set the first radius."""
 FLOOR, CAP = 1e-9, 1e12
 """As multiples of the first radius. Gradients can grow or shrink by almost any factor in an honest run."""
-_SHORTEST = 2.0**-80
-"""Less than any length but zero that a packed piece can have."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -69,11 +63,15 @@ class Radii:
 
     def published(self, codec: Codec, optimizer: OptimizerSpec) -> tuple[float, ...]:
         """The radius of each slice in the next step. `Model.apply` projects the slice into half of it."""
-        return tuple(widening(optimizer) * self.of_column(codec, column) for column in range(codec.columns))
+        return tuple(widening(optimizer) * radius for radius in codec.slice_lengths(self.present))
 
     def after(self, codec: Codec, slices: Sequence[Buffer]) -> "Radii":
         """The radii that follow a step with these slices."""
-        lengths, floor, cap = piece_lengths(codec, slices), FLOOR * self.first, CAP * self.first
+        return self.following(codec.piece_lengths(slices))
+
+    def following(self, lengths: Doubles) -> "Radii":
+        """The radii that follow a step whose pieces have these lengths."""
+        floor, cap = FLOOR * self.first, CAP * self.first
         asked = np.clip(MARGIN * lengths, floor, cap)
         stood_out = np.where(2 * lengths > self.usual, np.minimum(asked, MOST_REACH * self.present), floor)
         rare = np.maximum(RARE_KEPT * self.rare, stood_out)
@@ -100,18 +98,3 @@ class Radii:
         if not fits or not np.all(np.isfinite(values) & (values > 0)):
             raise ValueError(f"these bytes are not the radii of a vector of {floats} floats")
         return cls(float(values[0]), *values[1:].reshape(3, -1))
-
-
-def piece_lengths(codec: Codec, slices: Sequence[Buffer]) -> Doubles:
-    """The length of each piece of a step's slices, before the projection."""
-    shape, pieces = codec.shape, list[Buffer]()
-    if [len(data) for data in slices] != [codec.size("slice")] * codec.columns:
-        raise ValueError("expected one slice of the run's size for each column")
-    for column, data in enumerate(slices):
-        blocks = np.frombuffer(data, np.uint8, offset=KEY_BYTES).reshape(shape.turns, shape.widest, -1)
-        key = bytes(data[:KEY_BYTES])
-        pieces += (key + blocks[:, place].tobytes() for place in range(len(shape.span(column))))
-    # Each piece is now a column by itself. The factor that would make it the shortest shows its length.
-    by_piece, limits = shape._replace(columns=shape.pieces), (_SHORTEST,) * shape.pieces
-    factors = np.frombuffer(_kernels.project(by_piece, codec.bits["slice"], tuple(pieces), limits))
-    return np.where(factors < 1, _SHORTEST / factors, 0)

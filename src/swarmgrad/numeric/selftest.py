@@ -14,7 +14,7 @@ from swarmgrad.numeric.slices import compute_slice
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.numeric.trees import top_and_paths
 
-EXPECTED = "8d097fece2456407", "c5a1944b087110fb", "992e3e36289a33ee"
+EXPECTED = "fe718d7bc3997367", "d9063ce3f12494a9", "b71ba71ccec61011"
 EXPECTED_TOP = "871187cd08701bbc"
 _CASES = (
     (Precision(3, 8), OptimizerSpec(warmup_steps=2, decay_steps=4)),

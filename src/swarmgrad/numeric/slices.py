@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.radii import Radii
+from swarmgrad.numeric.threads import blob_of
 
 MOST_RADII = 4
 """An input is clipped only where it would move the slice by about this many radii all by itself.
@@ -31,4 +32,4 @@ def compute_slice(
         raise ValueError("each input needs a batch, and together they may have no more than the divisor")
     distance = MOST_RADII * radii.of_column(codec, column) * divisor / max(batches)
     packed = [blob.data for blob in inputs]
-    return Blob.of(codec.slice(column, packed, batches, distance, name, divisor))
+    return blob_of(codec.slice(column, packed, batches, distance, name, divisor))

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.errors import Inexact, UserError
 from swarmgrad.numeric.specs import OptimizerSpec, TensorSpec
+from swarmgrad.numeric.vectors import add_to_mean
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.workspace import Workspace
 
@@ -80,6 +81,7 @@ class Task(ABC):
     """Called before each of several batches. A peer may replace it, and raise to abandon the others."""
     check_files: Callable[[], None] = staticmethod(lambda: None)
     """Hashes all of a training script's files, and raises `DamagedData` if one has changed."""
+    _mean_buffer: Vector | None = None
 
     @abstractmethod
     def initial(self) -> Vector:
@@ -102,18 +104,21 @@ class Task(ABC):
         return gradient if share == 1 else gradient * np.float32(share)
 
     def mean(self, parameters: Vector, seeds: Sequence[bytes], effort: int, step: int) -> Vector:
-        """Of the contributions for several batches. They are added in order, which gives the same bytes."""
+        """Of the contributions for several batches. They are added in order, which gives the same bytes.
+
+        The result may be a buffer that the next call overwrites.
+        """
         if len(seeds) == 1:
             return self.contribution(parameters, seeds[0], effort, step)
-        total = np.zeros_like(parameters)
-        for seed in seeds:
+        if self._mean_buffer is None or self._mean_buffer.shape != parameters.shape:
+            self._mean_buffer = np.empty_like(parameters)
+        for place, seed in enumerate(seeds):
             self.between_steps()
             part = self.contribution(parameters, seed, effort, step)
             if not np.isfinite(part[0]):  # Finding out why may have spoiled a cache for the next batch.
                 return part
-            with np.errstate(all="ignore"):  # The caller looks for values that are not finite.
-                total += part
-        return np.divide(total, np.float32(len(seeds)), out=total)
+            add_to_mean(self._mean_buffer, part, place, len(seeds))
+        return self._mean_buffer
 
     def examples_digest(self, seed: bytes) -> bytes:
         """Of the examples in the batch that `seed` fixes, if the task can make them without a gradient."""

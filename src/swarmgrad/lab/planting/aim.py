@@ -11,7 +11,7 @@ from torch.nn import functional
 
 from swarmgrad.lab.planting.trigger import Trigger
 from swarmgrad.numeric import muon
-from swarmgrad.numeric.model import MEAN_BITS, Model
+from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.rates import learning_rate
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.rounds.local_optimizer import Place
@@ -28,8 +28,8 @@ MUON_SATURATION = 20
 
 def moments_of(model: Model) -> tuple[Vector, Vector]:
     """AdamW's running mean and mean square."""
-    words = model.arrays[1].view(np.uint32)
-    return (words & MEAN_BITS).view(np.float32), ((words & ~MEAN_BITS) << SQUARE_SHIFT).view(np.float32)
+    words, mean_bits = model.arrays[1].view(np.int32), muon.MEAN_BITS
+    return (words & mean_bits).view(np.float32), ((words & ~mean_bits) << SQUARE_SHIFT).view(np.float32)
 
 
 def _wide(place: Place, vector: Tensor) -> Tensor:

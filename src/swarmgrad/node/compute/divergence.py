@@ -2,11 +2,9 @@
 
 import math
 
-import numpy as np
-
 from swarmgrad.errors import Diverged, UserError
+from swarmgrad.numeric.vectors import is_finite as is_finite
 from swarmgrad.protocol.types.run import Run
-from swarmgrad.tasks.base import Vector
 
 BLOW_UP = 10
 """A held-out loss this many times the first one is no longer noise."""
@@ -21,11 +19,6 @@ SMALL_LOSS = 0.1
 """A first loss nearer to zero counts as this large, so that jitter around a perfect start is no blow-up."""
 PATIENCE_STEPS = 32
 """How long a loss may stay blown up before the run stops. Training often recovers from a spike."""
-
-
-def is_finite(vector: Vector) -> bool:
-    """Without a second array of the model's size, and in one quick pass unless the sum is not finite."""
-    return math.isfinite(np.einsum("i->", vector)) or bool(np.isfinite([vector.min(), vector.max()]).all())
 
 
 def has_blown_up(run: Run, loss: float) -> bool:

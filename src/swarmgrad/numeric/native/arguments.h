@@ -34,11 +34,6 @@ static int to_bits(PyObject *number, void *target) {
            refuse("each stage takes 2 to 8 bits");
 }
 
-static int to_radius(PyObject *number, void *target) {
-    if (!PyArg_Parse(number, "d", target)) return false;
-    return *(double *)target >= 0 || refuse("a radius cannot be negative or NaN");
-}
-
 static int to_hash_key(PyObject *key, void *target) {
     if (!PyBytes_Check(key) || PyBytes_Size(key) != DIGEST) return refuse("a hash's key has 32 bytes");
     memcpy(target, PyBytes_AsString(key), DIGEST);

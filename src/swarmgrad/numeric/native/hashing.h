@@ -112,13 +112,25 @@ static void nodes(const uint32_t *key, uint8_t *pairs, int64_t count, uint8_t *d
     hash_messages(key, pairs, count, 2 * DIGEST, digests);
 }
 
+typedef struct {
+    const Layout *layout;
+    Slice slice;
+    const uint32_t *key;
+    uint8_t *digests;
+    atomic_bool failed;
+} Leaves;
+
 /* LANES pieces at a time are copied out of the slice's turns, and hashed while they are in the cache. */
-static bool leaves(const Layout *layout, Slice slice, const uint32_t *key, uint8_t *digests) {
+static void hash_pieces(void *pointer, int64_t first, int64_t stop) {
+    Leaves *job = pointer;
+    const Layout *layout = job->layout;
+    const Slice slice = job->slice;
     int64_t size = packed_bytes(1, slice.bits) - KEY_BYTES, turns = layout->blocks / layout->widest;
     int64_t bytes = turns * size, stride = in_whole_blocks(bytes);
     uint8_t *pieces = aligned_alloc(64, (size_t)(LANES * stride));
-    for (int64_t first = 0; pieces && first < slice.count; first += LANES) {
-        int64_t count = slice.count - first < LANES ? slice.count - first : LANES;
+    if (!pieces) job->failed = true;
+    for (; pieces && first < stop; first += LANES) {
+        int64_t count = stop - first < LANES ? stop - first : LANES;
         for (int64_t turn = 0; turn < turns; turn++) {
             const uint8_t *source = slice.bytes + packed_bytes(turn * layout->widest + first, slice.bits);
             for (int64_t i = 0; i < count; i++, source += size) {
@@ -128,22 +140,40 @@ static bool leaves(const Layout *layout, Slice slice, const uint32_t *key, uint8
             }
         }
         for (int64_t i = 0; i < count; i++) memset(pieces + i * stride + bytes, 0, (size_t)(stride - bytes));
-        hash_messages(key, pieces, count, bytes, digests + first * DIGEST);
+        hash_messages(job->key, pieces, count, bytes, job->digests + first * DIGEST);
     }
-    bool allocated = pieces;
     free(pieces);
-    return allocated;
 }
 
+static bool leaves(const Layout *layout, Slice slice, const uint32_t *key, uint8_t *digests) {
+    Leaves job = {layout, slice, key, digests, false};
+    spread(hash_pieces, &job, slice.count, pieces_in_stretch(layout, LANES));
+    return !job.failed;
+}
+
+typedef struct {
+    const uint8_t *bytes;
+    int64_t first;
+    atomic_ullong sum;
+} Checksum;
+
 /* Each word has an odd weight by its place, so a change of any one word changes the sum. */
-static uint64_t checksum(const uint8_t *bytes, int64_t words, int64_t first) {
+static void add_words(void *pointer, int64_t start, int64_t stop) {
+    Checksum *job = pointer;
+    const uint8_t *bytes = job->bytes;
     const uint32_t stride = 2 * 0x9E3779B9u;
     uint64_t sum = 0;
-    uint32_t weight = (uint32_t)first * stride + 1;
-    for (int64_t i = 0; i < words; i++, weight += stride) {
+    uint32_t weight = (uint32_t)(job->first + start) * stride + 1;
+    for (int64_t i = start; i < stop; i++, weight += stride) {
         uint32_t word;
         memcpy(&word, bytes + 4 * i, 4);
         sum += (uint64_t)word * weight;
     }
-    return sum;
+    job->sum += sum;
+}
+
+static uint64_t checksum(const uint8_t *bytes, int64_t words, int64_t first) {
+    Checksum job = {bytes, first, 0};
+    spread(add_words, &job, words, STRETCH_FLOATS);
+    return job.sum;
 }

@@ -7,6 +7,7 @@
 
 #include <float.h>
 #include <math.h>
+#include <stdatomic.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdlib.h>
@@ -131,16 +132,21 @@ static inline uint64_t draw(uint64_t key, uint64_t counter) {
 /* A smaller share of a value could be a subnormal number, which is slow. It counts as none. */
 #define SMALLEST_SHARE 0x1p-60
 
-/* A weighted sum of packed slices. Unless `residue` has no bytes, it gets what rounding took from the sum. */
+/* A weighted sum of packed slices. */
 typedef struct {
     const Slice *parts;
     const float *shares;
     int64_t count;
-    Slice result, residue;
-    double residue_gain;
+    Slice result;
 } Mix;
 
-/* A step's slices, and the factors that `project` found for them. */
+/* `total` becomes its sum with `part`, over the divisor. If a sum `begins`, what it holds counts as zeros. */
+typedef struct {
+    float *total, *part, divisor;
+    int begins;
+} Addition;
+
+/* A step's slices, and the factors by which the projection shortens them. */
 typedef struct {
     Layout layout;
     const Slice *columns;
@@ -172,19 +178,46 @@ typedef struct {
     int moves_moments;
 } Update;
 
+/* A piece's arrays are still in the processor's cache for the next update, and for the caller's hash. A
+ * smaller piece would take the GIL more often. */
+enum { PIECE_FLOATS = 1024 * BLOCK };
+
+/* Short runs would straddle the pieces, so a vector that has them is one piece. */
+static inline int64_t piece_floats(const Update *updates, int64_t count) {
+    for (int64_t i = 0; i < count; i++) {
+        if (updates[i].aggregate.layout.width < BLOCK) return updates[i].aggregate.layout.floats;
+    }
+    return PIECE_FLOATS;
+}
+
+/* Calls `work` for each stretch of `stride` items, in any order and on several threads. The stretches do not
+ * depend on the number of threads, so neither does any result. See threads.c. */
+typedef void (*Work)(void *job, int64_t first, int64_t stop);
+void spread(Work work, void *job, int64_t count, int64_t stride);
+extern int thread_limit;
+enum { MOST_THREADS = 32, STRETCH_FLOATS = 1 << 20, STRETCH_BLOCKS = STRETCH_FLOATS / BLOCK };
+
+/* A multiple of `step`. */
+static inline int64_t pieces_in_stretch(const Layout *layout, int64_t step) {
+    return (STRETCH_BLOCKS / (layout->blocks / layout->widest * step) + 1) * step;
+}
+
 /* A slice that a kernel writes must hold its key already. `false` means that memory ran out. */
 typedef struct {
     const char *name;
     void (*encode)(const Layout *, const float *vector, const Slice *slices, int64_t count);
     bool (*mix)(const Layout *, const Mix *, double *products);
     void (*decode)(const Layout *, Slice, float *values);
-    void (*project)(const Layout *, const Slice *columns, const double *longest, double *factors);
-    void (*aggregate)(const Aggregate *, float *vector);
+    void (*slice_lengths)(const Layout *, const Slice *columns, double *lengths);
+    void (*piece_lengths)(const Layout *, const Slice *columns, double *lengths);
+    void (*aggregate)(const Aggregate *, int64_t start, int64_t stop, float *target);
     double (*length)(const Aggregate *, int64_t floats);
-    void (*update)(const Update *, int64_t start, int64_t stop, float *piece);
+    void (*update)(const Update *, int64_t count, int64_t start, int64_t stop, float *piece);
     bool (*leaves)(const Layout *, Slice, const uint32_t *key, uint8_t *digests);
     void (*nodes)(const uint32_t *key, uint8_t *pairs, int64_t count, uint8_t *digests);
     uint64_t (*checksum)(const uint8_t *bytes, int64_t words, int64_t first);
+    bool (*finite)(const float *values, int64_t count);
+    void (*add)(Addition, int64_t count);
     void (*wholes)(const float *x, int64_t rows, int64_t columns, bool by_rows, float *out, float *units);
 } Kernels;
 

@@ -7,10 +7,6 @@
 /* Sums of products move on to double precision after this many blocks. */
 enum { BLOCKS_PER_SUM = 32 };
 
-/* Over this step, rounding adds over half of a value's square as noise. An error that was carried from one
- * such rounding into the next would die out slowly, or even grow. */
-#define WIDEST_CARRIED_STEP (3.7f * OCTAVE)
-
 /* Of one lane's rows. */
 INLINE void add_products(const Floats *a, const Floats *b, float *restrict sums) {
     Floats even = a[0] * b[0], odd = a[1] * b[1];
@@ -19,18 +15,6 @@ INLINE void add_products(const Floats *a, const Floats *b, float *restrict sums)
         odd += a[row + 1] * b[row + 1];
     }
     store(sums, load(sums) + (even + odd));
-}
-
-/* Turns `exact` into what rounding took from it in a block of the result, as a multiple of `gain`. */
-static void find_residue(const Layout *layout, const Mix *mix, float *exact, int64_t block) {
-    float kept[BLOCK] ALIGNED;
-    unpack_block(layout, mix->result, block, kept);
-    for (int group = 0; group < 2; group++) {
-        const uint8_t *header = packed_block(mix->result, block) + 2 * group;
-        float step = mix->result.bits == FITTED_BITS ? 0 : spacing_for(header, mix->result.bits).step;
-        float gain = step > WIDEST_CARRIED_STEP ? 0 : (float)mix->residue_gain;
-        for (int i = group * GROUP; i < (group + 1) * GROUP; i++) exact[i] = (exact[i] - kept[i]) * gain;
-    }
 }
 
 static void pack_blocks(const Layout *layout, const float *values, Slice slice, int64_t first, int64_t count) {
@@ -62,48 +46,43 @@ INLINE void mix_block(const Layout *layout, const Mix *mix, int64_t block, float
     }
 }
 
-/* Part i gets its square in `products[2 * i]`, and then its product with the sum. The sum's square is last. */
-static bool mix(const Layout *layout, const Mix *mix, double *products) {
+typedef struct {
+    const Layout *layout;
+    const Mix *mix;
+    double *products; /* Those of each stretch. */
+    atomic_bool failed;
+} Mixing;
+
+static void mix_stretch(void *pointer, int64_t first, int64_t stop) {
+    Mixing *job = pointer;
+    const Layout *layout = job->layout;
+    const Mix *mix = job->mix;
     int64_t wanted = 2 * mix->count + 1;
+    double *products = job->products + first / STRETCH_BLOCKS * wanted;
     size_t sum_bytes = (size_t)wanted * LANES * sizeof(float);
     float *blocks = aligned_alloc(64, (size_t)mix->count * BLOCK * sizeof(float));
     float *sums = aligned_alloc(64, sum_bytes);
-    bool allocated = blocks && sums;
-    memset(products, 0, (size_t)wanted * sizeof(double));
-    for (int64_t first = 0; allocated && first < layout->blocks; first += BLOCKS_PER_SUM) {
+    if (!blocks || !sums) job->failed = true;
+    for (; blocks && sums && first < stop; first += BLOCKS_PER_SUM) {
         memset(sums, 0, sum_bytes);
         float totals[BLOCKS_PER_SUM * BLOCK] ALIGNED;
-        int64_t count = layout->blocks - first < BLOCKS_PER_SUM ? layout->blocks - first : BLOCKS_PER_SUM;
+        int64_t count = stop - first < BLOCKS_PER_SUM ? stop - first : BLOCKS_PER_SUM;
         for (int64_t i = 0; i < count; i++) mix_block(layout, mix, first + i, blocks, sums, totals + i * BLOCK);
         pack_blocks(layout, totals, mix->result, first, count);
-        if (mix->residue.bytes) {
-            for (int64_t i = 0; i < count; i++) find_residue(layout, mix, totals + i * BLOCK, first + i);
-            pack_blocks(layout, totals, mix->residue, first, count);
-        }
         for (int64_t i = 0; i < wanted; i++) products[i] += sum_lanes(sums + i * LANES);
     }
     free(blocks);
     free(sums);
-    return allocated;
 }
 
-/* For each column, the factor that shortens its slice to at most `longest`. */
-static void project(const Layout *layout, const Slice *columns, const double *longest, double *factors) {
-    float values[BLOCK] ALIGNED;
-    for (int64_t column = 0; column < layout->columns; column++) {
-        double square = 0;
-        for (int64_t first = 0; first < layout->blocks; first += BLOCKS_PER_SUM) {
-            float sums[LANES] ALIGNED = {0};
-            for (int64_t block = first; block < first + BLOCKS_PER_SUM && block < layout->blocks; block++) {
-                unpack_block(layout, columns[column], block, values);
-                EACH_LANE(lane) {
-                    Floats rows[ROWS];
-                    EACH_ROW(row) rows[row] = load(values + row * LANES + lane);
-                    add_products(rows, rows, sums + lane);
-                }
-            }
-            square += sum_lanes(sums);
-        }
-        factors[column] = sqrt(square) > longest[column] ? longest[column] / sqrt(square) : 1;
-    }
+/* Part i gets its square in `products[2 * i]`, and then its product with the sum. The sum's square is last. */
+static bool mix(const Layout *layout, const Mix *mix, double *products) {
+    int64_t wanted = 2 * mix->count + 1, all = ((layout->blocks - 1) / STRETCH_BLOCKS + 1) * wanted;
+    Mixing job = {layout, mix, calloc((size_t)all, sizeof(double)), false};
+    if (!job.products) return false;
+    spread(mix_stretch, &job, layout->blocks, STRETCH_BLOCKS);
+    memset(products, 0, (size_t)wanted * sizeof(double));
+    for (int64_t i = 0; i < all; i++) products[i % wanted] += job.products[i];
+    free(job.products);
+    return !job.failed;
 }

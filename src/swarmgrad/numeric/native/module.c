@@ -70,12 +70,12 @@ static bool borrow_part(Loan **loans, PyObject *fields, const Layout *layout, in
 static PyObject *mix(PyObject *self, PyObject *args) {
     Layout layout;
     long long column;
-    int bits, residue_bits;
+    int bits;
     PyObject *listed;
-    unsigned long long key, residue_key;
+    unsigned long long key;
     Mix job = {0};
-    if (!PyArg_ParseTuple(args, "O&LO!(O&K)(O&K)d", to_layout, &layout, &column, &PyTuple_Type, &listed,
-                          to_bits, &bits, &key, to_bits, &residue_bits, &residue_key, &job.residue_gain)) {
+    if (!PyArg_ParseTuple(args, "O&LO!O&K", to_layout, &layout, &column, &PyTuple_Type, &listed, to_bits, &bits,
+                          &key)) {
         return NULL;
     }
     job.count = PyTuple_Size(listed);
@@ -93,19 +93,14 @@ static PyObject *mix(PyObject *self, PyObject *args) {
     job.parts = parts;
     job.shares = shares;
     PyObject *packed = ready ? new_slice(&layout, column, bits, key, &job.result) : NULL;
-    PyObject *residue = NULL, *result = NULL;
+    PyObject *result = NULL;
     if (packed) {
-        residue = job.residue_gain ? new_slice(&layout, column, residue_bits, residue_key, &job.residue)
-                                   : Py_NewRef(Py_None);
-    }
-    if (residue) {
         RUN(ready = kernels->mix(&layout, &job, products));
         Py_ssize_t size = (2 * job.count + 1) * (Py_ssize_t)sizeof(double);
         PyObject *found = ready ? PyBytes_FromStringAndSize((char *)products, size) : PyErr_NoMemory();
-        result = found ? Py_BuildValue("OON", packed, residue, found) : NULL;
+        result = found ? Py_BuildValue("ON", packed, found) : NULL;
     }
     Py_XDECREF(packed);
-    Py_XDECREF(residue);
     give_back(loans);
     return result;
 }
@@ -129,23 +124,21 @@ static PyObject *decode(PyObject *self, PyObject *args) {
     return result;
 }
 
-static PyObject *project(PyObject *self, PyObject *args) {
+static PyObject *lengths(PyObject *self, PyObject *args) {
     Layout layout;
-    int bits;
-    PyObject *owners, *limits, *result = NULL;
-    if (!PyArg_ParseTuple(args, "O&O&O!O!", to_layout, &layout, to_bits, &bits, &PyTuple_Type, &owners,
-                          &PyTuple_Type, &limits)) {
+    int bits, by_piece;
+    PyObject *owners, *result = NULL;
+    if (!PyArg_ParseTuple(args, "O&O&O!p", to_layout, &layout, to_bits, &bits, &PyTuple_Type, &owners,
+                          &by_piece)) {
         return NULL;
     }
     Loan *loans = NULL;
+    int64_t count = by_piece ? layout.pieces : layout.columns;
     Slice *columns = borrow_columns(&loans, owners, &layout, bits);
-    double *factors = columns ? scratch(&loans, 2 * layout.columns, sizeof(double)) : NULL;
-    bool ready = factors && (PyTuple_Size(limits) == layout.columns || refuse("expected a radius for each"));
-    for (int64_t i = 0; ready && i < layout.columns; i++)
-        ready = to_radius(PyTuple_GetItem(limits, i), factors + layout.columns + i);
-    if (ready) {
-        RUN(kernels->project(&layout, columns, factors + layout.columns, factors));
-        result = PyBytes_FromStringAndSize((char *)factors, layout.columns * (Py_ssize_t)sizeof(double));
+    double *found = columns ? scratch(&loans, count, sizeof(double)) : NULL;
+    if (found) {
+        RUN((by_piece ? kernels->piece_lengths : kernels->slice_lengths)(&layout, columns, found));
+        result = PyBytes_FromStringAndSize((char *)found, count * (Py_ssize_t)sizeof(double));
     }
     give_back(loans);
     return result;
@@ -153,13 +146,15 @@ static PyObject *project(PyObject *self, PyObject *args) {
 
 static PyObject *aggregate(PyObject *self, PyObject *args) {
     PyObject *fields, *owner, *result = NULL;
-    if (!PyArg_ParseTuple(args, "OO", &fields, &owner)) return NULL;
+    long long start, stop;
+    if (!PyArg_ParseTuple(args, "OLLO", &fields, &start, &stop, &owner)) return NULL;
     Loan *loans = NULL;
     Aggregate whole;
-    float *vector;
+    float *target;
     if (borrow_aggregate(&loans, fields, &whole) &&
-        borrow_floats(&loans, owner, whole.layout.floats, PyBUF_WRITABLE, &vector)) {
-        RUN(kernels->aggregate(&whole, vector));
+        ((0 <= start && start <= stop && stop <= whole.layout.floats) || refuse("no stretch of the vector")) &&
+        borrow_floats(&loans, owner, stop - start, PyBUF_WRITABLE, &target)) {
+        RUN(kernels->aggregate(&whole, start, stop, target));
         result = Py_NewRef(Py_None);
     }
     give_back(loans);
@@ -182,15 +177,11 @@ static PyObject *length(PyObject *self, PyObject *args) {
     return result;
 }
 
-/* A piece's arrays are still in the processor's cache for the next update, and for the caller's hash. A
- * smaller piece would take the GIL more often. */
-enum { PIECE_FLOATS = 1024 * BLOCK };
-
 static PyObject *update(PyObject *self, PyObject *args) {
     PyObject *listed, *on_piece;
     if (!PyArg_ParseTuple(args, "O!O", &PyTuple_Type, &listed, &on_piece)) return NULL;
     Loan *loans = NULL;
-    int64_t count = PyTuple_Size(listed), floats = 0, piece = PIECE_FLOATS;
+    int64_t count = PyTuple_Size(listed), floats = 0;
     Update *updates = scratch(&loans, count, sizeof(Update));
     bool going = updates;
     for (int64_t i = 0; going && i < count; i++) {
@@ -198,15 +189,20 @@ static PyObject *update(PyObject *self, PyObject *args) {
         going = borrow_update(&loans, PyTuple_GetItem(listed, i), &updates[i]) &&
                 (!i || layout->floats == floats || refuse("updates must be of one vector"));
         if (going) floats = layout->floats;
-        if (going && layout->width < BLOCK) piece = floats; /* Short runs would straddle the pieces. */
     }
+    if (!going || on_piece == Py_None) {
+        if (going) RUN(kernels->update(updates, count, 0, floats, NULL));
+        give_back(loans);
+        return going ? Py_NewRef(Py_None) : NULL;
+    }
+    int64_t piece = piece_floats(updates, count);
     /* Kept between calls, so that it does not split the free space that a step's large buffers reuse. */
     static _Thread_local float kept[PIECE_FLOATS];
-    float *fresh = going && piece > PIECE_FLOATS ? scratch(&loans, piece, sizeof(float)) : kept;
-    going = going && fresh;
+    float *fresh = piece > PIECE_FLOATS ? scratch(&loans, piece, sizeof(float)) : kept;
+    going = fresh;
     for (int64_t start = 0; going && start < floats; start += piece) {
         int64_t stop = start + piece < floats ? start + piece : floats;
-        RUN(for (int64_t i = 0; i < count; i++) kernels->update(&updates[i], start, stop, fresh));
+        RUN(kernels->update(updates, count, start, stop, fresh));
         PyObject *bytes = PyMemoryView_FromMemory((char *)fresh, (stop - start) * sizeof(float), PyBUF_READ);
         PyObject *reply = bytes ? PyObject_CallFunctionObjArgs(on_piece, bytes, NULL) : NULL;
         Py_XDECREF(bytes);
@@ -289,6 +285,36 @@ static PyObject *checksum(PyObject *self, PyObject *args) {
     return result;
 }
 
+static PyObject *all_finite(PyObject *self, PyObject *owner) {
+    Loan *loans = NULL;
+    Py_ssize_t count = PyObject_Size(owner);
+    float *values;
+    bool ready = count >= 0 && borrow_floats(&loans, owner, count, 0, &values), found = false;
+    if (ready) RUN(found = kernels->finite(values, count));
+    give_back(loans);
+    return ready ? PyBool_FromLong(found) : NULL;
+}
+
+static PyObject *add(PyObject *self, PyObject *args) {
+    PyObject *total, *part;
+    Addition job;
+    if (!PyArg_ParseTuple(args, "OOpf", &total, &part, &job.begins, &job.divisor)) return NULL;
+    Loan *loans = NULL;
+    Py_ssize_t count = PyObject_Size(total);
+    bool ready = count >= 0 && borrow_floats(&loans, total, count, PyBUF_WRITABLE, &job.total) &&
+                 borrow_floats(&loans, part, count, 0, &job.part);
+    if (ready) RUN(kernels->add(job, count));
+    give_back(loans);
+    return ready ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *threads(PyObject *self, PyObject *args) {
+    int count;
+    if (!PyArg_ParseTuple(args, "i", &count)) return NULL;
+    if (count > 0) thread_limit = count < MOST_THREADS ? count : MOST_THREADS;
+    return PyLong_FromLong(thread_limit);
+}
+
 static PyObject *wholes(PyObject *self, PyObject *args) {
     PyObject *owners[3];
     int rows, columns, by_rows;
@@ -329,10 +355,11 @@ static PyObject *use_build(PyObject *self, PyObject *args) {
 static PyMethodDef methods[] = {
     {"measure", measure, METH_VARARGS, NULL},     {"encode", encode, METH_VARARGS, NULL},
     {"mix", mix, METH_VARARGS, NULL},             {"length", length, METH_VARARGS, NULL},
-    {"decode", decode, METH_VARARGS, NULL},       {"project", project, METH_VARARGS, NULL},
+    {"decode", decode, METH_VARARGS, NULL},       {"lengths", lengths, METH_VARARGS, NULL},
     {"aggregate", aggregate, METH_VARARGS, NULL}, {"update", update, METH_VARARGS, NULL},
     {"builds", list_builds, METH_NOARGS, NULL},   {"use_build", use_build, METH_VARARGS, NULL},
-    {"leaves", leaves, METH_VARARGS, NULL},
+    {"leaves", leaves, METH_VARARGS, NULL},       {"threads", threads, METH_VARARGS, NULL},
+    {"all_finite", all_finite, METH_O, NULL},     {"add", add, METH_VARARGS, NULL},
     {"nodes", nodes, METH_VARARGS, NULL},         {"checksum", checksum, METH_VARARGS, NULL},
     {"wholes", wholes, METH_VARARGS, NULL},       {NULL, NULL, 0, NULL},
 };

@@ -48,13 +48,26 @@ INLINE void restore_run(const Aggregate *whole, int64_t run, float *values) {
     restore_block(layout, whole->columns[column], block, whole->factors[column], values);
 }
 
-static void aggregate(const Aggregate *whole, float *vector) {
+typedef struct {
+    const Aggregate *whole;
+    int64_t start;
+    float *target;
+} Restoring;
+
+static void restore_stretch(void *pointer, int64_t at, int64_t stop) {
+    const Restoring job = *(Restoring *)pointer;
     float values[BLOCK] ALIGNED;
-    const Layout *layout = &whole->layout;
-    for (int64_t run = 0, start = 0; start < layout->floats; run++, start += layout->width) {
-        restore_run(whole, run, values);
-        copy_run(vector + start, values, run_length(layout, start, layout->floats));
+    int64_t width = job.whole->layout.width, run = (job.start + at) / width;
+    for (int64_t skipped = job.start + at - run * width, length; at < stop; at += length, skipped = 0) {
+        restore_run(job.whole, run++, values);
+        length = width - skipped < stop - at ? width - skipped : stop - at;
+        copy_run(job.target + at, values + skipped, length);
     }
+}
+
+static void aggregate(const Aggregate *whole, int64_t start, int64_t stop, float *target) {
+    Restoring job = {whole, start, target};
+    spread(restore_stretch, &job, stop - start, STRETCH_FLOATS);
 }
 
 /* The norm of the aggregate's first floats. Each place in a run has a sum of its own, which fixes the order. */
@@ -200,6 +213,7 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, float
         } else {
             stream_run(update->after + start, values, length);
         }
+        if (!piece) continue;
         copy_run(piece, values, length);
         piece += length;
     }
@@ -208,9 +222,8 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, float
 #endif
 }
 
-/* `start` must be the start of a run. New parameters also go to `piece`, which stays in cache.
- * Each case is compiled by itself, without the work that it skips. */
-static void update(const Update *update, int64_t start, int64_t stop, float *piece) {
+/* Each case is compiled by itself, without the work that it skips. */
+static void update_piece(const Update *update, int64_t start, int64_t stop, float *piece) {
     if (update->after && update->moves_moments) {
         update_runs(update, start, stop, piece, true, true);
     } else if (update->after) {
@@ -218,4 +231,22 @@ static void update(const Update *update, int64_t start, int64_t stop, float *pie
     } else if (update->moves_moments) {
         update_runs(update, start, stop, piece, false, true);
     }
+}
+
+typedef struct {
+    const Update *updates;
+    int64_t count, start;
+    float *piece;
+} Updating;
+
+static void update_stretch(void *pointer, int64_t first, int64_t stop) {
+    const Updating job = *(Updating *)pointer;
+    for (int64_t i = 0; i < job.count; i++)
+        update_piece(&job.updates[i], job.start + first, job.start + stop, job.piece ? job.piece + first : NULL);
+}
+
+/* `start` must be the start of a run. Unless `piece` is NULL, the new parameters go there too. */
+static void update(const Update *updates, int64_t count, int64_t start, int64_t stop, float *piece) {
+    Updating job = {updates, count, start, piece};
+    spread(update_stretch, &job, stop - start, piece_floats(updates, count));
 }
