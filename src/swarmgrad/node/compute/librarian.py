@@ -34,6 +34,8 @@ class Librarian:
         self.leftovers = Leftovers(store)
         self.saved: View | None = None
         """The view after the last block that this process has stored."""
+        self._just_saved: dict[bytes, Blob] = {}
+        """The last aggregate. Its step looks for it once it is committed, and need not wait for the disk."""
 
     @singledispatchmethod
     def perform(self, job: object) -> Any:
@@ -90,10 +92,14 @@ class Librarian:
     @perform.register
     def _save_blobs(self, job: jobs.SaveBlobs) -> None:
         self._store.write_pack(job.kind, job.number, job.blobs)
+        if job.kind == "aggregate":
+            self._just_saved = {blob.digest: blob for blob in job.blobs}
 
     @perform.register
     def _read_blobs(self, job: jobs.ReadBlobs) -> list[Blob | None]:
         def read(name: bytes) -> Blob | None:
+            if job.asked_at is None and (blob := self._just_saved.pop(name, None)) and self._store.has(name):
+                return blob
             # The disk goes first, since a blob that is being pruned is kept before it is deleted.
             stored = self._store.read(name) or self._files(name)
             left = None if job.asked_at is None else self.leftovers.asked_for(name, job.asked_at)
