@@ -19,7 +19,7 @@ from swarmgrad.numeric.specs import Precision
 Floats = NDArray[np.float32]
 Doubles = NDArray[np.float64]
 Lengths = Sequence[float] | None
-"""Of a step's slices. Without them, each is measured as a whole, as the stored steps of formats 4 to 6 need."""
+"""Of a step's slices. Without them each is measured as a whole, as the steps of formats 4 to 6 need."""
 Radii = Sequence[float] | float
 """One for each slice, or one for all."""
 Stage = Literal["input", "slice"]
