@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from swarmgrad.crypto import keys
-from swarmgrad.crypto.keys import Identity, Verifier
+from swarmgrad.crypto.keys import Identity, Verifier, Word
 
 PEERS = [Identity(number.to_bytes(32)) for number in range(120)]
 ALICE, BOB = PEERS[1:3]
@@ -127,3 +127,29 @@ def test_a_signature_is_paired_once_and_then_still_holds_only_for_its_signers_an
     assert len(calls) == 1
     assert not verifier.bls_verify([ALICE.bls_key, BOB.bls_key], b"twice", signature)
     assert not verifier.bls_verify([ALICE.bls_key], b"thrice", signature)
+
+
+def test_many_words_hold_only_if_each_was_given():
+    verifier, signers = Verifier(), [ALICE, BOB, ALICE]
+    words = [Word((who.bls_key,), b"%d" % n, who.bls_sign(b"%d" % n)) for n, who in enumerate(signers)]
+    assert not verifier.bls_verify_all([*words[:2], words[2]._replace(message=b"other")])
+    assert not verifier.bls_verify_all([*words[:2], words[2]._replace(bls_keys=(BOB.bls_key,))])
+    assert verifier.bls_verify_all(words)
+    swapped = [
+        words[0]._replace(signature=words[1].signature),
+        words[1]._replace(signature=words[0].signature),
+    ]
+    assert verifier.bls_verify_all(swapped)
+    assert not verifier.bls_verify(*swapped[0])
+
+
+def test_true_words_that_cancel_hold_together_as_they_do_apart():
+    """Otherwise a block's fate would depend on which of its words a voter has checked before."""
+    signature = ALICE.bls_sign(b"cancel")
+    opposite = bytes((-keys.BlstP1Element.uncompress(signature)).compress())
+    words = [
+        Word((ALICE.bls_key,), b"cancel", signature),
+        Word((negated(ALICE.bls_key),), b"cancel", opposite),
+    ]
+    assert Verifier().bls_verify_all(words)
+    assert all(Verifier().bls_verify(*word) for word in words)

@@ -32,13 +32,13 @@ def test_one_default_suits_fast_and_slow_links(delay, round_trips):
     assert_is_soon_passed_over(swarm, normal)
 
 
-@pytest.mark.parametrize(("power", "steps"), [(False, 5), (True, 8), missed(True, 5)])
+@pytest.mark.parametrize(("power", "steps"), [(False, 5), (True, 5)])
 def test_nobody_waits_for_the_dead_step_after_step(power, steps):
     swarm = WatchedSwarm(16)
     swarm.advance(3)
     normal = swarm.advance(8)
     swarm.crash(swarm.hosts[5], power=power)
-    swarm.advance(steps)  # After eight, it has missed both its job and its turn to lead.
+    swarm.advance(steps)
     assert swarm.advance(8) < 1.25 * normal
 
 

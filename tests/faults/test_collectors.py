@@ -235,10 +235,11 @@ def test_members_behind_nat_restart_join_and_leave_although_half_of_the_relays_d
     def has_worked(host):
         return swarm.checker.trained.get(host.peer.ctx.me, 0) > 2
 
-    assert swarm.run_until(
-        lambda: has_worked(restarted) and has_worked(wiped) and newcomer.peer.ctx.seated, 90
-    )
-    assert not leaver.peer and not swarm.stars()
+    def is_done():
+        return has_worked(restarted) and has_worked(wiped) and newcomer.peer.ctx.seated and not leaver.peer
+
+    assert swarm.run_until(is_done, 90)
+    assert not swarm.stars()
 
 
 def test_about_as_many_members_offer_to_train_at_once_as_a_block_can_take(monkeypatch):

@@ -10,7 +10,7 @@ from itertools import takewhile
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.crypto.keys import Curve, Identity, Verifier
+from swarmgrad.crypto.keys import Curve, Identity, Verifier, Word
 from swarmgrad.errors import DiskError, Invalid
 from swarmgrad.node.storage.mapped import Mapper
 from swarmgrad.node.storage.store import Store
@@ -95,9 +95,13 @@ class FakeVerifier(Verifier):
     def verify_possession(self, key: bytes, bls_key: bytes, proof: bytes) -> bool:
         return proof == bytes(48)
 
-    def bls_verify(self, bls_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
-        expected = sum(map(_number, bls_keys)) * _number(message) % _MODULUS
-        return 0 < len(bls_keys) == len(set(bls_keys)) and signature == expected.to_bytes(48)
+    def bls_verify_all(self, words: Iterable[Word]) -> bool:
+        error = 0
+        for bls_keys, message, signature in words:
+            if not 0 < len(bls_keys) == len(set(bls_keys)):
+                return False
+            error += sum(map(_number, bls_keys)) * _number(message) - int.from_bytes(signature)
+        return error % _MODULUS == 0
 
     def bls_combine(self, signatures: Sequence[bytes]) -> bytes | None:
         return (sum(map(int.from_bytes, signatures)) % _MODULUS).to_bytes(48)

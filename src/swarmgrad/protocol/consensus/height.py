@@ -67,6 +67,7 @@ class Height:
         self._wants = Wants()
         self._submitted: Submission | None = None
         self._proposed_at: float | None = None
+        self._has_waited_in_vain = False
         self._round_scope = self._scope.child()
         self._begin_round()
         self._scope.at(stopwatch.due_at, self.touch)
@@ -101,6 +102,7 @@ class Height:
         if commit := agreement.commit:
             return commit
         if self._round < agreement.round:
+            self._has_waited_in_vain |= self._pacemaker.has_run_out
             self._begin_round()
         self._submit()
         if self.leader == ctx.me:
@@ -116,12 +118,13 @@ class Height:
     def end(self) -> None:
         self._scope.close()
         if self._proposed_at is not None and self.agreement.commit:
-            self._ctx.pace.record(pacemaker.PACE, self._ctx.now - self._proposed_at)
+            pacemaker.learn(self._ctx, self._ctx.now - self._proposed_at, failed=self._has_waited_in_vain)
 
     def _begin_round(self) -> None:
         self._round_scope.close()
         self._round, self._round_scope = self.agreement.round, self._scope.child()
         self._submitted = self._proposed_at = None
+        self._read: set[Signed] = set()
         self._pacemaker = Pacemaker(
             self._ctx, self._router, self._round_scope, self.agreement, self._on_overdue
         )
@@ -182,10 +185,22 @@ class Height:
             self.dirty = True
             self.agreement.on_proposal(signed, statement)
         elif isinstance(statement, Vote):
-            self._voter.on_vote(signed, statement)
-        elif self.quota.spend((sender, signed.signer), _cost(statement)):
-            self._view.check_signed(signed)
+            self._voter.on_vote(sender, signed, statement)
+        elif self._is_news(signed, statement) and self.quota.spend((sender, signed.signer), _cost(statement)):
+            if sender != signed.signer:
+                self._view.check_signed(signed)
+            self._read.add(signed)
             self._on_request(signed.signer, statement)
+
+    def _is_news(self, signed: Signed, request: Submission | WantPetition | GivePetition) -> bool:
+        """It checks no signature, so that the votes for my proposal do not wait behind what came too late."""
+        if not isinstance(request, Submission):
+            return True
+        if request.lock and request.lock != self.agreement.lock:
+            return True
+        if signed in self._read or (self.agreement.candidate and self.leader == self._ctx.me):
+            return False
+        return bool(request.shares) or not all(entry in self._leading.pool for entry in request.entries)
 
     def on_proof(self, sender: PeerId, proof: Certified | Locked) -> None:
         if isinstance(proof, Locked):

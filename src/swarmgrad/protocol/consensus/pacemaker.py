@@ -19,6 +19,15 @@ def patience(ctx: Context, round: int) -> float:
     return (JITTER_SECONDS + 3 * ctx.pace.typical(PACE, GUESSED_SECONDS)) * (1 + round)
 
 
+def learn(ctx: Context, seconds: float, *, failed: bool) -> None:
+    """A block has taken so long from its proposal. If a round `failed` before, my patience may be too short.
+
+    It doubles once most blocks fail in a row. A few silent leaders or one long pause do not move the median.
+    """
+    ctx.pace.record(PACE, max(seconds, failed * ctx.pace.last("failed") * patience(ctx, 0) * 2 / 3))
+    ctx.pace.record("failed", failed)
+
+
 class Pacemaker:
     """There is one for each round. A vote to leave it binds me to nothing, so an early one does no harm."""
 
@@ -33,6 +42,7 @@ class Pacemaker:
         self._ctx, self._view, self._router, self._scope = ctx, ctx.view, router, scope
         self._agreement, self._on_overdue, self._round = agreement, on_overdue, agreement.round
         self._timer: Scope | None = None
+        self.has_run_out = self._has_proposal = False
         self._turn = self._round
         """The last round whose leader I have sent my vote to leave."""
 
@@ -40,6 +50,9 @@ class Pacemaker:
         """`is_due` says that I expect the leader to make a block now."""
         if self._turn == self._round and (is_hopeless or self._is_gone(self._view.leader(self._round))):
             self._time_out()
+        elif self._agreement.candidate and not self._has_proposal and self._turn == self._round:
+            self._has_proposal = True
+            self._wait()
         elif is_due and self._timer is None:
             self._wait()
 
@@ -57,7 +70,11 @@ class Pacemaker:
         if self._timer:
             self._timer.close()
         self._timer = self._scope.child()
-        self._timer.after(patience(self._ctx, self._round), self._time_out)
+        self._timer.after(patience(self._ctx, self._round), self._run_out)
+
+    def _run_out(self) -> None:
+        self.has_run_out = True
+        self._time_out()
 
     def _time_out(self) -> None:
         """Each repeat goes to the leader of a later round, until one of them is there to add up the votes."""

@@ -13,7 +13,7 @@ from swarmgrad.protocol.rules import closing, ledger, seats
 from swarmgrad.protocol.rules.events import Change
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.entries import Announcement, Draw, Entry, Presence, Sum, Tally
-from swarmgrad.protocol.types.records import Forged
+from swarmgrad.protocol.types.records import Forged, encode
 from swarmgrad.protocol.types.run import PeerId
 
 MESSAGES_PER_SENDER = 6
@@ -33,7 +33,8 @@ class Pool:
 
     def __init__(self, ctx: Core, view: View) -> None:
         self._ctx, self._view, self._draft = ctx, view, view.draft()
-        self._entries: list[Entry] = []
+        self._entries: dict[bytes, Entry] = {}
+        self._has_newly_ready = False
         self._signatures: dict[bytes, Signatures] = {}
         self._messages_of: Counter[PeerId] = Counter()
         self._begun = Quota(MESSAGES_PER_COLLECTOR)
@@ -42,9 +43,12 @@ class Pool:
         """The messages of the petitions that are among the entries."""
         self._presences = {view.domain.heard(tick.clock): tick.clock for tick in view.state.ticks[-2:]}
 
+    def __contains__(self, entry: Entry) -> bool:
+        return encode(entry) in self._entries
+
     def add(self, entry: Entry) -> None:
         """Raises `Forged` if a signature is false, which an honest sender would have noticed."""
-        if self._enter(entry):
+        if entry not in self and self._enter(entry):
             for message in list(self._petitions):
                 self._complete(message)
 
@@ -98,7 +102,9 @@ class Pool:
             raise
         except Invalid:
             return False
-        self._entries.append(entry)
+        self._entries[encode(entry)] = entry
+        if isinstance(entry, Announcement) and entry.member not in self._view.state.workers.ready:
+            self._has_newly_ready |= entry.member in self._draft.state.workers.ready
         return True
 
     def candidates(self) -> list[Entry]:
@@ -108,7 +114,7 @@ class Pool:
             if message in self._signatures and (total := self._signatures[message].total()):
                 presences.append(Presence(clock, Sum(total.signers, total.signature)))
         announced, first, rest = self._view.state.roll.announced, list[Entry](), list[Entry]()
-        for entry in self._entries:
+        for entry in self._entries.values():
             (first if isinstance(entry, Tally | Draw | Petition) else rest).append(entry)
         if len(rest) > (room := room_for_requests(self._view)):
             # Those who have waited longest go first, so that members who never stop talking delay nobody.
@@ -137,5 +143,4 @@ class Pool:
         if current and before.training.current:
             return current.phase != before.training.current.phase
         # While no crew can be cut, a member that gets ready may be the one that is missing.
-        newly_ready = after.workers.ready.keys() - before.workers.ready.keys()
-        return any(isinstance(entry, Announcement) and entry.member in newly_ready for entry in self._entries)
+        return self._has_newly_ready

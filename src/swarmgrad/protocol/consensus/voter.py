@@ -79,7 +79,7 @@ class Voter:
         self._router.spread(certified.origin, certified, vital=certified.phase is not Phase.PREVOTE)
         self._on_change()
 
-    def on_vote(self, signed: Signed, vote: Vote) -> None:
+    def on_vote(self, sender: PeerId, signed: Signed, vote: Vote) -> None:
         """Votes speak for themselves, so I count them whether or not I lead."""
         view, agreement = self._view, self.agreement
         if signed.signer not in view.voters or (vote.round, vote.subject) != (
@@ -90,7 +90,8 @@ class Voter:
         if (tally := self._tally(vote)).certificate:
             return
         if tally.wants(signed.signer, summed := summed_voters(view, vote.summed)):
-            view.check_signed(signed)
+            if sender != signed.signer:
+                view.check_signed(signed)
             self.heard |= summed | {signed.signer}
             if certificate := tally.add(signed.signer, vote.signature, summed):
                 agreement.on_certified(

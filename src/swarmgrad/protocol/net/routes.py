@@ -92,6 +92,10 @@ class Routes(ABC):
     def audience(self, relay: PeerId, origin: PeerId, is_up: IsUp) -> set[PeerId]:
         """To whom a member sends a broadcast, which may be its own."""
 
+    def foremost(self, origin: PeerId) -> list[PeerId]:
+        """Those whom a broadcast should reach first, in order, since they pass it on."""
+        return []
+
 
 class Star(Routes):
     """Every member that can be dialled is linked to all."""
@@ -187,6 +191,11 @@ class Grid(Routes):
 
         served = (self._members[group] for group in self._groups.get(relay, ()) if relay in team(group))
         return set[PeerId]().union(*served, *map(team, range(GROUPS) if relay == origin else ()))
+
+    def foremost(self, origin: PeerId) -> list[PeerId]:
+        """Every group's first collector comes before any group's second."""
+        teams = [self._shared(group_of(origin), group) for group in range(GROUPS)]
+        return [team[place] for place in range(self.width) for team in teams if place < len(team)]
 
     def _shared(self, one: int, other: int) -> list[PeerId]:
         if (pair := (min(one, other), max(one, other))) not in self._teams:

@@ -183,4 +183,6 @@ class Router:
             to = sorted(peers - {ctx.me, origin})
             if not self.routes.star:
                 ctx.random.shuffle(to)  # Otherwise all of a group's relays would serve the same members last.
+            if origin == ctx.me:
+                to = [peer for peer in dict.fromkeys(self.routes.foremost(origin) + to) if peer != origin]
             ctx.send(to, message, relay=in_letters)

@@ -5,7 +5,7 @@ block, and one honest leader among them is enough to add whatever the others hav
 """
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import odds, roll
+from swarmgrad.protocol.rules import leaders, odds, roll
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.state import Call, Closing, State, Try
 from swarmgrad.protocol.types.entries import TimeUp
@@ -35,4 +35,6 @@ def closes(draft: Draft, subject: Call | Try) -> bool:
     state = draft.state
     subject.closing = Closing(subject.closing.leaders | {draft.maker})
     awake = sum(roll.is_here(state, voter) for voter in state.seats.voters)
-    return len(subject.closing.leaders) >= odds.closers(state.seats.hostile, awake)
+    # All the demoted may be honest, which leaves the hostile a larger share of the turns.
+    leading = awake - len(leaders.demoted(state))
+    return len(subject.closing.leaders) >= odds.closers(state.seats.hostile, leading)

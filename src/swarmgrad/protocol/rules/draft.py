@@ -1,9 +1,9 @@
 """The state while a block is being applied, and the checks of signatures that its rules share."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
-from swarmgrad.crypto.keys import Verifier
+from swarmgrad.crypto.keys import Verifier, Word
 from swarmgrad.protocol.quorums import quorum
 from swarmgrad.protocol.rules.events import Event
 from swarmgrad.protocol.rules.state import State
@@ -26,6 +26,8 @@ class Draft:
     """Its height is that of the new block, and its seats are those of that block's voters."""
     maker: PeerId
     events: list[Event] = field(default_factory=list)
+    unchecked: list[Word] | None = None
+    """If it is a list, `check_shares` only adds to it, and a whole block's shares are checked at once."""
 
     @property
     def rules(self) -> Rules:
@@ -37,8 +39,23 @@ class Draft:
         return frozenset(signers)
 
     def check_bls(self, signers: Collection[PeerId], message: bytes, signature: bytes) -> None:
-        keys = [self.state.roll.members[signer].bls_key for signer in signers]
-        if not self.verifier.bls_verify(keys, message, signature):
+        keys = tuple(self.state.roll.members[signer].bls_key for signer in signers)
+        self.check_words([Word(keys, message, signature)])
+
+    def check_shares(self, signed: Iterable[tuple[Shares, bytes]]) -> None:
+        """Each comes with its message. No rule reads such a signature, so only their sum must be right."""
+        members = self.state.roll.members
+        words = [
+            Word(tuple(members[signer].bls_key for signer in shares.signers), message, shares.signature)
+            for shares, message in signed
+        ]
+        if self.unchecked is None:
+            self.check_words(words)
+        else:
+            self.unchecked += words
+
+    def check_words(self, words: Iterable[Word]) -> None:
+        if not self.verifier.bls_verify_all(words):
             raise Forged("a bad BLS signature")
 
     def is_quorum(self, members: Collection[PeerId]) -> bool:

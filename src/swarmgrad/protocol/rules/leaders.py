@@ -22,14 +22,30 @@ def turn_of(state: State, voter: PeerId) -> bytes:
     return rank(state.rings.seed, state.height // ORDER_BLOCKS << 32 | voter)
 
 
+def demoted(state: State) -> list[PeerId]:
+    """Voters that are likely to waste their turn. There is room for all the hostile, and for no more."""
+    scores = state.workers.scores
+    late = sorted(scores, key=lambda member: (-scores[member], member))
+    suspects = [*(member for member in late if scores[member] > 1), *late]
+    awake = (peer for peer in dict.fromkeys(suspects) if roll.is_here(state, peer))
+    return [peer for peer in awake if peer in state.seats.voters][: state.seats.hostile]
+
+
+def pass_turn(state: State, leaders: list[PeerId], maker: PeerId) -> None:
+    """The `leaders` are those of the block that the maker has just made."""
+    state.turn = turn_of(state, maker)
+
+
 def order(state: State) -> list[PeerId]:
     """The leaders of the next block's rounds.
 
     Absent voters come last. They must have a turn too, since it takes a block to show that they are back.
     """
 
-    def place(voter: PeerId) -> tuple[bool, bool, bytes]:
+    last = set(demoted(state))
+
+    def place(voter: PeerId) -> tuple[bool, bool, bool, bytes]:
         own = turn_of(state, voter)
-        return not roll.is_here(state, voter), own <= state.turn, own
+        return not roll.is_here(state, voter), voter in last, own <= state.turn, own
 
     return sorted(state.seats.voters, key=place)

@@ -37,11 +37,13 @@ def enter(draft: Draft, step: Step) -> None:
     _check_model(draft, step.before)
     draft.check_quorum(step.stored, domain.stored(attempt.number, roots, step.before))
     names = plan.slice_names(domain.run_id)
-    for name, each in zip(names, step.slices, strict=True):
+    for each in step.slices:
         signers = draft.signers_of(each.signed)
         require(attempt.ring.is_enough(signers, attempt.least), "a slice without enough signers")
-        message = domain.share(attempt.number, name, Result("root", each.root))
-        draft.check_bls(signers, message, each.signed.signature)
+    draft.check_shares(
+        (each.signed, domain.share(attempt.number, name, Result("root", each.root)))
+        for name, each in zip(names, step.slices, strict=True)
+    )
 
     _publish(training, step.before)
     for name, root in zip(names, roots, strict=True):

@@ -192,11 +192,11 @@ class View:
         return current.plan if current else None
 
     @cached_property
-    def _leaders(self) -> list[PeerId]:
+    def leaders(self) -> list[PeerId]:
         return leaders.order(self.state)
 
     def leader(self, round: int) -> PeerId:
-        return self._leaders[round % len(self._leaders)]
+        return self.leaders[round % len(self.leaders)]
 
     def codec(self, columns: int | None = None) -> Codec:
         """How a vector is cut and packed, by default into the columns of the present plan."""
