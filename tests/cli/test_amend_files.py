@@ -84,10 +84,10 @@ def test_the_size_of_a_step_changes_only_if_the_file_names_it(desk):
     assert desk.charter(text, larger).rules.workload == larger.rules.workload
 
 
-def test_a_scripts_run_ends_after_its_own_epochs_however_many_train(desk):
+def test_a_script_keeps_its_steps_however_many_train_unless_the_file_shares_them(desk):
     desk.write_script(80)
-    for peers, steps in (2, 45), (4, 23):
-        run = desk.found(f"{FITTED}[expect]\npeers = {peers}", str(peers))
+    for peers, rules, steps in (2, "", 90), (100, "", 90), (4, "step_batches = 4", 23):
+        run = desk.found(f"{FITTED}[expect]\npeers = {peers}\n[rules]\n{rules}", str(peers))
         assert (run.rules.workload.total_batches, run.steps, run.optimizer.decay_steps) == (90, steps, steps)
 
 

@@ -153,13 +153,14 @@ def test_local_runs_for_the_scripts_epochs_and_shows_its_metrics(prepare, tmp_pa
         )
 
     output = local("--data", "numbers")
-    first, last = map(float, re.search(r"^6 steps, .*\nslope (\S+) -> (\S+)$", output, re.MULTILINE).groups())
-    # The two peers share the four batches of each epoch.
-    assert first - last == pytest.approx(2 * (0.1 + 0.05 + 0.025) * 3.5, rel=0.1)
+    first, last = map(
+        float, re.search(r"^12 steps, .*\nslope (\S+) -> (\S+)$", output, re.MULTILINE).groups()
+    )
+    assert first - last == pytest.approx(4 * (0.1 + 0.05 + 0.025) * 3.5, rel=0.1)
     with pytest.raises(subprocess.CalledProcessError):
         local("--steps", "15")
-    assert "ends with its script's epochs, which take 6 steps" in capfd.readouterr().err
-    assert "\n6 steps, " in local()
+    assert "ends with its script's epochs, which take 12 steps" in capfd.readouterr().err
+    assert "\n12 steps, " in local()
     assert "\n15 steps, " in local("--dir", "longer", "--data", "numbers", "--steps", "15")
 
 

@@ -395,14 +395,14 @@ def test_a_round_of_sgd_decays_as_pytorchs_does(task_of, any_rounds, nesterov):
         ([], "warmup_steps = 10\nweight_decay = 0.3", [0.1, 1, 1], [0, 0.3]),
         ([], "final_rate_share = 0.0", [1, 0.5, 0], [0, 0.01]),
         ([ONE_CYCLE], 'schedule = "cosine"\nfinal_rate_share = 0.5', [1, 0.75, 0.5], [0, 0.01]),
-        ([ONE_CYCLE], "schedule = [[0, 0], [30, 1]]\nweight_decay = 0", [0, 0.5, 1], [0, 0]),
+        ([ONE_CYCLE], "schedule = [[0, 0], [60, 1]]\nweight_decay = 0", [0, 0.5, 1], [0, 0]),
     ],
 )
 def test_a_run_files_keys_reach_every_group(charter_of, script, keys, shares, decays):
     charter = charter_of(GROUPS, *script, file=f"[optimizer]\nmomentum = 0.5\n{keys}")
     for name, peak, decay in zip(("bias", "weight"), (0.01, 0.005), decays, strict=True):
         own = settings(charter, name)
-        assert [learning_rate(own, step) / peak for step in (0, 15, charter.steps)] == pytest.approx(shares)
+        assert [learning_rate(own, step) / peak for step in (0, 30, charter.steps)] == pytest.approx(shares)
         assert (own.weight_decay, momentum(own, 20)) == (decay, 0.5)
 
 

@@ -105,12 +105,11 @@ def test_a_lone_peer_trains_on_each_row_as_often_as_the_script(tmp_path):
 def test_a_swarm_trains_on_a_scripts_rows_at_its_rates(tmp_path):
     found = figures(tmp_path, 2, decay=0.5)
     assert found["least"] > 0.01
-    # Each row counts once in each epoch, and a step takes the mean of two batches.
-    assert found["total"] == pytest.approx(100 * (0.1 + 0.05 + 0.025) / 2, rel=0.1)
+    assert found["total"] == pytest.approx(100 * (0.1 + 0.05 + 0.025), rel=0.1)
 
 
 def test_the_example_matches_its_loop_and_learns(tmp_path):
-    output = local("train_digits:main", 2, Path(__file__).parents[2] / "examples", tmp_path)
+    output = local("train_digits:main", 4, Path(__file__).parents[2] / "examples", tmp_path)
     assert "The task matches the script's loop for 60 steps, in 3 of 3 epochs." in output
     assert json.loads((tmp_path / "run/report.json").read_text())["last_loss"] < 0.7
     assert [path.name for path in tmp_path.iterdir()] == ["run"]

@@ -163,9 +163,12 @@ def _issue(home: Home, view: View, count: int) -> list[Secret]:
         when = f"newcomers vote and train once there are {needed:,}"
         say(f"With {planned:,} members planned, {when}.", sys.stderr)
     if (batches := view.run.rules.workload.step_batches) < (crews := workload.crews(rules, planned, planned)):
+        remedy = "raise step_batches under [rules] with `swarmgrad amend`"
+        if view.run.task.script_optimizer and rules.workload.total_batches:
+            remedy = "found a run with a higher step_batches, and lower the script's batch_size to match"
         say(
             f"{planned:,} members make {crews:,} crews, but a step has work for only {batches:,}. "
-            "To use more, raise step_batches under [rules] with `swarmgrad amend`.",
+            f"To use more, {remedy}.",
             sys.stderr,
         )
     return secrets

@@ -27,7 +27,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.marks import Marks
 from swarmgrad.node.migration.procedure import migrate_together
 from swarmgrad.node.settings import Contact, Pass, Settings
-from swarmgrad.node.setup.choice import with_best_rounds
+from swarmgrad.node.setup.choice import SCRIPT_BATCHES, advice_on_script, with_best_rounds
 from swarmgrad.node.setup.forecast import Forecast
 from swarmgrad.node.setup.founding import Charter, check_statistics, found, settle
 from swarmgrad.node.setup.overrides import overridden
@@ -207,6 +207,8 @@ def _charter(plan: Plan, given: argparse.Namespace, shards: Path) -> Charter:
         forecast = with_best_rounds(forecast, shards, steps, say)
         task, expected = forecast.task, forecast.expected
         steps, own = _exchanges(task, steps), in_rounds(own, task.local_steps)
+    elif task.script_optimizer and not (given.steps or sizes.step_batches):
+        forecast = dataclasses.replace(forecast, step_batches=SCRIPT_BATCHES)
     elif not scenario.expect:
         forecast = dataclasses.replace(forecast, step_batches=step_batches)
     workload = forecast.workload(task.local_steps)
@@ -215,6 +217,8 @@ def _charter(plan: Plan, given: argparse.Namespace, shards: Path) -> Charter:
     if not given.steps and (batches := script_steps(task)):
         workload = structs.replace(workload, total_batches=batches)
         steps = steps_for(workload)
+        if advice := advice_on_script(workload, forecast.crews):
+            say(advice)
     rules = structs.replace(rules, workload=workload, open_ended=not workload.total_batches)
     usual = default_optimizer(task, steps, scenario.optimizer, workload)
     optimizer = overridden(usual, own, scenario.optimizer)

@@ -10,7 +10,7 @@ from swarmgrad.node.setup import capacity
 from swarmgrad.node.setup.forecast import FEWEST_ROUNDS, UNCERTAINTY, Forecast
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.specs import FITTED_BITS, Precision
-from swarmgrad.protocol.types.run import MAX_BATCH_BYTES
+from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, Workload
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.founding.arithmetic import may_be_exact
 from swarmgrad.tasks.registry import founding_threads, is_from_scratch, least_floats, load_task
@@ -22,6 +22,11 @@ LONGEST_CHOSEN_ROUND = 128
 """It stays near what has been measured."""
 FEWEST_JOINED_ROUNDS = 3
 """Batches that are so small that a step would have fewer rounds are left to single steps."""
+SCRIPT_BATCHES = 1
+"""A script's rate suits its own batch and its own number of steps, so by default the run keeps both.
+
+Fewer steps undertrain it, and more passes over its data overfit (journal/bugs/script-loses-its-steps.md).
+"""
 
 
 def best_length(forecast: Forecast, gradients: int) -> int:
@@ -72,3 +77,18 @@ def _explain_rounds(length: int, rounds: int, given: Forecast, report: Callable[
         f"The run will read {share:.0%} of the data that single steps would."
     )
     report("Rounds learn less from the same data. For the same loss, allow up to half as much more.")
+
+
+def advice_on_script(workload: Workload, crews: int) -> str:
+    """For a run that ends after its script's own epochs."""
+    if (batches := workload.step_batches) > SCRIPT_BATCHES:
+        return (
+            f"The script's loop takes {batches:,} times as many steps, so this run may learn far less, "
+            f"unless you have divided the script's batch_size by {batches:,}."
+        )
+    if crews > batches:
+        return (
+            f"A step has one batch, as in the script, so only one of {crews:,} crews has work. To share it, "
+            f"divide the script's batch_size by a number up to {crews:,}, and give that as step_batches."
+        )
+    return ""
