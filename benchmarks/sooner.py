@@ -1,10 +1,11 @@
 """How much sooner than one tuned core does a swarm of real peers reach a held-out loss?
 
-    python benchmarks/sooner.py DIR --jobs 32 text:16 text:16:2 text:28:4 llama:16 llama:16:2 llama:28:4
+    python benchmarks/sooner.py DIR --losses journal/one-core.jsonl calm attacked friends lora text:16:2
 
-Each run is MODEL:PEERS, and perhaps :ATTACKERS. The peers have one thread each, home links, and whatever
-`init` would choose for those. They read PyTorch's Python sources. The rival is `one_core.py`. It trains each
-of `RECIPES` for a few lengths, and its time to the swarm's loss is the least that lies between two such runs.
+Each run is one of `RACES`, or MODEL:PEERS and perhaps :ATTACKERS. The peers have one thread each, and
+whatever `init` would choose for their links. They read PyTorch's Python sources.
+The rival is `one_core.py`. It trains each of the model's recipes for a few lengths.
+Its time to the swarm's loss is the least that lies between two such runs.
 Its losses are kept in `--losses` and used again, but its steps are timed anew, on the idle machine.
 
 *Training* counts from when the peers are up. The *whole* adds the data's preparation and the imports on both
@@ -17,6 +18,7 @@ import math
 import shutil
 import subprocess
 import time
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import cache
 from itertools import product
@@ -25,7 +27,7 @@ from pathlib import Path
 from statistics import fmean
 from typing import Any, NamedTuple
 
-from cases import DELAY_MS, RATE_MBIT, Case
+from cases import DELAY_MS, RATE_MBIT, Case, Range
 from launching import events_of, home_of, local, report_of, table
 from one_core import Kernels, Recipe, final_loss, quickest
 
@@ -41,26 +43,39 @@ LLAMA = {"hidden_size": 256, "intermediate_size": 704, "num_hidden_layers": 4, "
 
 
 class Model(NamedTuple):
-    """Each has batches of 1,024 tokens."""
-
     task: str
     options: dict[str, Any]
     steps: int
     lengths: tuple[int, ...]
     """Of the rival's runs, in batches."""
-    rate: float
+    recipes: tuple[Recipe, ...]
+    mbit: Range = RATE_MBIT
+    delay_ms: Range = DELAY_MS
 
 
 MODELS = {
-    "text": Model("text", {}, 3600, (3000, 6000, 12_000), 0.012),
-    "llama": Model("hf", {"batch": 8, "config": LLAMA | {"model_type": "llama"}}, 1000, (1200, 2400), 0.012),
+    "text": Model(
+        "text", {}, 3600, (6000, 12_000),
+        tuple(Recipe("muon", *pair, 0.9, 0.03) for pair in ((0.009, 2), (0.013, 4), (0.018, 8))),
+    ),
+    "llama": Model(
+        "hf", {"batch": 8, "config": LLAMA | {"model_type": "llama"}}, 1000, (1800, 2400, 3600),
+        (Recipe("muon", 0.035, 2, 0.9, 0.03, 0.11), Recipe("muon", 0.04, 4, 0.9, 0.03, 0.13)),
+    ),
+    "lora": Model(
+        "hf", {"batch": 2, "model": "distilbert/distilgpt2", "lora": {}}, 120, (100, 200, 400),
+        tuple(Recipe("adamw", rate, batches, 0.9, 0.01) for rate in (0.002, 0.005) for batches in (1, 2)),
+        mbit=(1000, 1000), delay_ms=(1, 1),
+    ),
+}  # fmt: skip
+"""The recipes are the best of the wider searches in journal/one-core.jsonl."""
+RACES = {
+    "calm": ("llama:16",),
+    "attacked": ("llama:28:4",),
+    "friends": ("llama:4", "rules.least_signers = 1"),
+    "lora": ("lora:8",),
 }
-RECIPES = [
-    *(Recipe("muon", rate, batches, 0.9, 0.03) for rate, batches in product((0.75, 1.5), (2, 4, 8))),
-    *(Recipe("muon", 3, batches, 0.9, 0.03, 0.14) for batches in (2, 4)),
-    *(Recipe("adamw", rate, 2, 0.9, 0.1) for rate in (0.15, 0.5)),
-]
-"""Their rates are multiples of the model's."""
+"""Each is a run, and any lines for its scenario."""
 
 
 class Trial(NamedTuple):
@@ -83,7 +98,9 @@ def corpus(folder: Path) -> Path:
 
 
 def options_of(folder: Path, name: str) -> dict[str, Any]:
-    tokenizer = {"tokenizer": str(folder.absolute() / "tokenizer")} if MODELS[name].task == "hf" else {}
+    tokenizer = (
+        {"tokenizer": str(folder.absolute() / "tokenizer")} if "config" in MODELS[name].options else {}
+    )
     return MODELS[name].options | tokenizer | {"validation_batches": HELD_OUT_BATCHES}
 
 
@@ -121,12 +138,13 @@ class Rival:
         }
         return {trial: loss for trial, loss in known.items() if trial[:2] == (self._name, self._data)}
 
-    def tune(self, jobs: int) -> None:
+    def tune(self, jobs: int, lengths: Sequence[int]) -> None:
         """At each length that has no run yet."""
         model, done = MODELS[self._name], {trial.batches for trial in self._known()}
-        recipes = [recipe._replace(rate=round(recipe.rate * model.rate, 6)) for recipe in RECIPES]
-        lengths = sorted(set(model.lengths) - done, reverse=True)
-        trials = [Trial(self._name, self._data, recipe, length) for length in lengths for recipe in recipes]
+        lengths = sorted(set(lengths) - done, reverse=True)
+        trials = [
+            Trial(self._name, self._data, recipe, length) for length in lengths for recipe in model.recipes
+        ]
         kernels = [self._timed(trial.recipe.optimizer, trial.recipe.batches)[1] for trial in trials]
         with ProcessPoolExecutor(jobs, get_context("spawn")) as pool, self._losses.open("a") as file:
             work = [
@@ -137,7 +155,8 @@ class Rival:
                 print(json.dumps([*trial, round(loss.result(), 4)]), file=file, flush=True)
 
     def seconds_for_batch(self) -> float:
-        return self._timed("muon", 4)[0] / 4
+        recipe = MODELS[self._name].recipes[-1]
+        return self._timed(recipe.optimizer, recipe.batches)[0] / recipe.batches
 
     def seconds_to(self, loss: float) -> float:
         """NaN if no two of its runs lie on both sides of that loss."""
@@ -158,7 +177,7 @@ class Rival:
 def toml(values: dict[str, Any], prefix: str) -> str:
     return "".join(
         toml(value, f"{prefix}.{key}")
-        if isinstance(value, dict)
+        if value and isinstance(value, dict)
         else f"{prefix}.{key} = {json.dumps(value)}\n"
         for key, value in values.items()
     )
@@ -174,15 +193,25 @@ def foretold(run: Run, shards: Path, expected: Expectation) -> dict[str, float]:
     return {"worth": worth, "timed gradient": stopwatch.seconds, "plain share": stopwatch.plain_share}
 
 
-def race(given: argparse.Namespace, run: str, rival: Rival) -> dict[str, object]:
+def race(given: argparse.Namespace, run: str, lines: list[str], rival: Rival) -> dict[str, object]:
     name, peers, attackers = (*run.split(":"), "0")[:3]
-    expect = {"upload_mbit": fmean(RATE_MBIT), "round_trip_ms": sum(DELAY_MS)}
-    scenario = toml(options_of(given.folder, name), "task") + toml(expect, "expect") + "\n".join(given.set)
-    scenario += "\n" + Case(int(peers), seed=given.seed).scenario()
+    model = MODELS[name]
+    expect = {"upload_mbit": fmean(model.mbit), "round_trip_ms": sum(model.delay_ms)}
+    scenario = toml(options_of(given.folder, name), "task") + toml(expect, "expect") + "\n".join(lines)
+    scenario += "\n" + Case(int(peers), mbit=model.mbit, delay_ms=model.delay_ms, seed=given.seed).scenario()
     if int(attackers):
         scenario += table("attack", name=given.attack, count=int(attackers), first_step=2)
     shutil.rmtree(folder := given.folder / run.replace(":", "-"), ignore_errors=True)
-    options = "--task", MODELS[name].task, "--peers", peers, "--steps", given.steps or MODELS[name].steps
+    options = (
+        "--task",
+        model.task,
+        "--peers",
+        peers,
+        "--seed",
+        given.seed,
+        "--steps",
+        given.steps or model.steps,
+    )
     began = time.time()
     command = local(folder, *options, "--data", corpus(given.folder), scenario=scenario)
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
@@ -211,21 +240,24 @@ def race(given: argparse.Namespace, run: str, rival: Rival) -> dict[str, object]
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path)
-    parser.add_argument("runs", nargs="+", help="a MODEL alone only trains its rival")
+    parser.add_argument("runs", nargs="+", help="MODEL: only trains its rival")
     parser.add_argument("--losses", type=Path, help="by default, a file in the folder")
-    parser.add_argument("--jobs", type=int, default=1, help="runs of the rival at a time")
+    parser.add_argument("--jobs", type=int, default=1, help="runs of the rival at a time, or 0 for none")
+    parser.add_argument("--lengths", type=int, nargs="+", help="of the rival's runs, in place of the model's")
     parser.add_argument("--attack", default="shirk")
     parser.add_argument("--steps", type=int, help="in place of the model's")
-    parser.add_argument("--seed", type=int, default=0, help="of the links")
+    parser.add_argument("--seed", type=int, default=0, help="of the swarm and its links")
     parser.add_argument(
         "--set", action="append", default=[], help="a line of the scenario: task.local_steps=8"
     )
     given = parser.parse_args()
     rival = cache(lambda name: Rival(given.folder, name, given.losses or given.folder / "losses.jsonl"))
-    for run in given.runs:
-        rival(name := run.partition(":")[0]).tune(given.jobs)
-        if run != name:
-            print(json.dumps(race(given, run, rival(name))), flush=True)
+    for run, *lines in (RACES.get(word, (word,)) for word in given.runs):
+        name = run.partition(":")[0]
+        if given.jobs:
+            rival(name).tune(given.jobs, given.lengths or MODELS[name].lengths)
+        if run != f"{name}:":
+            print(json.dumps(race(given, run, lines + given.set, rival(name))), flush=True)
 
 
 if __name__ == "__main__":
