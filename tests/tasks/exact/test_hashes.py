@@ -64,13 +64,23 @@ def test_quick_products_and_those_of_a_matrix_with_itself_match_the_specificatio
         assert all(map(torch.equal, quick + fine, results(QuickMode) + results(ExactMode)))
 
 
+@pytest.mark.parametrize("parts", [1, 2, 3])
+@pytest.mark.parametrize("inner", [2, 3, 4, 5, 8, 9, 16, 17, 32, 33])
+def test_products_over_a_few_columns_match_the_specification(device, inner, parts):
+    x = torch.randn(75, inner, generator=torch.Generator().manual_seed(0)).to(device)
+    pairs = (x, x.T), (x.T.contiguous().T, x[:9].T), (x[:9], x.T.contiguous())
+    own = [product(*pair, parts=parts) for pair in pairs]
+    with using(Kernels()):
+        assert all(map(torch.equal, own, (product(*pair, parts=parts) for pair in pairs)))
+
+
 class OneProductAtATime(Arithmetic):
     def product(self, left, right):
         with using(Kernels()):
             return product(left, right, parts=1)
 
 
-@pytest.mark.parametrize("shape", [(2, 3), (37, 130), (200, 97), (64, 64)])
+@pytest.mark.parametrize("shape", [(2, 3), (8, 70), (37, 130), (200, 97), (64, 64)])
 def test_muons_iterations_in_one_kernel_match_their_products(shape):
     x = torch.randn(shape, generator=torch.Generator().manual_seed(0))
     due = OneProductAtATime().iterated(x := x / x.norm())
@@ -151,7 +161,12 @@ def test_fused_layers_give_the_bytes_of_transformers_own(device, kind, mode):
         transformers.AutoConfig.for_model(**sizes | KIN[kind])
     )
     if kind == "lora":
-        peft.inject_adapter_in_model(peft.LoraConfig(target_modules=["q_proj", "v_proj", "down_proj"]), model)
+        peft.inject_adapter_in_model(
+            peft.LoraConfig(
+                target_modules=["q_proj", "v_proj", "o_proj", "gate_proj", "up_proj"], lora_alpha=5
+            ),
+            model,
+        )
     if kind == "recomputed":
         enable = getattr(model, "activation_checkpointing_enable", model.gradient_checkpointing_enable)
         enable({"use_reentrant": False})

@@ -6,7 +6,7 @@ terms in the order in which autograd would. The tensors are float32, and not emp
 
 from typing import Any
 
-from torch import Tensor, nn
+from torch import Tensor
 from torch._C import _DisableTorchDispatch as below_mode
 
 from swarmgrad.tasks.exact.compute import curve_of, evaluate, product, row_totals, swapped, total
@@ -55,19 +55,24 @@ class _Linear(Fused):
         return None, slopes[0] if needed[1] else None, of_x, *of_layers
 
 
-def projections(x: Tensor, *layers: nn.Module, quick: bool) -> Any:
-    """Each layer's output."""
-    if all(type(layer) is nn.Linear for layer in layers):
-        return _Linear.run_for_many(
-            quick, None, x, *(part for layer in layers for part in (layer.weight, layer.bias))
-        )
-    return [layer(x) for layer in layers]
+def linear(x: Tensor, *layers: Any, quick: bool, stream: Tensor | None = None) -> tuple[Tensor, ...]:
+    """The output of each `nn.Linear`. That of a single one without a bias may be added to a `stream`."""
+    return _Linear.run_for_many(
+        quick, stream, x, *(part for each in layers for part in (each.weight, each.bias))
+    )
 
 
-def add_projection(stream: Tensor, x: Tensor, layer: nn.Module, *, quick: bool) -> Any:
-    if type(layer) is nn.Linear and layer.bias is None:
-        return _Linear.run_for_many(quick, stream, x, layer.weight, None)[0]
-    return stream + layer(x)
+class AddScaled(Fused):
+    @staticmethod
+    def forward(context: Any, start: Tensor, x: Tensor, factor: float) -> Any:
+        context.factor = factor
+        with below_mode():
+            return evaluate(lambda start, x: [start + x * factor], start, x)[0]
+
+    @staticmethod
+    def backward(context: Any, *slopes: Tensor) -> Any:
+        with below_mode():
+            return slopes[0], slopes[0] * context.factor, None
 
 
 class RmsNorm(Fused):

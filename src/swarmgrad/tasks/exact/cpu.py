@@ -68,7 +68,16 @@ class CpuKernels(Kernels):
         operands: list[Field] = [left, left.shape[0], *left.stride(), right, right.shape[0], *right.stride()]
         start_stride = 0 if start is None else start.stride(0)
         self._call(
-            _Kernel.PRODUCT, *operands, left.shape[1], parts, signs(left.device), start, start_stride, out
+            _Kernel.PRODUCT,
+            *operands,
+            left.shape[1],
+            parts,
+            signs(left.device),
+            start,
+            start_stride,
+            out,
+            1.0,
+            1.0,
         )
 
     def normalize(

@@ -100,6 +100,15 @@ INLINE Floats root(Floats x) {
 #endif
 }
 
+#if WIDTH == 16
+INLINE __mmask16 first_lanes(int64_t count) { return count > 0 ? (1 << count) - 1 : 0; }
+INLINE Floats load_part(const float *from, int64_t count) {
+    return _mm512_maskz_loadu_ps(first_lanes(count), from);
+}
+INLINE void store_part(float *to, Floats x, int64_t count) {
+    _mm512_mask_storeu_ps(to, first_lanes(count), x);
+}
+#else
 static __attribute__((noinline)) Floats load_part(const float *from, int64_t count) {
     Floats x = {0};
     if (count > 0) memcpy(&x, from, count * sizeof(float));
@@ -109,6 +118,7 @@ static __attribute__((noinline)) Floats load_part(const float *from, int64_t cou
 static __attribute__((noinline)) void store_part(float *to, Floats x, int64_t count) {
     if (count > 0) memcpy(to, &x, count * sizeof(float));
 }
+#endif
 
 /* The first `count` lanes. The others are zero. */
 INLINE Floats load(const float *from, int64_t count) {

@@ -105,22 +105,6 @@ typedef struct {
     double linear, cubic, quintic;
 } Iterations;
 
-typedef struct {
-    int64_t count;
-    float *x, *y, x_factor, y_factor;
-} Blend;
-
-static void blend_job(const void *arguments, int64_t item, void *unused) {
-    const Blend call = *(const Blend *)arguments;
-    float *x = call.x + item * SHARE, *y = call.y + item * SHARE;
-    EACH_VECTOR(i, n, least(SHARE, call.count - item * SHARE),
-                store(x + i, load(x + i, n) * call.x_factor + load(y + i, n) * call.y_factor, n));
-}
-
-static bool blend(Blend call, int threads) {
-    return share_out(blend_job, &call, pieces(call.count, SHARE), 0, threads);
-}
-
 static void copy_transposed(float *to, const float *from, int64_t rows, int64_t columns) {
     for (int64_t r = 0; r < rows; r += WIDTH) {
         for (int64_t c = 0; c < columns; c += WIDTH) {
@@ -135,23 +119,23 @@ static bool iterate(const void *arguments, int threads) {
     const Iterations *call = arguments;
     bool tall = call->rows > call->columns;
     int64_t size = call->rows * call->columns, side = least(call->rows, call->columns), length = size / side;
-    float *gram = allocate((2 * side * side + (1 + tall) * size) * sizeof(float));
+    float *gram = allocate((side * side + tall * size) * sizeof(float));
     if (!gram) return false;
-    float *square = gram + side * side, *turned = square + side * side, *x = tall ? turned + size : call->out;
+    float *x = tall ? gram + side * side : call->out;
     if (tall)
         copy_transposed(x, call->x, length, side);
     else
         memcpy(x, call->x, size * sizeof(float));
     Operand rows = {x, side, length, 1}, grams = {gram, side, side, 1};
     Product first = {rows, rows, length, call->parts, call->signs, .out = gram};
-    Product second = {grams, {gram, side, 1, side}, side, call->parts, call->signs, .out = square};
-    Product third = {grams, {x, length, 1, length}, side, call->parts, call->signs, .out = turned};
+    /* A product has packed its operands before it writes, so it may overwrite them. */
+    Product second = {grams, {gram, side, 1, side}, side,       call->parts, call->signs, gram, side,
+                      gram,  call->quintic,         call->cubic};
+    Product third = {grams,       {x, length, 1, length}, side, call->parts, call->signs, x, length, x, 1,
+                     call->linear};
     bool done = true;
-    EACH(iteration, call->iterations) {
-        done = done && product(&first, threads) && product(&second, threads) &&
-               blend((Blend){side * side, gram, square, call->cubic, call->quintic}, threads) &&
-               product(&third, threads) && blend((Blend){size, x, turned, call->linear, 1}, threads);
-    }
+    EACH(iteration, call->iterations)
+        done = done && product(&first, threads) && product(&second, threads) && product(&third, threads);
     if (tall) copy_transposed(call->out, x, side, length);
     free(gram);
     return done;

@@ -8,6 +8,7 @@
 #define ROTATED 64
 #define TILE_ROWS (WIDTH == 16 ? 8 : 4)
 #define TILE_PANELS 2
+#define TILE_COLUMNS (TILE_PANELS * WIDTH)
 /* Rows that are packed together: 256 adjacent bytes of each column, if the operand is transposed. */
 #define BAND 64
 /* How much of the right operand is to stay in the second-level cache. */
@@ -39,6 +40,7 @@ typedef struct {
     const float *signs, *start;
     int64_t start_stride;
     float *out;
+    double factor, start_factor; /* Of the product and of `start`, which are then added. */
 } Product;
 
 /* A panel is its rows' units, then for each term the sums to start from, then for each term `words` words. */
@@ -46,7 +48,7 @@ enum { UNITS, STARTS, WORDS = 3 };
 
 typedef struct {
     Product call;
-    int64_t inner, words, panel_length, block_columns;
+    int64_t inner, copies, words, panel_length, block_columns;
     float *scales[2];
     Ints *packed[2];
     bool gram; /* The operands are the same, and so are their scales. */
@@ -58,17 +60,21 @@ static void column_peaks(const Operand *operand, int64_t first, int64_t count, F
     const float *x = operand->x + first * operand->column_stride;
     EACH(v, PEAK_STRIP / WIDTH) tops[v] = all(TINY);
     if (operand->column_stride == 1) {
-        EACH(row, operand->rows) {
-            const float *from = x + row * operand->row_stride;
-            EACH_VECTOR(i, n, count, __builtin_prefetch(from + i + 4 * operand->row_stride);
-                        tops[i / WIDTH] = raise_peak(tops[i / WIDTH], load(from + i, n)));
+        int64_t last = operand->rows - 1, stride = operand->row_stride;
+        for (int64_t row = 0; row <= last; row += 4) {
+            EACH_VECTOR(
+                i, n, count, Floats top = tops[i / WIDTH]; UNROLLED(r, 4) {
+                    const float *from = x + least(row + r, last) * stride + i;
+                    __builtin_prefetch(from + 8 * stride, 0, 2);
+                    top = raise_peak(top, load(from, n));
+                } tops[i / WIDTH] = top);
         }
         return;
     }
     EACH(column, count) {
         Floats top = all(TINY);
-        EACH_VECTOR(i, n, operand->rows,
-                    top = raise_peak(top, load(x + column * operand->column_stride + i, n)));
+        EACH_VECTOR(i, n, operand->rows, const float *from = x + column * operand->column_stride + i;
+                    __builtin_prefetch(from + AHEAD, 0, 2); top = raise_peak(top, load(from, n)));
         tops[column / WIDTH][column % WIDTH] = peak_of_lanes(top)[0];
     }
 }
@@ -89,27 +95,45 @@ static void balance_job(const void *arguments, int64_t item, void *unused) {
     }
 }
 
-INLINE void butterflies(Floats x[8]) {
-    UNROLLED(stage, 3)
-        UNROLLED(i, 8) {
+INLINE void butterflies(Floats *x, int count) {
+    UNROLLED(stage, __builtin_ctz(count))
+        UNROLLED(i, count) {
             if (i >> stage & 1) continue;
             Floats a = x[i], b = x[i + (1 << stage)];
             x[i] = a + b, x[i + (1 << stage)] = a - b;
         }
 }
 
-/* Scale and rotate ROTATED columns in place, and raise the rows' peaks. */
-INLINE Floats rotate(Floats *panel, const float *scales, Floats top) {
-    Floats x[8];
-    EACH(group, 8) {
-        UNROLLED(i, 8) x[i] = panel[8 * group + i] * scales[8 * group + i];
-        butterflies(x);
-        UNROLLED(i, 8) panel[8 * group + i] = x[i];
+/* Fill WIDTH vectors of a panel from a square of the operand, scaled and rotated among themselves. */
+INLINE void load_square(Floats *panel, const Operand *operand, int64_t row, int64_t column, int64_t columns,
+                        const float *scales, bool whole) {
+    const float *x = operand->x + row * operand->row_stride + column * operand->column_stride;
+    int64_t height = whole ? WIDTH : operand->rows - row, width = whole ? WIDTH : columns - column;
+    Floats square[WIDTH];
+    if (operand->column_stride == 1) {
+        UNROLLED(i, WIDTH) {
+            __builtin_prefetch(x + (i + WIDTH) * operand->row_stride, 0, 2);
+            square[i] = load(x + i * operand->row_stride, i < height ? width : 0);
+        }
+        transpose(square);
+    } else {
+        UNROLLED(i, WIDTH) {
+            __builtin_prefetch(x + (i + 32) * operand->column_stride, 0, 2);
+            square[i] = load(x + i * operand->column_stride, i < width ? height : 0);
+        }
     }
-    EACH(group, 8) {
-        UNROLLED(i, 8) x[i] = panel[group + 8 * i];
-        butterflies(x);
-        UNROLLED(i, 8) panel[group + 8 * i] = x[i], top = raise_peak(top, x[i]);
+    UNROLLED(i, WIDTH) square[i] *= scales[column + i];
+    butterflies(square, WIDTH);
+    UNROLLED(i, WIDTH) panel[column + i] = square[i];
+}
+
+/* Complete the rotation of ROTATED columns in place, and raise the rows' peaks. */
+INLINE Floats rotate(Floats *panel, Floats top) {
+    Floats x[ROTATED / WIDTH];
+    EACH(group, WIDTH) {
+        UNROLLED(i, ROTATED / WIDTH) x[i] = panel[group + WIDTH * i];
+        butterflies(x, ROTATED / WIDTH);
+        UNROLLED(i, ROTATED / WIDTH) panel[group + WIDTH * i] = x[i], top = raise_peak(top, x[i]);
     }
     return top;
 }
@@ -118,7 +142,8 @@ INLINE Words placed(Floats raised, int place) {
     return ((Words)raised & ((1u << 32 / GROUP) - 1)) << place * (32 / GROUP);
 }
 
-INLINE void round_panel(const Floats *panel, Floats top, int64_t words, bool left, int terms, Ints *out) {
+INLINE void round_panel(const Floats *panel, Floats top, const Plan *plan, bool left, int terms, Ints *out) {
+    int64_t words = plan->words;
     Floats unit = top * F(1. / 127) + (top - top), scale = 1 / unit;
     const float rounder = ROUNDER + (left ? RAISE : 0);
     const Ints raises = (int32_t)(RAISE * 0x01010101u) + (Ints){0};
@@ -135,7 +160,8 @@ INLINE void round_panel(const Floats *panel, Floats top, int64_t words, bool lef
             if (RAISE) sums[term] = add_dots(sums[term], raises, (Ints)packed[term]);
         }
     }
-    out[UNITS] = (Ints)unit, out[STARTS] = -sums[0], out[STARTS + 1] = -sums[1];
+    out[UNITS] = (Ints)(left ? unit * (float)plan->copies : unit), out[STARTS] = -sums[0],
+    out[STARTS + 1] = -sums[1];
 }
 
 static void pack_job(const void *arguments, int64_t item, void *scratch) {
@@ -144,33 +170,32 @@ static void pack_job(const void *arguments, int64_t item, void *scratch) {
     bool left = item < left_bands;
     const Operand *operand = left ? &plan->call.left : &plan->call.right;
     int64_t first = (left ? item : item - left_bands) * BAND, rows = least(BAND, operand->rows - first);
-    int64_t panels = padded(rows, TILE_PANELS * WIDTH) / WIDTH;
+    int64_t panels = padded(rows, TILE_COLUMNS) / WIDTH;
     /* Panels that are filled side by side must not compete for one set of the cache. */
     int64_t together = operand->column_stride == 1 ? 1 : panels, spacing = inner + 1;
     Floats *band = scratch, tops[BAND / WIDTH];
     for (int64_t p = 0; p < panels; p += together) {
-        const float *x = operand->x + (first + p * WIDTH) * operand->row_stride;
         EACH(q, together) tops[q] = all(TINY);
         for (int64_t c = 0; c < inner; c += ROTATED) {
-            if (operand->column_stride == 1) {
-                load_panel(band + c, ROTATED, x + c, operand->row_stride, rows - p * WIDTH, columns - c);
-            } else {
-                for (int64_t i = c; i < c + ROTATED; i++)
-                    EACH(q, together) {
-                        const float *from = x + i * operand->column_stride + q * WIDTH;
-                        __builtin_prefetch(from + 16 * operand->column_stride);
-                        band[q * spacing + i] = load(from, i < columns ? rows - q * WIDTH : 0);
-                    }
-            }
-            EACH(q, together) tops[q] = rotate(band + q * spacing + c, plan->scales[!left] + c, tops[q]);
+            for (int64_t i = c; i < c + ROTATED; i += WIDTH)
+                EACH(q, together) {
+                    int64_t row = first + (p + q) * WIDTH;
+                    if (row + WIDTH <= operand->rows && i + WIDTH <= columns)
+                        load_square(band + q * spacing, operand, row, i, columns, plan->scales[!left], true);
+                    else if (row < operand->rows && i < columns)
+                        load_square(band + q * spacing, operand, row, i, columns, plan->scales[!left], false);
+                    else
+                        memset(band + q * spacing + i, 0, WIDTH * sizeof(Floats));
+                }
+            EACH(q, together) tops[q] = rotate(band + q * spacing + c, tops[q]);
         }
         EACH(q, together) {
             for (int side = !left; side <= (!left || plan->gram); side++) {
                 Ints *out = plan->packed[side] + (first / WIDTH + p + q) * plan->panel_length;
                 if (plan->call.parts < 3 - side)
-                    round_panel(band + q * spacing, tops[q], plan->words, !side, 1, out);
+                    round_panel(band + q * spacing, tops[q], plan, !side, 1, out);
                 else
-                    round_panel(band + q * spacing, tops[q], plan->words, !side, 2, out);
+                    round_panel(band + q * spacing, tops[q], plan, !side, 2, out);
             }
         }
     }
@@ -191,16 +216,21 @@ INLINE void accumulate(Tile sums, const Plan *plan, const int32_t *left, int lef
         }
 }
 
-INLINE void multiply_tile(const Plan *plan, int64_t row, int64_t column, bool crossed, bool whole) {
+/* It leaves its sums in `squares` too, if there are any. */
+INLINE void multiply_tile(const Plan *plan, int64_t row, int64_t column, bool crossed, bool whole,
+                          Floats squares[TILE_PANELS][WIDTH]) {
     const Product *call = &plan->call;
     const Ints *left_panel = plan->packed[0] + row / WIDTH * plan->panel_length;
     const Ints *right = plan->packed[1] + column / WIDTH * plan->panel_length;
     const int32_t *left = (const int32_t *)left_panel + row % WIDTH;
-    const float *start = call->start;
+    const float *start = call->start, factor = call->factor, start_factor = call->start_factor;
     int64_t columns = call->right.rows, start_stride = call->start_stride;
     float *out = call->out + row * columns + column;
     UNROLLED(r, TILE_ROWS)
-        UNROLLED(p, TILE_PANELS) __builtin_prefetch(out + r * columns + p * WIDTH, 1);
+        UNROLLED(p, TILE_PANELS) {
+            __builtin_prefetch(out + r * columns + p * WIDTH, 1);
+            if (start) __builtin_prefetch(start + (row + r) * start_stride + column + p * WIDTH);
+        }
     Floats cross[TILE_ROWS][TILE_PANELS];
     if (crossed) {
         Tile sums = {0};
@@ -215,10 +245,23 @@ INLINE void multiply_tile(const Plan *plan, int64_t row, int64_t column, bool cr
         UNROLLED(p, TILE_PANELS) {
             int64_t count = whole ? WIDTH : row + r < call->left.rows ? columns - column - p * WIDTH : 0;
             Floats y = crossed ? to_floats(sums[r][p]) + cross[r][p] : to_floats(sums[r][p]);
+            if (squares) squares[p][row % WIDTH + r] = y;
             y = y * ((const float *)left)[r] * (Floats)right[p * plan->panel_length + UNITS];
-            if (start) y += load(start + (row + r) * start_stride + column + p * WIDTH, count);
+            if (start)
+                y = y * factor +
+                    load(start + (row + r) * start_stride + column + p * WIDTH, count) * start_factor;
             store(out + r * columns + p * WIDTH, y, count);
         }
+}
+
+/* The sums of a matrix with itself are symmetric. Its results are not quite, so they are scaled apart. */
+static void mirror(const Plan *plan, int64_t row, int64_t column, Floats square[WIDTH]) {
+    const float *left = (const float *)(plan->packed[0] + column / WIDTH * plan->panel_length + UNITS);
+    Floats right = (Floats)plan->packed[1][row / WIDTH * plan->panel_length + UNITS];
+    int64_t side = plan->call.left.rows;
+    transpose(square);
+    EACH(r, least(WIDTH, side - column))
+        store(plan->call.out + (column + r) * side + row, square[r] * left[r] * right, WIDTH);
 }
 
 static void multiply_job(const void *arguments, int64_t item, void *unused) {
@@ -226,18 +269,23 @@ static void multiply_job(const void *arguments, int64_t item, void *unused) {
     int64_t rows = plan->call.left.rows, columns = plan->call.right.rows, bands = pieces(rows, BAND);
     int64_t first_row = item % bands * BAND, first_column = item / bands * plan->block_columns;
     int64_t last_column = least(columns, first_column + plan->block_columns);
-    for (int64_t row = first_row; row < least(rows, first_row + BAND); row += TILE_ROWS) {
-        for (int64_t column = first_column; column < last_column; column += TILE_PANELS * WIDTH) {
+    bool symmetric = plan->gram && plan->call.parts == 1 && !plan->call.start;
+    Floats squares[TILE_PANELS][WIDTH];
+    for (int64_t column = first_column; column < last_column; column += TILE_COLUMNS) {
+        int64_t end = least(least(rows, first_row + BAND), symmetric ? column + TILE_COLUMNS : rows);
+        for (int64_t row = first_row; row < end; row += TILE_ROWS) {
             /* Each case is compiled apart. */
-            bool whole = row + TILE_ROWS <= rows && column + TILE_PANELS * WIDTH <= columns;
+            bool whole = row + TILE_ROWS <= rows && column + TILE_COLUMNS <= columns;
             if (plan->call.parts == 1 && whole)
-                multiply_tile(plan, row, column, false, true);
+                multiply_tile(plan, row, column, false, true, symmetric ? squares : NULL);
             else if (plan->call.parts == 1)
-                multiply_tile(plan, row, column, false, false);
+                multiply_tile(plan, row, column, false, false, squares);
             else if (whole)
-                multiply_tile(plan, row, column, true, true);
+                multiply_tile(plan, row, column, true, true, NULL);
             else
-                multiply_tile(plan, row, column, true, false);
+                multiply_tile(plan, row, column, true, false, NULL);
+            if (symmetric && row < column && (row + TILE_ROWS) % WIDTH == 0)
+                EACH(p, TILE_PANELS) mirror(plan, row / WIDTH * WIDTH, column + p * WIDTH, squares[p]);
         }
     }
 }
@@ -246,10 +294,12 @@ static bool product(const void *arguments, int threads) {
     const Product *call = arguments;
     Plan plan = {*call, padded(call->inner, ROTATED)};
     plan.gram = !memcmp(&call->left, &call->right, sizeof(Operand));
-    plan.words = plan.inner / GROUP;
+    /* Rotating a few columns among zeros only repeats them, so one copy is multiplied and counts for all. */
+    for (plan.copies = 1; plan.copies < ROTATED / GROUP && 2 * plan.copies * call->inner <= ROTATED;)
+        plan.copies *= 2;
+    plan.words = plan.inner / plan.copies / GROUP;
     plan.panel_length = WORDS + least(call->parts, 2) * plan.words;
-    plan.block_columns =
-        pieces(CACHED_BYTES, plan.panel_length * sizeof(Ints) * TILE_PANELS) * TILE_PANELS * WIDTH;
+    plan.block_columns = pieces(CACHED_BYTES, plan.panel_length * sizeof(Ints) * TILE_PANELS) * TILE_COLUMNS;
     int64_t left_bands = pieces(call->left.rows, BAND), bands = left_bands + pieces(call->right.rows, BAND);
     int64_t band_length = BAND / WIDTH * plan.panel_length,
             blocks = pieces(call->right.rows, plan.block_columns);
