@@ -19,6 +19,7 @@
 #define PERMUTE(table, indexes) _mm256_permutevar8x32_ps((__m256)(table), (__m256i)(indexes))
 #define LEAST(a, b) _mm256_min_epu32((__m256i)(a), (__m256i)(b))
 #define MOST(a, b) _mm256_max_epu32((__m256i)(a), (__m256i)(b))
+#define LOW_PRODUCTS(a, b) _mm256_mul_epu32((__m256i)(a), (__m256i)(b))
 #define STREAM(target, source) _mm_stream_ps(target, _mm_load_ps(source))
 #define END_STREAM _mm_sfence
 #include "build.h"

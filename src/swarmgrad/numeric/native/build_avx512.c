@@ -17,6 +17,7 @@
 #define PERMUTE(table, indexes) _mm512_permutexvar_ps((__m512i)(indexes), (__m512)(table))
 #define LEAST(a, b) _mm512_min_epu32((__m512i)(a), (__m512i)(b))
 #define MOST(a, b) _mm512_max_epu32((__m512i)(a), (__m512i)(b))
+#define LOW_PRODUCTS(a, b) _mm512_mul_epu32((__m512i)(a), (__m512i)(b))
 #define STREAM(target, source) _mm_stream_ps(target, _mm_load_ps(source))
 #define END_STREAM _mm_sfence
 #include "build.h"

@@ -106,6 +106,7 @@ INLINE uint16_t fit_group(const float *values, uint8_t *restrict bytes) {
 }
 
 INLINE void write_fitted(const float *values, uint8_t *packed) {
+    fetch_ahead(values, 4096, BLOCK * sizeof(float));
     for (int group = 0; group < 2; group++) {
         uint16_t header = fit_group(values + group * GROUP, packed + HEADER_BYTES + group * LANES);
         memcpy(packed + 2 * group, &header, sizeof header);

@@ -163,6 +163,18 @@ static void add_words(void *pointer, int64_t start, int64_t stop) {
     const uint8_t *bytes = job->bytes;
     const uint32_t stride = 2 * 0x9E3779B9u;
     uint64_t sum = 0;
+#ifdef LOW_PRODUCTS /* The compiler would multiply all 64 bits, which takes three times as long. */
+    typedef uint64_t Pairs __attribute__((vector_size(4 * WIDTH)));
+    Pairs sums = {0}, words;
+    Words weights;
+    for (int i = 0; i < WIDTH; i++) weights[i] = (uint32_t)(job->first + start + i) * stride + 1;
+    for (; start + WIDTH <= stop; start += WIDTH, weights += WIDTH * stride) {
+        fetch_ahead(bytes + 4 * start, 4096, 64);
+        memcpy(&words, bytes + 4 * start, sizeof words);
+        sums += (Pairs)LOW_PRODUCTS(words, weights) + (Pairs)LOW_PRODUCTS(words >> 32, (Pairs)weights >> 32);
+    }
+    for (int i = 0; i < WIDTH / 2; i++) sum += sums[i];
+#endif
     uint32_t weight = (uint32_t)(job->first + start) * stride + 1;
     for (int64_t i = start; i < stop; i++, weight += stride) {
         uint32_t word;

@@ -11,12 +11,15 @@ typedef struct {
 static void find_not_finite(void *pointer, int64_t first, int64_t stop) {
     Search *job = pointer;
     const float *values = job->values;
-    uint32_t largest = 0;
-    for (int64_t i = first; i < stop; i++) {
-        uint32_t size = float_bits(values[i]) & INT32_MAX;
-        largest = size > largest ? size : largest;
+    Words largest = {0};
+    for (; first + WIDTH <= stop; first += WIDTH) {
+        fetch_ahead(values + first, 4096, 64);
+        largest = most(largest, (Words)load(values + first) & INT32_MAX);
     }
-    if (largest >= NOT_FINITE) job->found = true;
+    bool found = false;
+    for (int i = 0; i < WIDTH; i++) found |= largest[i] >= NOT_FINITE;
+    for (; first < stop; first++) found |= !isfinite(values[first]);
+    if (found) job->found = true;
 }
 
 static bool all_finite(const float *values, int64_t count) {
