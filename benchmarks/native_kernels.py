@@ -61,7 +61,10 @@ def run_member(args: argparse.Namespace, start: Barrier) -> dict[str, list[float
         with timing("slice"):
             compute_slice(codec, model.radii, NAME, 0, inputs, [1] * crews, crews)
         with timing("apply"):
-            prepared, spare = model.prepare_step(codec, [blob.data for blob in inputs], spare), model.parameters
+            prepared, spare = (
+                model.prepare_step(codec, [blob.data for blob in inputs], spare),
+                model.parameters,
+            )
             model.finish_step(prepared)
     return seconds
 

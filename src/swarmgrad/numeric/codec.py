@@ -14,7 +14,7 @@ from swarmgrad.numeric import _kernels
 from swarmgrad.numeric.aggregation import Rule
 from swarmgrad.numeric.clipping import Sweep, centered_clipping
 from swarmgrad.numeric.pieces import Shape
-from swarmgrad.numeric.specs import Precision
+from swarmgrad.numeric.specs import FINEST_BITS, Precision
 
 Floats = NDArray[np.float32]
 Doubles = NDArray[np.float64]
@@ -25,7 +25,6 @@ Radii = Sequence[float] | float
 Stage = Literal["input", "slice"]
 
 KEY_BYTES = 8
-FINEST_BITS = 8
 GROUP_FLOATS, GROUPS_PER_BLOCK = 64, 2
 SMALLEST = 2.0**-50
 """Any smaller value is sent as zero."""

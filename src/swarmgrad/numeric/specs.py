@@ -16,6 +16,12 @@ Points = tuple[tuple[Amount, Amount], ...]
 Role = Literal["trained", "averaged", "fixed", "scratch"]
 
 MOST_EXPERTS = 4096
+FINEST_BITS = 8
+"""For running statistics, which differ wildly in size. Also for a user's own model and for Muon in single
+steps, since those have lost 2% and more at 4 bits (journal/parity.md, journal/six-bits.md)."""
+SINGLE_STEP_BITS = 6
+"""With fewer, attackers would gain too much by choosing among the rounding errors."""
+ROUND_BITS = 4
 FITTED_BITS = 2
 """With so few, the levels are fitted to values of like size, and far smaller values are sent as zero."""
 SHORT_VECTOR_FLOATS = 1 << 14
@@ -69,13 +75,9 @@ class Precision(Struct, frozen=True, forbid_unknown_fields=True):
     input_bits: int = 0
     slice_bits: int = 0
 
-    def for_floats(self, floats: int, *, delicate: bool = False, fitted: bool = False) -> "Precision":
-        """journal/rounding.md and journal/parity.md have the losses that these defaults rest on.
-
-        Running statistics are `delicate`: they differ wildly in size, and no optimizer evens out their
-        rounding errors. So are single steps and a user's own model, since some lose 2% at 4 bits.
-        """
-        usual = 8 if delicate or floats <= SHORT_VECTOR_FLOATS else FITTED_BITS if fitted else 4
+    def for_floats(self, floats: int, usual: int = ROUND_BITS) -> "Precision":
+        """Each stage that is left open gets the `usual` bits, unless the vector is short."""
+        usual = FINEST_BITS if floats <= SHORT_VECTOR_FLOATS else usual
         return Precision(self.input_bits or usual, self.slice_bits or usual)
 
 

@@ -39,8 +39,8 @@ def make(setup):
 
 @pytest.fixture
 def found_run(founder):
-    def run(name, **options):
-        charter = Charter("test", 1, 10, founder.prepare(name, **options), OptimizerSpec())
+    def run(name, optimizer="adamw", **options):
+        charter = Charter("test", 1, 10, founder.prepare(name, **options), OptimizerSpec(optimizer))
         return found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
 
     return run
@@ -201,10 +201,16 @@ def test_a_custom_tasks_gradients_get_eight_bits_since_nobody_has_measured_what_
 ):
     install("wide.py", WIDE.replace("SCALE", "1"))
     assert found_run("wide:make").precision == Precision(8, 8)
-    assert found_run("synthetic", floats=20_000).precision == Precision(8, 8)
+    assert found_run("synthetic", floats=20_000).precision == Precision(6, 6)
 
 
-def test_so_do_its_rounds(found_run, install):
+def test_single_steps_under_muon_get_eight_bits_since_it_lengthens_rounding_errors(found_run):
+    options = SMALL | {"width": 64, "arithmetic": "plain"}
+    assert found_run("text", "muon", **options).precision == Precision(8, 8)
+    assert found_run("text", "adamw", **options).precision == Precision(6, 6)
+
+
+def test_a_custom_tasks_rounds_get_eight_bits_too(found_run, install):
     install("wide.py", WIDE.replace("SCALE", "1").replace("(Task):", "(Task):\n    bit_reproducible = True"))
     assert found_run("wide:make", local_steps=2).precision == Precision(8, 8)
     assert found_run("synthetic", floats=20_000, local_steps=2).precision == Precision(2, 2)
