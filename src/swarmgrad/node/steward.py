@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from swarmgrad.errors import DiskError, UserError
 from swarmgrad.node.amending.consent import reason_to_sit_out
 from swarmgrad.node.breaks import Breaks
-from swarmgrad.node.compute.hardware import use_hardware
 from swarmgrad.node.events import Event, last_request
 from swarmgrad.node.home import Home
 from swarmgrad.node.setup import register
@@ -43,7 +42,6 @@ class Steward:
         """`explain` has the words for a stop that is a failure. `address` is for one that may change."""
         parts = Parts(observers=[*observers, self._note_request], on_stop=self._on_stop)
         self.shell = Shell(home, parts, moved=moved, leave_at=leave_at, stay=stay)
-        use_hardware(self.shell.engine.run, self.shell.settings)
         self._home, self._ctx, self._explain = home, self.shell.peer.ctx, explain
         self.interrupted = self._for_good = for_good
         self._register: tuple[int, int] | None = None
