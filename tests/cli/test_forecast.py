@@ -80,8 +80,7 @@ def test_the_crews_fill_each_step_although_the_hostile_and_sleepers_do_not_train
     bench = Bench(peers, workload=sizes)
     working = range(honest if length > 1 else -(-honest // 2))
     bench.commit(*(bench.announcement(member, batch_ms=1000) for member in working))
-    if call := bench.state.rings.call:
-        bench.commit(*map(bench.draw, call.drawers))
+    if bench.state.rings.call:
         bench.calm_step()
     bench.calm_step()
     assert bench.training.last_step.batches == sizes.step_batches

@@ -96,10 +96,10 @@ def test_everything_at_once(name, rules):
     assert skirmish.suspended <= skirmish.attackers
 
 
-def test_refused_calls_cost_odds_and_time_but_a_shuffled_ring_comes():
-    skirmish = Skirmish("spoil-calls", 54, steps=25, floats=20_000, first_step=1).run()
-    rings = skirmish.checker.view.state.rings
-    assert rings.calls > 1 and rings.ring.allowance and rings.call is None
+def test_a_shuffled_ring_comes_although_attackers_break_their_crews_during_calls():
+    skirmish = Skirmish("spoil-calls", 54, steps=3, floats=20_000, first_step=1).run()
+    rings, scores = skirmish.checker.view.state.rings, skirmish.checker.view.state.workers.scores
+    assert rings.ring.allowance and rings.call is None and set() < scores.keys() <= skirmish.attackers
 
 
 def test_attackers_that_wait_to_be_enough_never_get_to_lie():

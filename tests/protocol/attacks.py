@@ -1,21 +1,18 @@
 """What hostile members can do within format 7's rules, apart from its network."""
 
-from swarmgrad.protocol.types.entries import Announcement, Draw, Presence, Result, Step, Tally
+from swarmgrad.protocol.types.entries import Announcement, Presence, Result, Step, Tally
 
 from .bench import true_result, wrong_result
 from .swarm import Attack
 
 
 class Silent(Attack):
-    """They keep saying that they are ready, and never sign anything for a try or a call."""
+    """They keep saying that they are ready, and never sign anything for a try."""
 
     def results(self, swarm, member, work):
         return []
 
     def signs_slices(self, swarm, member):
-        return False
-
-    def draws(self, swarm, member):
         return False
 
 
@@ -28,7 +25,7 @@ class Abstain(Silent):
 
 
 class InTurn(Silent):
-    """One ally breaks each crew and each call, the one with the lowest score, to stay off the bench."""
+    """One ally breaks each crew, the one with the lowest score, to stay off the bench."""
 
     def _is_chosen(self, swarm, member, group):
         scores = swarm.state.workers.scores
@@ -37,16 +34,10 @@ class InTurn(Silent):
     def results(self, swarm, member, work):
         return [] if self._is_chosen(swarm, member, work.crew) else [true_result(work.name)]
 
-    def draws(self, swarm, member):
-        return not self._is_chosen(swarm, member, swarm.state.rings.call.drawers)
-
 
 class LastMoment(Attack):
     def results(self, swarm, member, work):
         return [true_result(work.name)] if swarm.current.closing else []
-
-    def draws(self, swarm, member):
-        return bool(swarm.state.rings.call.closing)
 
 
 class QuickAndIdle(Attack):
@@ -89,8 +80,10 @@ class Outvote(InTurn):
 
 
 class RefuseCalls(InTurn):
-    results = Attack.results
     signs_slices = Attack.signs_slices
+
+    def results(self, swarm, member, work):
+        return (InTurn if swarm.state.rings.call else Attack).results(self, swarm, member, work)
 
 
 class Lie(Attack):
@@ -112,7 +105,7 @@ class Censor(Attack):
     def choose(self, swarm, entries):
         def is_honest(entry):
             match entry:
-                case Announcement(member=member) | Draw(drawer=member):
+                case Announcement(member=member):
                     return member in swarm.honest
                 case Tally():
                     return not swarm.hostile.issuperset(entry.signed.signers)
@@ -169,9 +162,6 @@ class Erratic(Attack):
 
     def signs_slices(self, swarm, member):
         return self._role(member)[0].signs_slices(swarm, member)
-
-    def draws(self, swarm, member):
-        return self._role(member)[0].draws(swarm, member)
 
     def votes(self, swarm, member):
         return self._role(member)[0].votes(swarm, member)

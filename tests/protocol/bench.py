@@ -9,7 +9,6 @@ from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Certificate, Commit, Phase
 from swarmgrad.protocol.types.entries import (
     Announcement,
-    Draw,
     Model,
     Presence,
     Profile,
@@ -97,11 +96,8 @@ class Bench:
         result, number = result or true_result(job), number or self.current.number
         return Tally(number, job, result, self.shares_of(signers, number, job, result))
 
-    def draw(self, drawer):
-        return Draw(drawer, self.identities[drawer].bls_sign(self.domain.draw(self.state.rings.call.height)))
-
     def time_up(self, phase, signers=None):
-        number = self.state.rings.call.height if phase == "call" else self.current.number
+        number = self.current.number
         return TimeUp(
             phase, number, self.sum(signers or self.view.voters, self.domain.time_up(phase, number))
         )
@@ -153,8 +149,7 @@ class Bench:
     def begin(self, batch_ms=1000):
         """Everybody gets ready, and any call is answered."""
         self.commit(*(self.announcement(m, batch_ms=batch_ms) for m in range(len(self.identities))))
-        if call := self.state.rings.call:
-            self.commit(*map(self.draw, call.drawers))
+        if self.state.rings.call:
             self.calm_step()
         return self
 
@@ -167,10 +162,7 @@ class Bench:
 
     def close(self, phase="jobs"):
         """Let the deadline pass, and make blocks until that phase has closed."""
-        subject = self.state.rings.call.height if phase == "call" else (self.current.number, phase)
+        subject = self.current.number, phase
         self.commit(self.time_up(phase))
-        while subject in (
-            self.state.rings.call and self.state.rings.call.height,
-            self.current and (self.current.number, self.current.phase),
-        ):
+        while self.current and (self.current.number, self.current.phase) == subject:
             self.commit()

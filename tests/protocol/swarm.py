@@ -10,7 +10,7 @@ from collections import Counter
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import clock, ledger, odds, tallies, workers
 from swarmgrad.protocol.rules.events import Conviction, LeftOut
-from swarmgrad.protocol.types.entries import Announcement, Draw, Step, Tally, TimeUp
+from swarmgrad.protocol.types.entries import Announcement, Step, Tally, TimeUp
 
 from .bench import Bench, true_result
 
@@ -30,9 +30,6 @@ class Attack:
         return [true_result(work.name)]
 
     def signs_slices(self, swarm, member):
-        return True
-
-    def draws(self, swarm, member):
         return True
 
     def votes(self, swarm, member):
@@ -62,8 +59,8 @@ class Swarm(Bench):
         self.asleep, self.faulty = set(), {}
         """`faulty` has, for some honest members, a function that gives the result which their chip gets."""
         self.allowances = {}
-        """The odds that each call has taken, by its height."""
-        self.now = self.ticked_at = self.phase_began = self.call_began = 0
+        """The odds that each call has taken, by its number."""
+        self.now = self.ticked_at = self.phase_began = 0
         self.round, self.counted, self.step_times, self.failed_in_a_row, self.most_failed = (
             0,
             Counter(),
@@ -92,7 +89,7 @@ class Swarm(Bench):
         voting = {m for m in self.awake if m not in self.hostile or self.attack.votes(self, m)}
         if len(voting & self.view.voters) < self.view.quorum:
             return
-        entries = [*self.attack.entries(self), *self._announcements(), *self._tallies(), *self._draws()]
+        entries = [*self.attack.entries(self), *self._announcements(), *self._tallies()]
         entries += self._conclusions(voting)
         seconds = self.now - self.ticked_at
         seconds = min(seconds, clock.MAX_TICK_SECONDS) if seconds >= clock.MIN_TICK_SECONDS else 0
@@ -143,15 +140,6 @@ class Swarm(Bench):
                 if new := signers - tallies.signers_of(work, result):
                     yield self.tally(work.name, new, result)
 
-    def _draws(self):
-        call = self.state.rings.call
-        for member in call.drawers if call else ():
-            is_willing = member in self.awake and (
-                member not in self.hostile or self.attack.draws(self, member)
-            )
-            if is_willing and member not in call.draws:
-                yield self.draw(member)
-
     def deadline(self):
         """The seconds that the present phase of the try may take."""
         current = self.current
@@ -161,9 +149,7 @@ class Swarm(Bench):
         return (WAIT_SECONDS + 1.1 * batches * current.pace_ms / 1000) * (1 + self.training.setbacks)
 
     def _conclusions(self, voting):
-        current, call, elapsed = self.current, self.state.rings.call, self.now - self.phase_began
-        if call and not call.closing and self.now - self.call_began > 1 + self.training.setbacks:
-            yield self.time_up("call", voting)
+        current, elapsed = self.current, self.now - self.phase_began
         if current and current.phase == "exchange" and elapsed >= WAIT_SECONDS:
             signers = {m for m in self.awake if m in current.ring.places and self._signs_slices(m)}
             # Where a column's own crew is not enough, its neighbours help, which takes another wait.
@@ -181,8 +167,8 @@ class Swarm(Bench):
 
     def _is_urgent(self, entries):
         """Leaders hurry only for what the honest wait for, so that attackers cannot spin their order."""
-        current, call = self.current, self.state.rings.call
-        if (current and current.closing) or (call and call.closing):
+        current = self.current
+        if current and current.closing:
             return True
         if any(
             isinstance(e, Step | TimeUp) or (isinstance(e, Announcement) and not current) for e in entries
@@ -191,17 +177,14 @@ class Swarm(Bench):
         draft = self.view.draft()
         for entry in entries:
             try:
-                if isinstance(entry, Tally | Draw):
+                if isinstance(entry, Tally):
                     ledger.enter(draft, entry)
             except Invalid:
                 continue
-        is_drawn = call and len(draft.state.rings.call.draws) == len(call.drawers)
-        return bool(is_drawn or (current and draft.state.training.current.phase != current.phase))
+        return bool(current and draft.state.training.current.phase != current.phase)
 
     def _observe(self, before):
         old, new = before.state, self.state
-        if (old.rings.call and old.rings.call.height) != (new.rings.call and new.rings.call.height):
-            self.call_began = self.now
         if len({(t.tries, t.current and t.current.phase) for t in (old.training, new.training)}) > 1:
             self.phase_began = self.now
         if new.training.step > old.training.step:
@@ -233,11 +216,12 @@ class Swarm(Bench):
     def _check_rings(self):
         rings = self.state.rings
         if call := rings.call:
-            self.allowances[call.height] = call.ring.allowance
-            assert not self.hostile.issuperset(call.drawers), "the hostile can choose a seed"
+            self.allowances[rings.calls] = call.ring.allowance
         assert sum(self.allowances.values()) + rings.odds_left == odds.RUN_ODDS, "odds that nobody has paid"
         if attempt := self.current:
-            assert not attempt.ring.allowance or attempt.ring.allowance in self.allowances.values()
+            ring = attempt.ring
+            is_hashed = (ring.allowance, ring.doublings) == (odds.HASHED_ODDS, odds.HASHED_DOUBLINGS)
+            assert not ring.allowance or is_hashed or ring.allowance in self.allowances.values()
             assert not attempt.ring.is_enough(self.hostile, attempt.least), "the hostile alone are enough"
 
     def _check_batches(self):

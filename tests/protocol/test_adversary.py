@@ -4,11 +4,12 @@ import random
 from itertools import count
 
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import leaders, roll, workers
-from swarmgrad.protocol.types.entries import Draw, Result
+from swarmgrad.protocol.types.entries import Result
 from swarmgrad.protocol.types.joining import Delegation
 from swarmgrad.protocol.types.run import Workload
 
@@ -94,27 +95,30 @@ def other_forms(signature):
     yield from ((number ^ 1 << flag).to_bytes(48) for flag in (381, 382, 383))
 
 
-def test_a_drawer_has_only_one_real_signature_to_offer():
+def test_a_crew_has_only_one_real_signature_to_offer_for_a_seed():
     for seed in count(1):
         bench = Bench(50, seed=seed, keys=(Identity, Verifier))
         bench.commit(*(bench.announcement(member, batch_ms=1000) for member in range(50)))
-        draws = list(map(bench.draw, bench.state.rings.call.drawers))
-        others = [Draw(draw.drawer, form) for draw in draws for form in other_forms(draw.signature)]
-        if len(others) > 5 * len(draws):  # One is small enough to be written with the prime added.
+        tallies = bench.certify_all()
+        others = [
+            replace(tally, signed=replace(tally.signed, signature=form))
+            for tally in tallies
+            for form in other_forms(tally.signed.signature)
+        ]
+        if len(others) > 5 * len(tallies):  # One is small enough to be written with the prime added.
             break
     assert bench.commit(*others, strict=False).entries == ()
-    bench.commit(*draws)
+    bench.calm_step()
     assert bench.state.rings.ring.allowance
 
 
-def test_a_drawer_cannot_come_back_to_a_seed_that_it_has_withheld():
+def test_a_crew_cannot_come_back_to_a_seed_that_it_has_withheld():
     bench, call = calling()
-    withheld = bench.draw(call.drawers[0])
-    bench.commit(*map(bench.draw, call.drawers[1:]))
-    bench.close("call")
-    with pytest.raises(Invalid, match="nobody needs"):
-        bench.commit(withheld)
-    assert bench.state.rings.call.ring.allowance < call.ring.allowance
+    withheld = bench.certify_all()
+    bench.close()
+    bench.commit(*(bench.announcement(member, batch_ms=1000) for member in range(100)))
+    bench.commit(*withheld, strict=False)
+    assert bench.state.rings.call.ring.allowance < call.ring.allowance and not bench.state.rings.call.seed
 
 
 def test_a_ring_that_the_honest_have_left_certifies_nothing_and_draws_no_seed():
@@ -131,7 +135,7 @@ def test_a_ring_that_the_honest_have_left_certifies_nothing_and_draws_no_seed():
     assert list(map(set, bench.view.crews)) == [hostile | {100}]
     bench.commit(*(bench.announcement(member, batch_ms=1000) for member in range(101, 185)))
     bench.calm_step()
-    assert not hostile.issuperset(bench.state.rings.call.drawers)
+    assert bench.state.rings.call and not bench.current.ring.is_enough(hostile, 2)
 
 
 def test_a_flood_of_sign_ups_gets_no_vote_and_no_crew_beyond_the_hostile_share():

@@ -1,9 +1,10 @@
 """Nobody can choose the ring's order, and a refused call does not stop the steps."""
 
-import pytest
+from fractions import Fraction
+from math import comb
 
-from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import odds
+from swarmgrad.protocol.types.entries import Result
 
 from .bench import Bench
 
@@ -23,53 +24,88 @@ def test_a_small_swarm_spends_no_odds_and_takes_a_returning_member_at_once():
     assert (bench.state.rings.odds_left, bench.state.rings.calls) == (odds.RUN_ODDS, 0)
 
 
-def test_steps_go_on_in_large_crews_until_the_first_seed_is_drawn():
-    bench, call = calling()
-    assert len(call.drawers) == 16 and min(map(len, bench.view.crews)) == 16
-    bench.calm_step()
-    bench.commit(*map(bench.draw, call.drawers))
+def test_the_first_step_has_large_crews_and_gives_the_seed_for_small_ones():
+    bench, _ = calling()
     assert min(map(len, bench.view.crews)) == 16
     bench.calm_step()
-    assert min(map(len, bench.view.crews)) == 7
+    assert min(map(len, bench.view.crews)) == 7 and bench.state.rings.call is None
 
 
-def test_the_order_of_the_draws_does_not_change_the_ring():
+def test_a_large_swarm_needs_no_seed_for_its_first_ring():
+    bench, _ = calling(1800)
+    assert min(map(len, bench.view.crews)) == 55
+    bench.calm_step()
+    assert min(map(len, bench.view.crews)) == 9
+
+
+def test_nobody_can_work_out_a_hashed_ring_before_the_members_keys_are_known():
+    (one, _), other = calling(400), Bench(400)
+    other.state.roll.keys = bytes(32)
+    other.commit(*(other.announcement(m, batch_ms=1000) for m in range(400)))
+    assert one.current.ring.members != other.current.ring.members
+
+
+def test_a_large_run_waits_for_most_members_to_get_ready_but_not_for_ever():
+    bench = Bench(1000)
+    bench.commit(*(bench.announcement(m, batch_ms=1000) for m in range(700)), seconds=140)
+    assert not bench.view.crews
+    bench.commit(seconds=10)
+    assert bench.view.crews
+
+
+def test_the_order_of_the_tallies_does_not_change_the_ring():
     (one, call), (other, _) = calling(), calling()
-    one.commit(*map(one.draw, call.drawers))
-    for drawer in reversed(call.drawers):
-        other.commit(other.draw(drawer), round=1)
+    one.calm_step()
+    for tally in reversed(other.certify_all()):
+        other.commit(tally, round=1)
+    other.commit(other.step())
     assert one.state.rings.ring == other.state.rings.ring
     assert one.state.rings.ring.members != call.ring.members
 
 
 def test_members_that_leave_after_the_call_keep_their_places():
-    bench, call = calling()
-    leavers = sorted(set(range(100)) - set(call.drawers))[:10]
-    bench.commit(*(bench.announcement(m, attendance="gone") for m in leavers), *map(bench.draw, call.drawers))
+    bench, _ = calling()
+    bench.commit(*(bench.announcement(m, attendance="gone") for m in range(10)))
+    bench.calm_step()
     assert sorted(bench.state.rings.ring.members) == list(range(100))
 
 
-def test_only_a_drawer_draws_and_only_for_this_call():
-    bench, call = calling()
-    with pytest.raises(Invalid, match="nobody needs"):
-        bench.commit(bench.draw(min(set(range(100)) - set(call.drawers))))
-    stale = bench.draw(call.drawers[1])
-    bench.commit(*map(bench.draw, call.drawers[1:]))
-    bench.close("call")
-    with pytest.raises(Invalid, match="bad BLS"):
-        bench.commit(stale)
+def test_only_signers_who_are_enough_give_a_seed_and_only_with_a_root():
+    bench, _ = calling()
+    first, second = bench.current.works[:2]
+    bench.commit(bench.tally(first.name, first.crew[1:]), bench.tally(first.name, first.crew[:1]))
+    bench.commit(bench.tally(second.name, second.crew, Result("missing", b"")))
+    assert bench.current.works[0].certified and not bench.state.rings.call.seed
 
 
-def test_a_withheld_seed_costs_its_odds_and_the_drawer_its_place():
+def test_a_ring_pays_for_the_seeds_that_attackers_could_have_chosen_instead():
+    bench, _ = calling()
+    bench.commit(*bench.certify_all(but=bench.current.works[:3]))
+    bench.close()
+    bench.commit(bench.step())
+    ring = bench.state.rings.ring
+    assert ring.doublings == 7 and ring.need(0) == 9
+
+
+def test_all_the_seeds_of_a_call_together_spend_at_most_its_allowance():
+    cases = [(number, missing) for number in range(300) for missing in range(21)]
+    assert sum(Fraction(comb(20, missing), 2 ** odds.doublings(n, 20, missing)) for n, missing in cases) <= 1
+
+
+def test_a_call_without_a_seed_costs_its_odds():
     bench, call = calling()
-    bench.commit(*map(bench.draw, call.drawers[1:]))
-    bench.close("call")
+    bench.close()
+    bench.commit(*(bench.announcement(m, batch_ms=1000) for m in range(100)))
     rings = bench.state.rings
-    assert (
-        rings.calls == 2
-        and rings.odds_left == odds.RUN_ODDS - call.ring.allowance - rings.call.ring.allowance
-    )
-    assert call.drawers[0] not in rings.call.drawers and bench.state.workers.scores == {call.drawers[0]: 1}
+    assert rings.calls == 2
+    assert rings.odds_left == odds.RUN_ODDS - call.ring.allowance - rings.call.ring.allowance
+
+
+def test_a_member_that_gets_a_little_slower_keeps_its_place():
+    bench = Bench(100).begin()
+    bench.commit(bench.announcement(0, batch_ms=1200), bench.announcement(1, batch_ms=1300))
+    bench.calm_step()
+    assert {0, 1}.intersection(set().union(*bench.view.crews)) == {0}
 
 
 def test_a_few_gaps_bring_no_call_until_the_ring_is_old():
@@ -95,7 +131,8 @@ def test_setbacks_bring_larger_crews_and_a_new_ring():
         sizes == sorted(sizes, reverse=True) and (sizes[0], sizes[-1]) == (14, 1) and bench.state.rings.call
     )
     bench.calm_step()
-    assert len(bench.view.crews) == 14
+    bench.calm_step()
+    assert len(bench.view.crews) == 12
 
 
 def two_trainers_among_seven(slower_ms):

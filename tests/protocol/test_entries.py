@@ -22,7 +22,7 @@ from .bench import Bench, wrong_result
 from .test_seats import news
 
 ENTRY = msgpack.Decoder(Entry)
-WORDS = "", "away", "gone", "jobs", "exchange", "call", "root", "failed", "missing", "pause", "end", "x" * 999
+WORDS = "", "away", "gone", "jobs", "exchange", "root", "failed", "missing", "pause", "end", "x" * 999
 
 
 def variants(value):
@@ -82,13 +82,6 @@ def publication(bench):
     return Publication(bench.model(), bench.sum(bench.view.voters, bench.domain.publication(bench.model())))
 
 
-def draw(bench):
-    bench.admit(range(1, 60))
-    bench.commit(*(bench.announcement(member, batch_ms=1000) for member in range(66)))
-    bench.calm_step()
-    return bench.draw(bench.state.rings.call.drawers[0])
-
-
 SAMPLES = {
     "application": lambda bench: bench.application(1)[1],
     "sign-up": sign_up,
@@ -98,7 +91,6 @@ SAMPLES = {
     "root": lambda bench: first_tally(bench, None),
     "failure": lambda bench: first_tally(bench, Result("failed", b"\1")),
     "lie": proof_of_a_lie,
-    "draw": draw,
     "step": lambda bench: in_exchange(bench).step(),
     "publication": publication,
     "time up": lambda bench: bench.time_up("jobs"),

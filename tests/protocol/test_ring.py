@@ -32,18 +32,18 @@ def allowance_of_call(number):
     [
         (16, 2, [3, 3, 3, 3]),
         (40, 6, [6, 7, 7, 7]),
-        (100, 15, [7, 8, 9, 11]),
-        (1000, 150, [9, 10, 12, 15]),
-        (765, 270, [16, 18, 21, 26]),
+        (100, 15, [7, 8, 10, 12]),
+        (1000, 150, [9, 11, 12, 16]),
+        (765, 270, [16, 18, 22, 28]),
     ],
 )
 def test_crews_grow_slowly_with_the_number_of_calls(size, hostile, sizes):
-    assert [odds.Need(size, hostile, allowance_of_call(call))(0) for call in (1, 10, 100, 10_000)] == sizes
+    assert [odds.Need(size, hostile, allowance_of_call(call), 1)(0) for call in (1, 10, 100, 10_000)] == sizes
 
 
 def test_need_rises_with_the_gaps_and_stops_above_the_number_of_hostile():
-    need = odds.Need(1000, 150, allowance_of_call(10))
-    assert [need(gaps) for gaps in (0, 1, 2, 3, 10, 20)] == [10, 12, 13, 14, 19, 24]
+    need = odds.Need(1000, 150, allowance_of_call(10), 1)
+    assert [need(gaps) for gaps in (0, 1, 2, 3, 10, 20)] == [11, 12, 13, 14, 19, 24]
     assert need(849) == 151
     assert odds.Need(1000, 150, 0)(0) == 151
 

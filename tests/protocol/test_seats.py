@@ -89,7 +89,7 @@ def test_a_founder_that_trained_alone_does_not_draw_the_first_seed():
     bench.admit(range(1, 100))
     bench.commit(*(bench.announcement(m, batch_ms=1000) for m in range(1, 100)))
     bench.calm_step()
-    assert len(bench.state.rings.call.drawers) == 16
+    assert bench.state.rings.call and min(map(len, bench.view.crews)) == 16
 
 
 @pytest.mark.parametrize("members", [2, 6])

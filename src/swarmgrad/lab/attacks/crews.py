@@ -14,7 +14,7 @@ from swarmgrad.protocol.core_jobs import Job
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules.state import Work
 from swarmgrad.protocol.training.jobs import ComputeUpdate, TaskFailed
-from swarmgrad.protocol.types.entries import MAX_BATCH_MS, Draw, Entry, Tally
+from swarmgrad.protocol.types.entries import MAX_BATCH_MS, Entry, Tally
 from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.training_messages import Proof, SliceShare, UpdateShare
@@ -28,9 +28,6 @@ class Withholder(Unprovable):
         return True
 
     def signs_slices(self) -> bool:
-        return True
-
-    def draws(self, drawers: Collection[PeerId]) -> bool:
         return True
 
     def is_my_turn(self, group: Collection[PeerId]) -> bool:
@@ -47,14 +44,12 @@ class Withholder(Unprovable):
         return wants._replace(entries=list(filter(self._is_given, wants.entries)))
 
     def _is_given(self, entry: Entry) -> bool:
-        if isinstance(entry, Draw) and (call := self.ctx.view.state.rings.call):
-            return self.draws(call.drawers)
         is_mine = isinstance(entry, Tally) and self.ctx.me in entry.signed.signers
         return not (is_mine and self.work) or self.signs_update(self.work)
 
 
 class Idle(Withholder):
-    """Keeps saying that it is ready, and signs no update, no slice and no draw."""
+    """Keeps saying that it is ready, and signs no update and no slice."""
 
     def signs_update(self, work: Work) -> bool:
         return False
@@ -62,12 +57,9 @@ class Idle(Withholder):
     def signs_slices(self) -> bool:
         return False
 
-    def draws(self, drawers: Collection[PeerId]) -> bool:
-        return False
-
 
 class Shirk(Idle):
-    """Allies take turns to break every crew and every call that one of them is in. None signs a slice."""
+    """Allies take turns to break every crew that one of them is in. None signs a slice."""
 
     one_in: Annotated[int, Meta(ge=1)] = 1
     """They break crews at one step in so many."""
@@ -75,15 +67,12 @@ class Shirk(Idle):
     def signs_update(self, work: Work) -> bool:
         return work.job.step % self.one_in > 0 or not self.is_my_turn(work.crew)
 
-    def draws(self, drawers: Collection[PeerId]) -> bool:
-        return not self.is_my_turn(drawers)
-
 
 class SpoilCalls(Withholder):
-    """Allies take turns to refuse every call for a new ring, which spends the run's odds."""
+    """Allies take turns to break their crews while a call is open, so that it spends its odds in vain."""
 
-    def draws(self, drawers: Collection[PeerId]) -> bool:
-        return not self.is_my_turn(drawers)
+    def signs_update(self, work: Work) -> bool:
+        return not (self.ctx.view.state.rings.call and self.is_my_turn(work.crew))
 
 
 class Boast(Withholder):

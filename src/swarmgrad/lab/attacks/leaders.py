@@ -15,7 +15,7 @@ from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.rules.state import Work
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Certified, Phase, Proposal, Vote
-from swarmgrad.protocol.types.entries import Announcement, Draw, Entry, Tally, TimeUp
+from swarmgrad.protocol.types.entries import Announcement, Entry, Tally, TimeUp
 from swarmgrad.protocol.types.sync_messages import Commits, Locked, Status
 
 
@@ -90,7 +90,7 @@ class Censor(Withholder):
 
     def _suits(self, entry: Entry) -> bool:
         match entry:
-            case Announcement(member=member) | Draw(drawer=member):
+            case Announcement(member=member):
                 return member in self.allies
             case Tally():
                 return self.allies.issuperset(entry.signed.signers)

@@ -75,17 +75,13 @@ class Selective(Unprovable):
 
 
 class LastMoment(Withholder):
-    """Signs its update and its draw only after their deadlines, when that is still free. All else is late."""
+    """Signs its update only after the deadline, when that is still free. All else is late."""
 
     share: Annotated[float, Meta(gt=0, le=100)] = 0.3
     """The delay, as a share of a typical step."""
 
     def signs_update(self, work: Work) -> bool:
         return bool(self.attempt and self.attempt.closing)
-
-    def draws(self, drawers: object) -> bool:
-        call = self.ctx.view.state.rings.call
-        return bool(call and call.closing)
 
     def sends(self, send: Send) -> Iterable[Send]:
         if isinstance(send.message, _ASKING) or isinstance(self.own_statement(send.message), Submission):

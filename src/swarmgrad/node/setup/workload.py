@@ -4,7 +4,7 @@ journal/step-size.md has the reasons.
 """
 
 from swarmgrad.protocol.quorums import most_hostile
-from swarmgrad.protocol.rules import odds
+from swarmgrad.protocol.rules import calls, odds
 from swarmgrad.protocol.types.run import MAX_JOB_BATCHES, MAX_STEP_BATCHES, Rules, Run, TaskSpec, Workload
 
 EARLIER_CALLS = 9
@@ -26,7 +26,9 @@ def crew_size(rules: Rules, peers: int, working: int) -> int:
     hostile = most_hostile(peers, rules.hostile_percent)
     if working <= hostile:
         return working
-    need = odds.need_of(working, hostile, odds.allowance(odds.RUN_ODDS, EARLIER_CALLS))(rules.slack)
+    allowance = odds.allowance(odds.RUN_ODDS, EARLIER_CALLS)
+    price = calls.usual_price(working, hostile, allowance, rules.slack)
+    need = odds.need_of(working, hostile, allowance, price)(rules.slack)
     return min(working, max(rules.least_signers, need) + rules.slack)
 
 

@@ -4,8 +4,6 @@ from collections.abc import Callable
 from dataclasses import replace
 from math import inf
 
-from swarmgrad.crypto import draws
-from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.consensus.pool import room_for_requests
 from swarmgrad.protocol.context import Context
@@ -130,14 +128,14 @@ class Attendance:
 
     @property
     def _waits_for_a_turn(self) -> bool:
-        """If more members are not ready than a block has room for, they draw lots for each block.
+        """While more members have news than a block has room for, each sends its own only in some blocks.
 
         Otherwise every leader would still be reading their announcements when its round had run out.
         """
-        me, view = self._ctx.me, self._ctx.view
-        unready = view.seated - view.state.workers.ready.keys()
-        lot = draws.fraction(derive("announcing", view.height, me))
-        return me in unready and lot * len(unready) >= room_for_requests(view)
+        view, room = self._ctx.view, room_for_requests(self._ctx.view)
+        turns = -(-len(view.seated) // room)
+        lately = sum(height >= view.height - turns for height in view.state.roll.announced)
+        return lately > room and (view.height + self._ctx.me) % turns > 0
 
     def invitations(self) -> Invitations | None:
         ctx = self._ctx

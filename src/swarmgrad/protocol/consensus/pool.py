@@ -12,7 +12,7 @@ from swarmgrad.protocol.petitions import Petition
 from swarmgrad.protocol.rules import closing, ledger, seats
 from swarmgrad.protocol.rules.events import Change
 from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.types.entries import Announcement, Draw, Entry, Presence, Sum, Tally
+from swarmgrad.protocol.types.entries import Announcement, Entry, Presence, Sum, Tally
 from swarmgrad.protocol.types.records import Forged, encode
 from swarmgrad.protocol.types.run import PeerId
 
@@ -115,7 +115,7 @@ class Pool:
                 presences.append(Presence(clock, Sum(total.signers, total.signature)))
         announced, first, rest = self._view.state.roll.announced, list[Entry](), list[Entry]()
         for entry in self._entries.values():
-            (first if isinstance(entry, Tally | Draw | Petition) else rest).append(entry)
+            (first if isinstance(entry, Tally | Petition) else rest).append(entry)
         if len(rest) > (room := room_for_requests(self._view)):
             # Those who have waited longest go first, so that members who never stop talking delay nobody.
             rest.sort(key=lambda entry: announced[entry.member] if isinstance(entry, Announcement) else -1)
@@ -133,9 +133,7 @@ class Pool:
     def is_urgent(self) -> bool:
         """Anything else waits. Otherwise attackers could use up the leaders' turns at will."""
         before, after = self._view.state, self._draft.state
-        call, current = after.rings.call, after.training.current
-        if call and len(call.draws) == len(call.drawers):
-            return True
+        current = after.training.current
         if closing.is_under_way(after) and not closing.is_under_way(before):
             return True
         if after.training.published != before.training.published:

@@ -1,4 +1,4 @@
-"""How a try, an exchange or a call ends when its deadline has passed.
+"""How a phase of a try ends when its deadline has passed.
 
 No single leader decides who was late. After a quorum's `TimeUp`, several different leaders each make a
 block, and one honest leader among them is enough to add whatever the others have left out.
@@ -7,28 +7,23 @@ block, and one honest leader among them is enough to add whatever the others hav
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import leaders, odds, roll
 from swarmgrad.protocol.rules.draft import Draft
-from swarmgrad.protocol.rules.state import Call, Closing, State, Try
+from swarmgrad.protocol.rules.state import Closing, State, Try
 from swarmgrad.protocol.types.entries import TimeUp
 
 
 def enter_time_up(draft: Draft, entry: TimeUp) -> None:
-    call, current = draft.state.rings.call, draft.state.training.current
-    subject: Call | Try | None = None
-    if call and (entry.phase, entry.number) == ("call", call.height):
-        subject = call
-    elif current and (entry.phase, entry.number) == (current.phase, current.number):
-        subject = current
-    if subject is None or subject.closing:
+    subject = draft.state.training.current
+    if subject is None or subject.closing or (entry.phase, entry.number) != (subject.phase, subject.number):
         raise Invalid("a deadline of nothing that is open")
     draft.check_quorum(entry.signed, draft.domain.time_up(entry.phase, entry.number))
     subject.closing = Closing()
 
 
 def is_under_way(state: State) -> bool:
-    return any(each and each.closing for each in (state.training.current, state.rings.call))
+    return bool(state.training.current and state.training.current.closing)
 
 
-def closes(draft: Draft, subject: Call | Try) -> bool:
+def closes(draft: Draft, subject: Try) -> bool:
     """Count this block's maker, and say whether enough leaders have now had their turn."""
     if subject.closing is None:
         return False

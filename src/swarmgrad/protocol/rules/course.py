@@ -12,7 +12,6 @@ LULL_SECONDS = 60
 def advance(draft: Draft) -> None:
     """Call this after a block's entries."""
     state, training = draft.state, draft.state.training
-    has_call_failed = calls.conclude(draft)
     attempt = training.current
     is_over = tries.conclude(draft)
     amending.count_consent(draft)
@@ -27,13 +26,16 @@ def advance(draft: Draft) -> None:
         if training.ending:
             state.amendments.pending = None
     workers.review(state)
-    if (is_over or has_call_failed) and may_train(draft.rules, state):
+    if not is_over:
+        return
+    calls.conclude(state)
+    if may_train(draft.rules, state):
         free, least = workers.free(draft.rules, state), workers.least_signers(draft.rules, state)
-        calls.review(draft, free, least)
-        if is_over:
-            training.current = dealing.new_try(draft, free, least)
-    if is_over:
-        training.tries += 1
+        wanted = calls.review(draft, free, least)
+        training.current = dealing.new_try(draft, free, least)
+        if wanted and training.current:
+            calls.call_for(state, wanted)
+    training.tries += 1
 
 
 def _is_finished(draft: Draft) -> bool:

@@ -12,7 +12,7 @@ from swarmgrad.protocol.types.run import PeerId
 def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
     """The next try, or None if the ring has no crew or the batches must wait."""
     training, ring = draft.state.training, draft.state.rings.ring
-    if ring is None or calls.awaits_shuffle(draft.state.rings):
+    if ring is None:
         return None
     # Each setback doubles what a crew can lose, until the whole ring is one crew.
     slack = draft.rules.slack + 2 ** min(training.setbacks, len(ring.members).bit_length()) - 1

@@ -31,6 +31,8 @@ class Ring(Struct, frozen=True, dict=True):
     step: int
     clock: int
     """The step and the ledger's time at which it was called for."""
+    doublings: int = 0
+    """Its allowance covers two to this power of orders, among which attackers may have chosen."""
 
     @cached_property
     def places(self) -> dict[PeerId, int]:
@@ -38,7 +40,7 @@ class Ring(Struct, frozen=True, dict=True):
 
     @cached_property
     def need(self) -> odds.Need:
-        return odds.need_of(len(self.members), self.hostile, self.allowance)
+        return odds.need_of(len(self.members), self.hostile, self.allowance, self.doublings)
 
     def is_enough(self, signers: Collection[PeerId], least: int) -> bool:
         """Whether these different members can certify a result. `least` raises the need of any stretch."""

@@ -3,7 +3,7 @@
 from collections.abc import Collection
 from typing import NamedTuple
 
-from swarmgrad.protocol.rules import calls, course, roll, seats, tallies, workers
+from swarmgrad.protocol.rules import course, roll, seats, tallies, workers
 from swarmgrad.protocol.rules.state import Census, Try
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import PeerId, name_peers
@@ -61,12 +61,8 @@ def _lack_of_members(view: View) -> Stall:
 
 def _lack_of_crews(view: View) -> Stall:
     state, rules = view.state, view.rules
-    if call := state.rings.call:
-        return _waiting_for("new crews are being drawn", set(call.drawers) - call.draws.keys())
     free, census = workers.free(rules, state), state.roll.census
-    needed = max(
-        workers.least_signers(rules, state), calls.fewest_free(state.rings, roll.hostile(rules, census))
-    )
+    needed = max(workers.least_signers(rules, state), roll.hostile(rules, census) + 1)
     if len(free) >= needed:
         return Stall()
     lacking = (census.members & roll.members(state)) - free.keys()

@@ -121,14 +121,12 @@ class Workers(Part, kw_only=True):
     """The batches of the counted jobs that each member has signed."""
 
 
-class Call(Part, kw_only=True):
+class Call(Struct, frozen=True):
     """A request for a new ring. The ring's members are fixed before anybody can know their order."""
 
-    height: int
     ring: Ring
-    drawers: Crew
-    draws: dict[PeerId, bytes] = {}
-    closing: Closing | None = None
+    seed: bytes = b""
+    """The best that the present try has given so far."""
 
 
 class Rings(Part, kw_only=True):
@@ -138,8 +136,6 @@ class Rings(Part, kw_only=True):
     odds_left: int = odds.RUN_ODDS
     calls: int = 0
     call: Call | None = None
-    silent: set[PeerId] = set()
-    """The drawers that have let a call fail since the last seed."""
 
 
 class Claim(Struct, frozen=True):

@@ -52,10 +52,6 @@ class Timing:
     def for_exchange(self) -> float:
         return max(EXCHANGE_WAITS * self.wait, 3 * self.pace.typical("exchange", 0))
 
-    @property
-    def for_call(self) -> float:
-        return max(JITTER_SECONDS, 3 * self.round_trip) * (1 + self.setbacks)
-
     def for_bytes(self, size: int) -> float:
         """Ample for so many bytes that I have asked for."""
         seconds_per_byte = self.pace.typical("byte", GUESSED_SECONDS_PER_BYTE)

@@ -14,14 +14,12 @@ from swarmgrad.protocol.training.jobs import TimeBatch, Unable, Unsteady
 from swarmgrad.protocol.training.shares import ShareCollector
 from swarmgrad.protocol.training.stage import Stage, TrainingHost
 from swarmgrad.protocol.training.timing import Timing
-from swarmgrad.protocol.types.entries import Draw, Entry, Model, Publication, Tally, TimeUp
+from swarmgrad.protocol.types.entries import Entry, Model, Publication, Tally
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.training_messages import Message
 
 EARLY_MESSAGES = 8
 """So many of each member's messages are kept until the block comes that they follow."""
-SECONDS_PER_DRAWER = 0.02
-"""A call fails if one drawer is late, and a leader checks each draw by itself."""
 RETIMING_STEPS = 4
 """A member outside the crews times a batch so often, since it may have been slow only for a while."""
 UNABLE_SECONDS = 5.0
@@ -38,7 +36,6 @@ class Trainer:
         """The try that has made the last step, until I have applied that."""
         self._model: Model | None = None
         self._early: dict[PeerId, deque[Message]] = {}
-        self._call = self._overdue_call = 0
         self._timing_step, self._is_unsteady, self._is_unable = 0, False, False
 
     @property
@@ -63,10 +60,6 @@ class Trainer:
         self._follow_try(None if is_stopped else training.current)
         if self._model and self._stepped:
             self._note_phases(self._stepped)
-        if (call := view.state.rings.call) and call.height != self._call:
-            height = self._call = call.height
-            seconds = self._timing.for_call + SECONDS_PER_DRAWER * len(call.drawers)
-            ctx.forever.after(seconds, lambda: self._on_call_deadline(height))
         attempt = self._attempt
         is_idle = attempt is None or ctx.me not in attempt.stage.crew_of
         # A job gives me a time by itself, and one more batch would hold up the next step.
@@ -132,10 +125,6 @@ class Trainer:
 
         self._ctx.forever.run(TimeBatch(), timed)
 
-    def _on_call_deadline(self, height: int) -> None:
-        self._overdue_call = height
-        self._host.changed()
-
     def on_message(self, sender: PeerId, message: Message, blob: Blob | None) -> None:
         attempt, state = self._attempt, self._view.state
         if not 0 <= sender < len(state.roll.members):
@@ -151,10 +140,8 @@ class Trainer:
 
     def entries(self) -> list[Entry]:
         """What I want in the next block. Each new leader must be sent all of it."""
-        ctx, view, attempt = self._ctx, self._view, self._attempt
+        view, attempt = self._view, self._attempt
         found: list[Entry] = [*(attempt.entries() if attempt else ())]
-        if (call := view.state.rings.call) and ctx.me in call.drawers and ctx.me not in call.draws:
-            found.append(Draw(ctx.me, ctx.options.identity.bls_sign(view.domain.draw(call.height))))
         for shares in [*self._last_shares, *(attempt.collectors() if attempt else ())]:
             if root := evidence.certified_root(view.state, shares.job):
                 found += [tally for tally in shares.other_roots(root) if self._convicts(tally)]
@@ -172,6 +159,4 @@ class Trainer:
             found += self._attempt.petitions()
         elif self._model and (state.training.published or (-1,))[0] < self._model.step:
             found.append(Publication(self._model, UNSIGNED))
-        if (call := state.rings.call) and call.height == self._overdue_call and not call.closing:
-            found.append(TimeUp("call", call.height, UNSIGNED))
         return found

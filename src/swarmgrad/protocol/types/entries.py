@@ -100,13 +100,6 @@ class Tally(Record, tag="tally", frozen=True):
     signed: Shares
 
 
-class Draw(Record, tag="draw", frozen=True):
-    """One drawer's part of the seed. Parts come singly, so that a leader has no choice among sums."""
-
-    drawer: MemberId
-    signature: BlsSignature
-
-
 class Slice(Record, frozen=True):
     root: Digest
     signed: Shares
@@ -141,9 +134,9 @@ class Publication(Record, tag="publication", frozen=True):
 class TimeUp(Record, tag="time up", frozen=True):
     """A quorum's deadline has passed."""
 
-    phase: Literal["jobs", "exchange", "call"]
+    phase: Literal["jobs", "exchange"]
     number: Count
-    """The try's number, or the height of the block that opened the call."""
+    """The try's number."""
     signed: Sum
 
 
@@ -170,15 +163,4 @@ class Amendment(Record, tag="amendment", frozen=True):
     signature: Signature
 
 
-Entry = (
-    Application
-    | Invitations
-    | Announcement
-    | Presence
-    | Tally
-    | Draw
-    | Step
-    | Publication
-    | TimeUp
-    | Amendment
-)
+Entry = Application | Invitations | Announcement | Presence | Tally | Step | Publication | TimeUp | Amendment

@@ -34,10 +34,6 @@ class Domain:
     def share(self, try_number: int, job: bytes, result: Result) -> bytes:
         return derive("share", self.run_id, try_number, job, encode(result))
 
-    def draw(self, call: int) -> bytes:
-        """An honest drawer signs this only once the block of that height is committed."""
-        return derive("draw", self.run_id, call)
-
     def stored(self, try_number: int, roots: Iterable[bytes], before: Model) -> bytes:
         return derive("stored", self.run_id, try_number, b"".join(roots), encode(before))
 
