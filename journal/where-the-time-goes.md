@@ -6,6 +6,11 @@
 
 One machine holds about 200 peers of this size, and format 7 had run with at most 100 real ones. Where does a step's time go among 1,800, mostly behind NAT and with 270 attackers? Do they keep stepping at all?
 
+The first ring now needs no drawers, and members announce themselves in turns. So we ask again, with the smallest cluster on which 1,800 peers are not short of processors all the time:
+
+1. Do 1,800 real peers behind NAT, with 270 attackers, keep stepping through turnover, a power cut, a lost site and an amendment? Where does a leader's time go?
+2. What does `far-attacked` make, with 1,000 peers of 10M floats?
+
 ## 1,800 peers
 
 **They hardly step, because they never get a shuffled ring.** We ran the case `collective`, with 4M floats and emulated home links, on 80 machines of 4 cores. Their links are tunnels that use the same cores, and their processors can differ by a factor of two. Attacks and turnover were to begin at step 6, so both runs were calm.

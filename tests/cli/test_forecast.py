@@ -79,7 +79,7 @@ def test_the_crews_fill_each_step_although_the_hostile_and_sleepers_do_not_train
     sizes, honest = forecast(1000, peers=peers).workload(length), peers - peers * 15 // 100
     bench = Bench(peers, workload=sizes)
     working = range(honest if length > 1 else -(-honest // 2))
-    bench.commit(*(bench.announcement(member, batch_ms=1000) for member in working))
+    bench.commit(*(bench.announcement(member, batch_ms=1000) for member in working), seconds=3600)
     if bench.state.rings.call:
         bench.calm_step()
     bench.calm_step()
