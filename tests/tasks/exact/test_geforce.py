@@ -60,8 +60,9 @@ def test_so_does_every_other_kernel(needs):
     with ExactMode():
         for parts in 1, 2, 3:
             compute.product(x.detach(), x.detach(), parts=parts)
+        compute.product(x.detach(), x.detach(), x.detach())
         scores = functional.gelu(torch.dropout(x, 0.1, True)) + x.sum(0)
         functional.cross_entropy(scores, torch.arange(128)).backward()
-    products = {"column_peaks", "balance", "quantize", "multiply"}
+    products = {"column_peaks", "balance", "quantize", "multiply", "whole_product"}
     assert needs.keys() == products | {"curve", "total", "drop", "exp_sums", "scaled_exp"}
     assert max(needs.values()) <= SHARED_BYTES, needs

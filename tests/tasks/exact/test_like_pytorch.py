@@ -12,7 +12,7 @@ torch = pytest.importorskip("torch")
 from torch import nn  # noqa: E402
 
 from swarmgrad.errors import Inexact  # noqa: E402
-from swarmgrad.tasks.exact import ExactMode, compute, mode, operators  # noqa: E402
+from swarmgrad.tasks.exact import ExactMode, mode, operators, products  # noqa: E402
 from swarmgrad.tasks.exact.plain import PlainMode  # noqa: E402
 
 TASK = """
@@ -177,7 +177,7 @@ def test_founding_notices_a_gradient_of_the_right_length_in_a_wrong_direction(
     if name == "sin":
         monkeypatch.setitem(operators.FLOAT32, "sin", lambda x: x.flip(1).sin())
     else:
-        monkeypatch.setattr(compute, "_whole_product", lambda left, right: None)
+        monkeypatch.setattr(products, "whole_product", lambda left, right: None)
     mode._exact_version.cache_clear()
     with pytest.raises(Inexact, match="% off"):
         task.test_accuracy(task.initial())

@@ -14,7 +14,7 @@ from torch import Tensor
 from swarmgrad.tasks.exact.cpu import CpuKernels
 from swarmgrad.tasks.exact.formulas import Formula, Term
 from swarmgrad.tasks.exact.kernels import Kernels
-from swarmgrad.tasks.exact.products import LONGEST, ROTATED
+from swarmgrad.tasks.exact.products import LONGEST, ROTATED, whole_product
 from swarmgrad.tasks.true_averages import averages_are_true
 
 VOCABULARY = 30_000
@@ -133,10 +133,8 @@ def product(
         raise NotImplementedError
     if inner == 1:
         return (left * right if start is None else left * right + start).contiguous()
-    if not parts and (whole := _whole_product(left, right)) is not None:
-        return whole if start is None else whole + start
     left, right = (x if 1 in x.stride() else x.contiguous() for x in (left, right.T))
-    out, kernels, parts = (
+    out, kernels, count = (
         left.new_empty(rows, columns),
         kernels_for(left),
         parts or _parts(left, columns, quick, forward),
@@ -144,32 +142,17 @@ def product(
     if start is not None:
         start = start.to(out.device).expand(rows, columns)
         start = start if start.stride(1) == 1 else start.contiguous()
-    if inner <= LONGEST:
-        kernels.product(left, right, parts, out, start)
-        return out
-    for a, b in zip(torch.split(left, LONGEST, 1), torch.split(right, LONGEST, 1), strict=True):
-        kernels.product(a, b, parts, out, start)
-        start = out
+    for first in range(0, inner, LONGEST):
+        a, b = (x if inner <= LONGEST else x[:, first : first + LONGEST] for x in (left, right))
+        kernels.product(a, b, count, out, out if first else start)
+    if not parts:
+        kernels.mend_whole_product(left, right, out, start)
     return out
 
 
 def batched_product(left: Tensor, right: Tensor) -> Tensor:
-    whole = _whole_product(left, right)
+    whole = whole_product(left, right)
     return kernels_for(left).batched_product(left, right) if whole is None else whole
-
-
-def _whole_product(left: Tensor, right: Tensor) -> Tensor | None:
-    """The true product, if both operands hold whole numbers. Labels and masks do, and bear no rounding.
-
-    Float64 holds every partial sum, so their order does not matter.
-    """
-    if not all(float(x[(0,) * x.ndim]).is_integer() for x in (right, left)):  # Most end here, at little cost.
-        return None
-    if any(x.frac().any() for x in (right, left)):
-        return None
-    if not float(left.abs().max()) * float(right.abs().max()) * left.shape[-1] < 2.0**53:
-        return None
-    return (left.double() @ right.double()).float().contiguous()
 
 
 def _parts(left: Tensor, columns: int, quick: bool, forward: bool) -> int:

@@ -60,6 +60,14 @@ class Kernels:
         y = products.int8_product(left, right, parts)
         out.copy_(y if start is None else y + start)
 
+    def mend_whole_product(self, left: Tensor, right: Tensor, out: Tensor, start: Tensor | None) -> None:
+        """If `products.whole_product` applies, write it over what `product` wrote. Any length will do.
+
+        A GPU decides this by itself, so that the host need not wait for it before each product.
+        """
+        if (whole := products.whole_product(left, right.T)) is not None:
+            out.copy_(whole if start is None else whole + start)
+
     def batched_product(self, left: Tensor, right: Tensor) -> Tensor:
         """`left @ right` for stacks of matrices."""
         return products.batched_product(left, right)

@@ -69,6 +69,20 @@ def int8_product(left: Tensor, right: Tensor, parts: int) -> Tensor:
     return y * left_unit * right_unit.T
 
 
+def whole_product(left: Tensor, right: Tensor) -> Tensor | None:
+    """The true product, if both operands hold whole numbers. Labels and masks do, and bear no rounding.
+
+    Float64 holds every partial sum, so their order does not matter.
+    """
+    if not all(float(x[(0,) * x.ndim]).is_integer() for x in (right, left)):  # Most end here, at little cost.
+        return None
+    if any(x.frac().any() for x in (right, left)):
+        return None
+    if not float(left.abs().max()) * float(right.abs().max()) * left.shape[-1] < 2.0**53:
+        return None
+    return (left.double() @ right.double()).float().contiguous()
+
+
 def snap(x: Tensor, dim: int, length: int = SNAP_LENGTH) -> tuple[Tensor, Tensor]:
     """Round each line along `dim` to whole numbers whose norm is about `length`. Returns their unit too."""
     top = peak(x, dim)

@@ -33,6 +33,7 @@ class Tiling(NamedTuple):
 LARGE_TILES = {1: Tiling(128, 256, 128, 8, 4), 2: Tiling(128, 128, 128, 8, 4), 3: Tiling(128, 128, 128, 8, 3)}
 SMALL_TILES = {1: Tiling(128, 128, 64, 8, 4), 2: Tiling(128, 64, 64, 8, 4), 3: Tiling(128, 64, 64, 8, 3)}
 """By the number of int8 products. Only data-centre GPUs since Hopper have memory for the large ones."""
+WHOLE_TILE, WHOLE_PROGRAMS = 32, 256
 QUANTIZE_WARPS = 4
 ATTENTION_STAGES = 2
 
@@ -117,6 +118,19 @@ class GpuKernels(Kernels):
             num_warps=tile.warps,
             num_stages=tile.stages,
         )
+
+    def mend_whole_product(self, left: Tensor, right: Tensor, out: Tensor, start: Tensor | None) -> None:
+        (rows, inner), columns = left.shape, len(right)
+        grid = [min(cdiv(rows, WHOLE_TILE) * cdiv(columns, WHOLE_TILE), WHOLE_PROGRAMS)]
+        operands = (
+            left,
+            *left.stride(),
+            right,
+            *right.stride(),
+            start,
+            0 if start is None else start.stride(0),
+        )
+        self._launch(product.whole_product, grid, *operands, out, rows, inner, columns, WHOLE_TILE)
 
     def _forward(self, call: Attention, output: Tensor, top: Tensor, mass: Tensor) -> None:
         queries, keys = (self._snap(x, rows=True)[0] for x in (call.query, call.key))

@@ -9,6 +9,7 @@ from swarmgrad.tasks.exact.gpu.pointwise import ROUNDER, TINY_BITS, bits, from_b
 ROTATED = tl.constexpr(products.ROTATED)
 LOW_TERM = tl.constexpr(products.LOW_TERM)
 HUGE_BITS = tl.constexpr((127 + 60) << 23)
+INFINITY_BITS = tl.constexpr(255 << 23)
 BAND = tl.constexpr(8)
 """This many tiles, one below the other, run side by side and share the right operand in the cache."""
 
@@ -101,3 +102,46 @@ def multiply(
     if start is not None:
         y += tl.load(start + row * start_stride + column, inside)
     tl.store(out + row * columns + column, y, inside)
+
+
+@triton.jit
+def whole_peak(x, row_stride, column_stride, rows, inner, tile, side: tl.constexpr):
+    """The bits of a tile's greatest magnitude, or those of infinity if it holds a fraction."""
+    across = tl.cdiv(inner, side)
+    row = (tile // across * side + tl.arange(0, side)[:, None]).to(tl.int64)
+    column = (tile % across * side + tl.arange(0, side)[None, :]).to(tl.int64)
+    size = size_bits(
+        tl.load(x + row * row_stride + column * column_stride, (row < rows) & (column < inner), 0)
+    )
+    whole = (from_bits(size) >= 2.0**23) | (bits(from_bits(size) + 2.0**23 - 2.0**23) == size)
+    return tl.max(tl.where(whole, size, INFINITY_BITS))
+
+
+@triton.jit
+def whole_product(
+    left, left_stride, left_step, right, right_stride, right_step, start, start_stride, out,
+    rows, inner, columns, side: tl.constexpr,
+):  # fmt: skip
+    """Every program looks through both operands until it meets a fraction, as nearly all do at once."""
+    tile, tiles = 0, tl.cdiv(tl.maximum(rows, columns), side) * tl.cdiv(inner, side)
+    left_top, right_top = 0, 0
+    while (tile < tiles) & (tl.maximum(left_top, right_top) < INFINITY_BITS):
+        left_top = tl.maximum(left_top, whole_peak(left, left_stride, left_step, rows, inner, tile, side))
+        right_top = tl.maximum(
+            right_top, whole_peak(right, right_stride, right_step, columns, inner, tile, side)
+        )
+        tile += 1
+    if from_bits(left_top).to(tl.float64) * from_bits(right_top).to(tl.float64) * inner < 2.0**53:
+        across = tl.cdiv(columns, side)
+        for place in range(tl.program_id(0), tl.cdiv(rows, side) * across, tl.num_programs(0)):
+            row = (place // across * side + tl.arange(0, side)[:, None]).to(tl.int64)
+            column = (place % across * side + tl.arange(0, side)[None, :]).to(tl.int64)
+            a, b = left + row % rows * left_stride, right + column % columns * right_stride
+            sums = tl.zeros((side, side), tl.float64)
+            for _ in range(inner):
+                sums += tl.load(a).to(tl.float64) * tl.load(b).to(tl.float64)
+                a, b = a + left_step, b + right_step
+            y, inside = sums.to(tl.float32), (row < rows) & (column < columns)
+            if start is not None:
+                y += tl.load(start + row * start_stride + column, inside)
+            tl.store(out + row * columns + column, y, inside)
