@@ -35,13 +35,13 @@ Shell._stop_once_measured = lambda self: pathlib.Path(__file__).with_name("waiti
 """
 
 
-def test_a_signal_ends_the_wait_for_a_long_last_evaluation(collective):
+def test_a_signal_ends_the_wait_for_a_long_last_evaluation_and_claims_no_success(collective):
     collective.found(steps=3)
     (collective.folder / "sitecustomize.py").write_text(ENDLESS)
     peer = collective.join("organizer")
     peer.until((collective.folder / "waiting").exists)
     peer.process.terminate()
-    assert peer.process.wait(30) == 0
+    assert peer.process.wait(30) == 2 and "its last loss is unknown" in peer.output
 
 
 def test_a_peer_that_is_told_to_stop_at_the_runs_last_step_says_that_the_run_got_worse(collective):

@@ -146,3 +146,38 @@ def test_a_run_by_steps_ends_although_its_last_batches_always_fail(streaming, pe
     fail(swarm, lambda numbers, _: numbers & bad)
     used, _ = finish(swarm)
     assert swarm.step == 10 and bad.isdisjoint(used) and len(swarm.noted("batch_failed")) <= 3 * peers
+
+
+def fail_for(swarm, spells):
+    """At each of these steps the task raises errors for so many seconds."""
+    began = {}
+    fail(swarm, lambda _, step: swarm.now < began.setdefault(step, swarm.now) + spells.get(step, 0))
+
+
+@pytest.mark.parametrize("peers", [1, 4])
+@pytest.mark.parametrize("at", [20, 100])
+def test_an_older_run_waits_out_longer_errors(streaming, peers, at):
+    swarm = streaming(peers, 100 * peers, total=100 * peers)
+    swarm.advance(2)
+    age(swarm, 1800)
+    fail_for(swarm, {at: 300})
+    used, left_out = finish(swarm)
+    assert used == dict.fromkeys(range(100 * peers), 1) and not left_out
+    assert len({fields["step"] for fields in swarm.noted("batch_failed")}) == 1
+
+
+def age(swarm, seconds):
+    """Two steps take so long each."""
+    usual = swarm.hosts[0].profile.gradient_seconds
+    for each in seconds, usual:
+        for host in swarm.hosts:
+            host.profile.gradient_seconds = each
+        swarm.advance(2, seconds=20 * seconds)
+
+
+@pytest.mark.parametrize("peers", [1, 4])
+def test_errors_that_come_back_after_one_step_cost_no_batch(streaming, peers):
+    swarm = streaming(peers, 40 * peers, total=40 * peers)
+    fail_for(swarm, {37: 15, 38: 15})
+    used, left_out = finish(swarm)
+    assert used == dict.fromkeys(range(40 * peers), 1) and not left_out

@@ -99,7 +99,7 @@ class Evaluator:
             if self._loss is not None:
                 self._report(step=self.step, loss=self._loss, **({"metrics": others} if others else {}))
 
-    def require_success(self, last_step: int | None) -> None:
+    def require_success(self, last_step: int) -> None:
         """For when the peer has served the others, who need the final model however it has turned out."""
         if self._loss is not None and self.step == last_step:
             require_success(self._engine.run, self.step, self._loss)

@@ -6,16 +6,17 @@ dislike only delay those batches, and cannot steer the model by it.
 
 from collections.abc import Collection, Sequence
 
+from swarmgrad.protocol.rules.clock import HOUR_SECONDS
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.events import LeftOut
-from swarmgrad.protocol.rules.state import Training
+from swarmgrad.protocol.rules.state import Queue, Training
 from swarmgrad.protocol.types.run import Rules
 
 FAILURES_TO_GIVE_UP = 4
 FAILURES_TO_REPEAT = 2
 """After this failure a batch is dealt again at once, in case some fault recurs just when retries are due."""
-SPELL_SECONDS = 30
-"""Errors with no step between them may be a passing spell, until they have lasted so long."""
+SPELL_SECONDS, SPELL_PARTS = 30, 10
+"""Errors with no step between them may pass. A run waits so long for that, or one such part of its age."""
 POSTPONING, MOST_POSTPONINGS = 4, 4
 """A retry waits so many times as many steps after each one that was in vain, up to a limit."""
 MOST_POSTPONED = 1 << 16
@@ -49,11 +50,16 @@ def take(draft: Draft, count: int) -> list[int]:
 
 
 def _waits_for_clock(draft: Draft) -> bool:
-    """Whether the next retry is a batch's last chance, which it gets once a spell would have passed."""
+    """A batch that has used up its failures in a spell is retried once a tick, to spare the ledger."""
     queue = draft.state.training.queue
-    return draft.state.clock < queue.spell_began + SPELL_SECONDS and any(
+    return draft.state.clock == queue.spell_began + queue.spell_seconds and any(
         batch in queue.spell and queue.failures[batch] >= FAILURES_TO_GIVE_UP for batch in queue.postponed[:1]
     )
+
+
+def _patience(queue: Queue) -> int:
+    """The more a run has to lose, the longer it waits for errors to pass."""
+    return max(SPELL_SECONDS, queue.spell_began // SPELL_PARTS)
 
 
 def _retry(training: Training, count: int) -> list[int]:
@@ -79,6 +85,9 @@ def count(training: Training, batches: Collection[int]) -> None:
     training.counted += len(batches)
     queue.counted += len(batches)
     queue.failed_since_step, queue.next_at_step = 0, queue.next
+    if not queue.spell.isdisjoint(batches):
+        # A batch has recovered, so these errors were no fault of the batches.
+        queue.failures = {batch: times for batch, times in queue.failures.items() if batch not in queue.spell}
     queue.spell, queue.spell_seconds = set(), 0
     _settle(training, batches)
 
@@ -102,7 +111,8 @@ def postpone(draft: Draft, batch: int, *, failed: bool) -> None:
         queue.returned.append(batch)
         return
     # The batch may be sound if the errors could still pass, or if the task fails on every batch.
-    may_be_sound = (is_repeat and queue.spell_seconds < SPELL_SECONDS) or is_hopeless(draft)
+    may_pass = is_repeat and queue.spell_seconds < min(_patience(queue), HOUR_SECONDS)
+    may_be_sound = may_pass or queue.failed_since_step >= backlog_limit(draft.rules)
     if not failed or may_be_sound or queue.failures[batch] < FAILURES_TO_GIVE_UP:
         queue.postponed.append(batch)
         queue.retry_step = max(queue.retry_step, training.step + 1)
@@ -117,7 +127,7 @@ def postpone(draft: Draft, batch: int, *, failed: bool) -> None:
 def is_hopeless(draft: Draft) -> bool:
     """Whether the task has failed on batch after batch, for longer than a passing spell."""
     queue = draft.state.training.queue
-    return queue.failed_since_step >= backlog_limit(draft.rules) and queue.spell_seconds >= SPELL_SECONDS
+    return queue.failed_since_step >= backlog_limit(draft.rules) and queue.spell_seconds >= _patience(queue)
 
 
 def is_used_up(draft: Draft) -> bool:
