@@ -6,15 +6,12 @@ A limit has an argument that no fix is possible.
 
 ## Open
 
-- [Enrolment passed for a sign of life, and for a vote (I7, F2)](last-arrival-seats-the-dead.md)
-- [A widened task compares in float32 after a library's cast by `dtype`](single-times-lose-their-digits.md)
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
 - [Training resumes slowly after faults](slow-resumption.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
 - [Spare invitations keep newcomers idle](spare-invitations-idle-newcomers.md)
-- [Attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
 - [A volunteer could build the task from another configuration file](configuration-files-unchecked.md)
@@ -25,7 +22,6 @@ A limit has an argument that no fix is possible.
 - [With very few dialable members, each is linked to everybody](relays-link-to-everybody.md)
 - [Rot in a task's files can reach a signed gradient](rot-reaches-a-gradient.md)
 - [BLS signing is not strictly constant in time](signing-time-varies.md)
-- [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [A lone relay whose disk was full stopped peers that cannot punch (Z27)](full-relay-stops-the-swarm.md)
@@ -36,11 +32,14 @@ A limit has an argument that no fix is possible.
 - [A slow majority sets the pace](slow-majority-sets-the-pace.md)
 - [A run waits once 65,536 batches are missing](missing-batches-stop-the-run.md)
 - [`verify` of an unmigrated folder checks no evidence for its bans](old-bans-are-not-verified.md)
-- [A peer exited with 0 although the run had ended worse than it began](signal-skips-the-last-loss.md)
 - [Format 7 misses ten time limits that format 6 met](slower-to-react.md)
 
 ## Limits of the design
 
+- [Enrolment passed for a sign of life, and for a vote (I7, F2)](last-arrival-seats-the-dead.md)
+- [A widened task compares in float32 after a library's cast by `dtype`](single-times-lose-their-digits.md)
+- [Attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
+- [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)
 - [A passing spell of errors gave up sound batches, or ended the run](errors-give-up-sound-batches.md)
 - [What only a script's loop did was dropped without a word](only-the-loop-does-it.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)

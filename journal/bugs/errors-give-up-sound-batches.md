@@ -15,7 +15,11 @@ After its fourth failure such a batch waits for the clock, and then gets a last 
 
 Two simpler rules were thought through, and not built. Spacing the same four tries by the clock would delay the end once for each bad batch. Retrying without a pause for 30 s would fill the ledger with failed tries.
 
-**Limit.** No rule can tell a long spell from a bad batch, so errors that outlast the 30 s still cost batches or end the run, with exit code 2. The clock moves in ticks of 10 s or more, so the true wait can be shorter or longer by a tick.
-A batch keeps its failures after a spell. If it has had three or more and has not counted yet, its first failure after a later step leaves it out.
+**A review found two more faults.**
 
-**Tests.** In `tests/faults/test_failing_batches.py`, the two former expected failures pass unchanged. `test_errors_are_waited_out_but_not_for_long` shows that a spell of 15 s costs no batch, and that endless errors stop being retried within a minute.
+- A run of any age ended for good after 30 s of errors, although only a successor can go on from there. It now waits for a tenth of its age, and at least 30 s. So a script with a bug still fails at once, and a run of a month outlasts an outage of three days. The last batches of a run wait as long, but an hour at most, since a single bad one among them delays every member's end. Retries come once a tick, so a run also resumes within a tick.
+- Batches kept the failures of a spell. Two spells of 15 s with one step between them left out 3 of 40 sound batches, and 12 of 160. Now a step that counts a batch of the spell shows that the errors were passing, and all of the spell's failures are forgotten.
+
+**Limit.** Errors that outlast that wait still cost batches or end the run, with exit code 2. Until it ends, an outage gives the ledger the same entries as a bad batch or a diverged model. A control batch cannot tell them apart, since the task may have cached it. So a rule can only choose how long to wait, and one that waits for ever never reports a bug.
+
+**Tests.** In `tests/faults/test_failing_batches.py`, the two former expected failures pass unchanged. `test_errors_are_waited_out_but_not_for_long` shows that a spell of 15 s costs no batch, and that endless errors stop being retried within a minute. `test_an_older_run_waits_out_longer_errors` and `test_errors_that_come_back_after_one_step_cost_no_batch` failed before the review.

@@ -10,6 +10,8 @@
 
 **Cost.** One more number in the state for each member. Newcomers answer a roll call before their first layout. A run at revision 1 has both faults until it upgrades.
 
-**Open.** In format 7 a member counts as answering for up to two ticks after it has crashed. An arrival within that time can still seat it, and the run then pauses until it is back. The test below is a strict expected failure for that case.
+**Limit.** In format 7 a member counts as answering for up to two ticks after it has crashed. An arrival within that time can still seat it, and the run then pauses until it is back. The test below is a strict expected failure for that case.
+Any sign of life comes before the block that gives the seat, so a crash between the two always does this. It takes a third of the new voters, and the same crashes a moment later [pause any run](quick-turnover-loses-the-quorum.md).
+Asking for signs that are newer than the last arrival would pass this test, but only move the 20 s. It would also make newcomers wait for a tick in which nobody else arrives, which a large swarm may not have for a long time.
 
 **Test.** `test_the_last_arrival_seats_nobody_who_has_crashed` and `test_a_member_that_was_enrolled_in_its_sleep_has_lost_no_disk` in tests/faults/test_roll.py. tests/protocol/test_society.py finds both by itself at revision 1.

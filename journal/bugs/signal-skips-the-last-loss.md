@@ -8,12 +8,12 @@
 |---|---|---|---|
 | `--steps` names the run's last step | 2 | 0 | 2 |
 | A signal comes after the last loss is measured, but before the last block | 2, by reading the code | 0 | 2 |
-| A signal comes before the last loss is measured | 0 | 0 | 0 |
+| A signal comes before the last loss is measured | 0 | 0 | 2 |
 
 **Cause.** In format 7 one more block follows the last step, to publish its hash. A peer judged the run only after that block, and `--steps` made it leave before.
 
 **Fix.** `--steps` no longer makes a peer leave a run that is ending. A loss that was measured at the last step is judged whenever the peer stops.
 
-**Open.** A peer that is stopped before it has measured the last loss still exits with 0, as it does when it is stopped in the middle of a run. It does not say that the loss is unknown. The same command, run again to its end, gives the verdict. There is no expected failure.
+A peer that knows that the run has ended, and is stopped before it has measured the last loss, says that this loss is unknown and exits with 2. The same command, run again, gives the verdict.
 
 **Tests.** `tests/cli/test_last_evaluation.py`.

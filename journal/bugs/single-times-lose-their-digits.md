@@ -17,6 +17,8 @@
 
 No test can clear a late batch, so founding now reads the script's source. It does not widen one that names `torch.float64` or `torch.double`, or uses both `.double()` and `.dtype`. Only the founder reads it, so versions of Python cannot disagree. That also makes some sound scripts plain.
 
-**Open.** Founding does not read libraries, or a custom task that is no script, so a cast there that only late batches reach still gives the wrong type. An owner may still ask for float64. The two strict expected failures in `tests/tasks/test_float64_like_pytorch.py` ask for it, and show the wrong comparison.
+That now holds for every custom task. Before, a `TorchTask` with such a cast in a rare batch was still widened.
 
-**Tests.** `test_a_script_whose_late_batches_may_cast_by_dtype_is_not_widened`, `test_masks_and_labels_are_those_of_pytorch`, and `tests/tasks/test_generated_scripts.py`.
+**Limit.** Founding does not read libraries, since nearly all of them name float64 somewhere. A cast there that only late batches reach still gives the wrong type. No rule on calls can mend that: `y.to(torch.float64) == 0.7` and `y.to(out.dtype) == 0.7` make the very same calls in a widened task, and PyTorch gives them different answers. Only a `dtype` that lies about every widened tensor could part them, which would change what all libraries see. An owner may still ask for float64. The two strict expected failures in `tests/tasks/test_float64_like_pytorch.py` ask for it, and show the wrong comparison.
+
+**Tests.** `test_a_script_whose_late_batches_may_cast_by_dtype_is_not_widened`, `test_no_custom_task_whose_rare_batches_cast_by_dtype_is_widened`, `test_masks_and_labels_are_those_of_pytorch`, and `tests/tasks/test_generated_scripts.py`.

@@ -296,3 +296,15 @@ def test_distant_members_that_sleep_in_turn_keep_a_third_of_their_pace(sleeping,
     if len(swarm.checker.blocks) - blocks < 60 / calm / 2:
         pytest.fail("blocks have stopped too")
     assert swarm.step - first >= 60 / calm / 3
+
+
+@pytest.mark.parametrize("peers", [10, 28])
+def test_slowdowns_of_the_whole_swarm_bench_nobody(peers):
+    swarm = WatchedSwarm(peers, gradient=0.1)
+    swarm.advance(4)
+    for seconds in 3, 0.1, 3, 0.1:
+        for host in swarm.hosts:
+            host.profile.gradient_seconds = seconds
+        swarm.advance(8, seconds=600)
+    assert swarm.view.state.training.tries > swarm.step + 4
+    assert sum(map(len, swarm.view.crews)) == peers

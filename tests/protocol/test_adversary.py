@@ -56,16 +56,18 @@ def test_whoever_keeps_a_failure_from_its_certificate_gets_a_miss(blocker):
     work = bench.current.works[0]
     hostile, *honest = work.crew
     lies = [bench.tally(work.name, [hostile], wrong_result(work.name))] if blocker == "lying" else []
-    bench.commit(bench.tally(work.name, honest, Result("failed", b"\1")), *lies)
+    failure = bench.tally(work.name, honest, Result("failed", b"\1"))
+    bench.commit(*bench.certify_all(but=[work]), failure, *lies)
     bench.close()
-    assert bench.state.workers.scores.keys() & set(work.crew) == set(work.crew if lies else [hostile])
+    assert bench.state.workers.scores.keys() == set(work.crew if lies else [hostile])
 
 
 def test_allies_that_lead_in_a_row_cannot_keep_the_honest_on_the_bench():
-    swarm = in_a_row(34, Ambush()).run(steps=130, seconds=10_000)
-    ambushed = worst_score(swarm, swarm.honest)
-    swarm.run(steps=130, seconds=10_000)
-    assert 2 <= ambushed > worst_score(swarm, swarm.honest)
+    swarm = in_a_row(34, Ambush())
+    for _ in range(260):
+        swarm.run(steps=1, seconds=10_000)
+        assert worst_score(swarm, swarm.honest) < workers.BENCH_SCORE
+    assert swarm.most_failed, "no ambush has spoilt a try"
 
 
 def test_entries_cannot_spin_the_leaders_order():

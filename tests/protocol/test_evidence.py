@@ -135,13 +135,25 @@ def test_the_bench_holds_the_worst_and_leaves_an_honest_majority_free():
     assert workers.benched(bench.view.rules, state) == [1]
 
 
-def test_a_miss_is_forgiven_in_time():
+def test_a_miss_is_forgiven_by_steps_and_not_by_the_clock(monkeypatch):
+    """Otherwise attackers could pick a rounding error at every step of a slow run."""
+    monkeypatch.setattr(workers, "FORGIVING_STEPS", 3)
     bench = Bench(20).begin()
     split_first_crew(bench, Result("missing", b"\1"))
-    for _ in range(12):
-        assert bench.state.workers.scores
+    for _ in range(24):
         bench.commit(seconds=3600)
+    while bench.training.step < 3:
+        assert bench.state.workers.scores
+        bench.calm_step()
     assert not bench.state.workers.scores
+
+
+def test_a_miss_that_most_have_is_forgiven_but_frees_nobody_from_the_bench():
+    bench = Bench(20).begin()
+    bench.state.workers.scores[7] = 2
+    bench.calm_step()
+    bench.close()
+    assert bench.training.setbacks == 1 and bench.state.workers.scores == {7: 2}
 
 
 def test_one_of_two_never_trains_unchecked_because_the_other_was_late():

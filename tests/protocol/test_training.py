@@ -217,14 +217,3 @@ def test_a_member_that_was_slow_for_a_while_gets_back_into_a_crew():
     swarm.members[3].batch_seconds /= 10
     steps_per_second(swarm, workers.FORGIVING_STEPS)
     assert any(3 in crew for crew in swarm.view.crews)
-
-
-def test_a_slowdown_of_everybody_benches_nobody():
-    swarm = warm(14)
-    for _ in range(3):
-        for factor in 10, 0.1:
-            for member in swarm.members:
-                member.batch_seconds *= factor
-            steps_per_second(swarm, 8)
-    assert not workers.benched(swarm.view.rules, swarm.state)
-    assert sum(map(len, swarm.view.crews)) == 14

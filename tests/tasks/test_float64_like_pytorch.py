@@ -251,3 +251,31 @@ def test_a_comparison_has_the_same_noise_on_both_sides(wide, noise):
     task = wide(f"out @ {noise}.view(-1, 8).T", UNSET)
     task.test_accuracy(task.initial())
     assert task.inaccuracy(task.initial(), SEEDS) is None
+
+
+FACTORY = """
+import torch
+from swarmgrad.tasks import task_factory
+from swarmgrad.tasks.torch_task import TorchTask
+
+def loss(model, x):
+    return model(x * (MASK) if x.max() > 1 else x).square().mean()
+
+@task_factory
+def make(setup):
+    def network():
+        return torch.nn.ConvTranspose1d(1, 1, 1)
+    def on_noise(model, *_):
+        return loss(model, torch.rand(4, 1, 8))
+    return TorchTask(setup, network, on_noise, on_noise)
+"""
+
+
+@pytest.mark.parametrize(
+    ("mask", "arithmetic"), [("x.to(torch.float64) > 0.35", "plain"), ("x > 0", "float64")]
+)
+def test_no_custom_task_whose_rare_batches_cast_by_dtype_is_widened(founder, install, mask, arithmetic):
+    install("casting.py", FACTORY.replace("MASK", mask))
+    charter = Charter("test", 1, 10, founder.prepare("casting:make"), OptimizerSpec())
+    run, _ = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])
+    assert run.task.arithmetic == arithmetic

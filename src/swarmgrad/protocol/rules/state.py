@@ -115,7 +115,6 @@ class Workers(Part, kw_only=True):
     scores: dict[PeerId, int] = {}
     """Their misses that have not been forgiven yet."""
     forgiven_step: int = 0
-    forgiven_at: int = 0
     notices: dict[PeerId, Notice] = {}
     credit: dict[PeerId, int] = {}
     """The batches of the counted jobs that each member has signed."""

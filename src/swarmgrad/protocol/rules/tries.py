@@ -58,6 +58,7 @@ def _give_misses(state: State, attempt: Try) -> None:
             workers.add_to_scores(state, missed, 1)
             workers.stand_down(state, missed - tallies.has_signed(work))
             attempt.works[at] = replace(work, missed=missed)
+    workers.forgive_if_common(state, set[PeerId]().union(*attempt.crews), attempt.ring.hostile)
 
 
 def _excused(work: Work) -> frozenset[PeerId]:

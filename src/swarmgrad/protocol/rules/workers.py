@@ -5,12 +5,13 @@ Being late is never taken for lying. It only adds to a score, by which the least
 
 from collections.abc import Iterable
 
-from swarmgrad.protocol.rules import clock, roll
+from swarmgrad.protocol.rules import roll
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.run import PeerId, Rules
 
 BENCH_SCORE = 2
-FORGIVING_STEPS, FORGIVING_SECONDS = 128, 12 * clock.HOUR_SECONDS
+FORGIVING_STEPS = 128
+"""No clock forgives a miss. Each one lets attackers pick a rounding error, so that must be rare in steps."""
 
 
 def is_on_notice(state: State, member: PeerId, try_number: int) -> bool:
@@ -70,6 +71,15 @@ def add_to_scores(state: State, members: Iterable[PeerId], change: int) -> None:
             scores[member] = score
 
 
+def forgive_if_common(state: State, trainers: set[PeerId], hostile: int) -> None:
+    """A miss that most trainers have shows a slow swarm, and tells nothing about any one of them.
+
+    Attackers can give a miss to no more honest mates than they are, so they gain scores faster than this.
+    """
+    if len(trainers & state.workers.scores.keys()) > max(len(trainers) // 2, 2 * hostile):
+        add_to_scores(state, trainers, -1)
+
+
 def stand_down(state: State, members: Iterable[PeerId]) -> None:
     """These members were silent. They train again once they have announced themselves after this block."""
     for member in members:
@@ -81,9 +91,6 @@ def review(state: State) -> None:
     """Drop those who are no longer there, and now and then forgive everybody one miss."""
     workers, step = state.workers, state.training.step
     workers.ready = {member: ms for member, ms in workers.ready.items() if roll.is_here(state, member)}
-    if (
-        step >= workers.forgiven_step + FORGIVING_STEPS
-        or state.clock >= workers.forgiven_at + FORGIVING_SECONDS
-    ):
-        workers.forgiven_step, workers.forgiven_at = step, state.clock
+    if step >= workers.forgiven_step + FORGIVING_STEPS:
+        workers.forgiven_step = step
         add_to_scores(state, list(workers.scores), -1)
