@@ -3,8 +3,10 @@
 import io
 
 from swarmgrad.cli.narrator import Narrator
+from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.settings import Settings
+from swarmgrad.protocol.effects import Issued
 
 FAULTY = """
 from swarmgrad.cli.narrator import Narrator
@@ -31,3 +33,20 @@ def test_an_error_in_showing_an_event_is_told_once_and_ends_no_peer(collective):
     peer = collective.join("organizer")
     assert peer.wait() == 0 and peer.step == 5, peer.output
     assert peer.output.count("'applied' was not shown") == 1
+
+
+def test_an_organizer_is_told_once_how_five_friends_of_39_invited_can_train():
+    (swarm := WatchedSwarm(1, gradient=2)).advance(2)
+    swarm.feed(swarm.hosts[0], Issued(39))
+    narrator = Narrator(output := io.StringIO(), Settings())
+    narrator.ctx = swarm.hosts[0].peer.ctx
+    swarm.advance(2)
+    friends = [swarm.join(Profile(gradient_seconds=2)) for _ in range(5)]
+    for _ in range(9):
+        swarm.wait(10)
+        narrator._tell_of_newcomers(narrator.ctx)
+    narrator.flush()
+    (line,) = output.getvalue().splitlines()
+    assert "yet: 5. They wait until the run has 22 members" in line and "--withdraw-unused" in line
+    swarm.feed(swarm.hosts[0], Issued(39, void_below=40))
+    swarm.expect(lambda: all(map(swarm.contributed, friends)), 60)

@@ -9,6 +9,7 @@ from contextlib import closing
 from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.cli import volunteer
 from swarmgrad.cli.narrator import Narrator
@@ -26,6 +27,7 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.shell import Parts
 from swarmgrad.node.storage.store import file_bytes
+from swarmgrad.protocol.types.run import Origin
 
 
 def test_the_disk_limit_leaves_room_for_the_steps_until_the_next_checkpoint():
@@ -59,6 +61,17 @@ def test_what_an_earlier_run_keeps_for_good_counts_towards_the_limit(tmp_path, n
     (folder := tmp_path / "earlier" / "run").joinpath("packs").mkdir(parents=True)
     (folder / name).write_bytes(bytes(2000))
     assert bool(Breaks(Home(tmp_path), Settings(disk_bytes=1000)).reason()) == ("aggregate" not in name)
+
+
+def test_a_successor_leaves_room_for_the_checkpoint_that_the_run_before_keeps():
+    run = WatchedSwarm(1).hosts[0].engine.run
+    run = replace(run, origin=Origin(bytes(32), 100, (), ()), steps=7000)
+    run = replace(run, calibration=replace(run.calibration, floats=10**7, trainable=10**7))
+    checkpoint, least = capacity._state_bytes(run), capacity.least_disk(run, Settings())
+    history = capacity.history_needed(run, Settings())
+    for spare in 0, checkpoint // 2, checkpoint:
+        settings = capacity.with_disk_limit(Settings(), run, least + spare)
+        assert settings.disk_bytes == history + spare and settings.disk_limit == least + spare
 
 
 @pytest.mark.parametrize("spare", [0, 1_000_000, 100_000_000, 10**10])

@@ -19,7 +19,8 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.usage import expected_steps
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.core import NOBODY
-from swarmgrad.protocol.rules import amending, course, roll, stalls
+from swarmgrad.protocol.rules import amending, course, roll, seats, stalls
+from swarmgrad.protocol.rules.state import Census
 from swarmgrad.protocol.types.run import name_peers
 from swarmgrad.terminal import inert
 
@@ -93,6 +94,7 @@ class Narrator:
         self._started_at = 0.0
         self._taking_part = False
         self._line_is_open, self._resumed_at = False, 0.0
+        self._waiting = 0
 
     def __call__(self, event: Event) -> None:
         name, ctx = event["event"], self.ctx
@@ -102,6 +104,7 @@ class Narrator:
         if name in ("applied", "replayed"):
             self._applied.append(event)
             self._tell_idleness(ctx)
+            self._tell_of_newcomers(ctx)
             self._show_progress(ctx)
         elif name == "loss":
             self._loss, self._loss_step = event["loss"], event["step"]
@@ -184,6 +187,22 @@ class Narrator:
         elif gist != self._advice and ctx.view.step >= self._idle[1] + IDLE_STEPS:
             self._advice = gist
             self.say(f"This peer does not train just now, because {reason}." if gist else "Training again.")
+
+    def _tell_of_newcomers(self, ctx: Context) -> None:
+        """Only the organizer knows whether the others who are invited will come."""
+        view = ctx.view
+        if ctx.options.identity.key != view.run.inviter:
+            return
+        state, told = view.state, self._waiting
+        is_lull = state.clock >= state.admission.admitted_at + course.LULL_SECONDS
+        self._waiting = len(roll.newcomers(state)) if is_lull else 0
+        needed = seats.floor(view.rules, Census(roll.planned_size(view.rules, state), frozenset()))
+        if self._waiting > told and len(roll.members(state)) < needed:
+            self.say(
+                f"Newcomers that do not train yet: {self._waiting}. They wait until the run has {needed} "
+                "members, since it counts all who may still come. If those will not, run "
+                "`swarmgrad invite --withdraw-unused`. You can invite them again later."
+            )
 
     def progress(self, ctx: Context) -> str:
         state, parts = ctx.view.state, []

@@ -212,6 +212,8 @@ def with_disk_limit(settings: Settings, run: Run, limit: int | None = None, room
             f"this run must keep {amount(history)} of history, {amount(data)} of data and "
             f"{amount(least)} for its ledger and log: raise --disk-gb"
         )
+    # A folder that follows a successor also keeps the last checkpoint of the run before, for good.
+    history = min(history + _state_bytes(run) * bool(run.start), limit - data - least)
     ledger = min(max((limit - history - data) // 2, least), most)
     limit -= ledger
     share = max(data, min(limit // 2, limit - history))
