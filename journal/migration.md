@@ -51,3 +51,9 @@ saved the step after it, if there was one. They refuse to follow a run that star
 The new ledger and packs are written beside the old, and one rename commits to them. The run file is replaced last, and
 `join` completes the moves before it starts. `init --from` takes the same road. The test stops it at each of its calls that changes the disk, and
 runs it again.
+
+## Open runs and Adam, from format 6
+
+Both were tried by hand with real peers of the last release, and neither has a stored folder in the tests.
+That release refused Adam with coupled decay, so no stored run has the optimizer `adam`. Scripts with plain Adam and with decoupled decay were migrated at step 6. At step 12 their losses were within 0.00001 of those that the old release reached.
+An open run of four members migrated at step 376, and three of them trained on. The fourth was two steps behind, and was asked for `--trust-founder`. A newcomer was admitted by the new open line, but [did not train](bugs/spare-invitations-idle-newcomers.md).

@@ -1,4 +1,4 @@
-# Format 7 misses ten time limits that format 6 met
+# Format 7 misses time limits that format 6 met
 
 **Found by** a second reading of the [fault tests](../fault-tests-of-format-7.md), whose limits had been raised in the port.
 
@@ -8,8 +8,6 @@
 |---|---|---|---|
 | A calm step on slow links | 8 round trips | 11 (it takes 10.6) | A step has two blocks. |
 | 20 steps behind one relay | 5 s | 6 s (they take 5.3) | A step has two blocks. |
-| A distant newcomer gets the model | 25 s | 35 s | The ledger that it reads is twice as long. |
-| A quick founder seats a distant newcomer | 15 s | 25 s | The founder takes 5 s to notice the straggler. In the old test it had given notice, and rested at once. |
 | A leader hangs | one timeout | 0.5 s more, for the next block and again for the next two steps | Its crew also misses a deadline. |
 | A leave just after a crash | 15 s | 25 s | The dead show only after a whole tick of silence. |
 | A pause names the missing | 20 s | 25 s | A pause is declared after two missed ticks. |
@@ -17,7 +15,9 @@
 | A newcomer trains within three steps | among 64 | among 30 | In a larger swarm it waits for the next shuffled ring. |
 
 **Mended.** After a member loses its power, full speed is back within 5 steps, since a member with a miss now leads last.
+A distant newcomer gets the model within 25 s again, and its seat within 15 s. A lone founder now rests for one that has read its ledger for 2 s, where it waited for 5 s. Pages of 128 blocks met both limits too, but made a slow download repeat pieces.
 
-**Open.** All in the table. The causes are those that the port gave, and only the misses were checked again.
+**Open.** Those in the table. The causes are those that the port gave, and only the misses were checked again.
+The leave after a crash waits for a reason. A block shows only a quorum's votes, so a member is known to be silent only after a whole tick in which it could have signed. A leaver that went sooner could hand its seat to the dead.
 
 **Test.** Each test has a case with the old limit, which `missed` in `tests/faults/limits.py` makes a strict expected failure.

@@ -49,5 +49,6 @@ Each trainer can also withhold twice under each of f leaders before it is charge
 **Limit.** Format 7 narrows this, but does not end it. A crew's member can veto its update, and the batches are rounded afresh when they return. Each veto is a miss, so the bench leaves an attacker about one in 128 steps.
 Three of 20 attackers then shifted a step by 0.0001 ± 0.0002 at 8 bits. With the bench switched off it was 0.004, and the total grew steadily. At 4 bits one attacker among eight gained 0.12 for each veto.
 Misses were also forgiven every 12 hours, which gave an attacker a choice in every twelfth step of an hour. That rule is deleted. A slowdown of everybody [no longer fills the bench](slow-swarm-benches-the-honest.md) either. It is still weaker if many honest members miss by turns, or if few are awake.
+With the bench and 4 bits, 512 steps gave 5 vetoes among 8 peers and 12 among 20. The shifts were -0.005 ± 0.003 and 0.008 ± 0.005, so ordinary rounding noise hides whether the bound of 0.001 holds there. By 0.12 for each veto it is about at that bound. The 2 bits of large rounds were not measured, and are probably above it.
 The choice itself cannot be removed. A result counts only once its crew has signed the rounded bytes, so the last signer knows their error and can stay silent. A seed that is drawn after a first certificate only moves that veto to a second one. The batches cannot keep their error when they return, since they meet other parameters. So only the price of a veto and the number of bits are left.
 There is no strict expected failure. `test_the_bench_leaves_an_attacker_about_one_choice_of_rounding_in_128_steps` and `test_without_the_bench_coarse_rounding_errors_can_be_chosen` in `tests/lab/test_steering.py` show both sides.

@@ -14,8 +14,6 @@ from swarmgrad.protocol.sync.download import Download
 from swarmgrad.protocol.types.net_messages import Give, Want
 from swarmgrad.protocol.types.sync_messages import MAX_COMMITS, Commits
 
-from .limits import missed
-
 
 @pytest.fixture
 def small_chunks(monkeypatch):
@@ -210,12 +208,11 @@ def test_distant_newcomers_get_seats_in_a_swarm_that_takes_many_steps_in_a_round
     assert len(swarm.view.voters) == peers + newcomers
 
 
-@pytest.mark.parametrize("seconds", [25, missed(15)])
-def test_a_founder_does_not_outrun_a_distant_newcomer(seconds):
+def test_a_founder_does_not_outrun_a_distant_newcomer():
     """It keeps the least history, which at full speed is gone before a request for it arrives."""
     swarm = quick_swarm(1, 0.005, rules={"checkpoint_steps": 1})
     successor = swarm.join(Profile(delay_seconds=0.6))
-    assert swarm.run_until(lambda: votes(swarm, successor), seconds)
+    assert swarm.run_until(lambda: votes(swarm, successor), 15)
 
 
 def test_a_newcomer_reads_the_whole_ledger_before_it_chooses_a_checkpoint():

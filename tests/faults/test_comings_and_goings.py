@@ -14,8 +14,6 @@ from swarmgrad.protocol.core_jobs import Queue
 from swarmgrad.protocol.lifecycle import Course
 from swarmgrad.protocol.rules import clock, roll
 
-from .limits import missed
-
 
 def training(peers, **options):
     swarm = WatchedSwarm(peers, **options)
@@ -151,7 +149,7 @@ def test_a_slow_newcomer_without_a_vote_does_not_hold_up_the_only_voter():
     assert steps_in(10) > alone / 2
 
 
-@pytest.mark.parametrize(("archive", "seconds"), [(True, 25), (False, 35), missed(False, 25)])
+@pytest.mark.parametrize(("archive", "seconds"), [(True, 25), (False, 25)])
 def test_a_distant_newcomer_gets_the_model_of_a_quick_swarm(archive, seconds):
     """A round trip lasts about 27 steps. Without an archive, the founder keeps only the least history."""
     swarm = WatchedSwarm(1, delay=0.001, archive=archive, rules={"checkpoint_steps": 2})

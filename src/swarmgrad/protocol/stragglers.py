@@ -6,6 +6,8 @@ from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.types.run import PeerId
 
 REST_SECONDS = 0.5
+OUTRUN_SECONDS = 2.0
+"""One that still asks for blocks after so long is being outrun."""
 TRYING_SECONDS = 10.0
 """One that has asked for nothing in so long has stopped. Most have a seat in half that time."""
 MOST_SECONDS, TIME_SHARE = 120.0, 0.1
@@ -42,7 +44,7 @@ class Stragglers:
             and not ctx.view.awaits_seat(peer)
             and ctx.now < times[1] + TRYING_SECONDS
         }
-        outrun = any(last > first + TRYING_SECONDS / 2 for first, last in self._fetching.values())
+        outrun = any(last > first + OUTRUN_SECONDS for first, last in self._fetching.values())
         allowed = self._repaid_at < ctx.now + MOST_SECONDS / TIME_SHARE and ctx.view.voters == {ctx.me}
         if outrun and allowed and self._rested_at != ctx.committed_at:
             self._rested_at = ctx.committed_at
