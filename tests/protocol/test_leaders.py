@@ -2,11 +2,31 @@
 
 from collections import Counter
 
+from swarmgrad.lab.attacks import BUILT_IN, Attack
 from swarmgrad.lab.attacks.base import signed_in
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.consensus.leader import Leader
+from swarmgrad.protocol.consensus.pacemaker import patience
+from swarmgrad.protocol.rules import closing, ledger
+from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
+from swarmgrad.protocol.types.commits import Proposal
+from swarmgrad.protocol.types.entries import Tally
 from swarmgrad.protocol.types.messages import Submission
+
+
+class Mute(Attack):
+    """Does all its work, but never proposes."""
+
+    def sends(self, send):
+        return [] if isinstance(self.own_statement(send.message), Proposal) else [send]
+
+
+def test_a_leader_that_wastes_its_turn_gets_no_second_one(monkeypatch):
+    monkeypatch.setitem(BUILT_IN, "mute", Mute)
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack="mute")
+    swarm.advance(30)
+    assert sum(block.round for block in swarm.checker.blocks) == 2
 
 
 def test_members_that_miss_their_jobs_do_not_get_to_waste_a_turn():
@@ -43,3 +63,32 @@ def test_a_leader_behind_nat_checks_no_copy_of_a_submission_again(monkeypatch):
     signed = Counter(signed_in(send.message).signature for _, send, _ in submissions)
     assert max(signed.values()) > 2
     assert max(checks[signature] for signature in signed) == 1
+
+
+def test_silent_leaders_in_a_row_cost_one_wait_each():
+    swarm = WatchedSwarm(21, delay=0.05, gradient=30)
+    swarm.advance(2, seconds=1000)
+    swarm.expect(lambda: swarm.checker.blocks[-1].seconds and not swarm.checker.blocks[-1].work)
+    view, wait = swarm.view, patience(swarm.hosts[0].peer.ctx, 0)
+    for round in range(3):
+        swarm.pause(swarm.hosts[view.leader(round)])
+    assert swarm.expect(lambda: swarm.view.height > view.height) < MIN_TICK_SECONDS + 3 * wait + 2
+    assert swarm.checker.blocks[-1].round == 3
+
+
+def test_the_leaders_of_a_closing_propose_at_once_what_the_last_one_has_left_out(monkeypatch):
+    swarm, build = WatchedSwarm(21, delay=0.05, gradient=1), ledger.build
+    swarm.advance(3)
+
+    def censored(view, round, parent, seconds, entries):
+        kept = [
+            entry for entry in entries if closing.is_under_way(view.state) or not isinstance(entry, Tally)
+        ]
+        return build(view, round, parent, seconds, kept)
+
+    monkeypatch.setattr(ledger, "build", censored)
+    swarm.pause(swarm.hosts[swarm.view.leaders[-1]])
+    swarm.expect(lambda: closing.is_under_way(swarm.view.state))
+    height = swarm.view.height
+    assert swarm.expect(lambda: swarm.view.height > height) < 7 * 0.06
+    assert sum(work.certified is None for work in swarm.view.state.training.current.works) == 1

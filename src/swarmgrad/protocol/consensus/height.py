@@ -18,7 +18,7 @@ from swarmgrad.protocol.petitions import Petition
 from swarmgrad.protocol.rules import closing, course
 from swarmgrad.protocol.sync.recovery import Recovery
 from swarmgrad.protocol.types.commits import Certificate, Certified, Commit, Proposal, Vote
-from swarmgrad.protocol.types.entries import Entry
+from swarmgrad.protocol.types.entries import Entry, TimeUp
 from swarmgrad.protocol.types.messages import MAX_SUBMITTED, GivePetition, Submission, WantPetition
 from swarmgrad.protocol.types.records import Signed
 from swarmgrad.protocol.types.run import PeerId
@@ -65,17 +65,22 @@ class Height:
         self.quota = Quota(REQUESTS_PER_BEAT * SUMS_PER_REQUEST)
         self._bls_sign = cache(ctx.options.identity.bls_sign)
         self._wants = Wants()
-        self._submitted: Submission | None = None
+        self._submitted: dict[PeerId, Submission] = {}
         self._proposed_at: float | None = None
         self._has_waited_in_vain = False
         self._round_scope = self._scope.child()
-        self._begin_round()
+        self._begin_round(0)
         self._scope.at(stopwatch.due_at, self.touch)
         self.dirty = True
 
     @property
     def leader(self) -> PeerId:
         return self._view.leader(self.agreement.round)
+
+    @property
+    def _heir(self) -> PeerId:
+        """Who is likely to lead the next height."""
+        return self._view.leader(self.agreement.round + 1)
 
     @property
     def silent(self) -> frozenset[PeerId]:
@@ -103,7 +108,7 @@ class Height:
             return commit
         if self._round < agreement.round:
             self._has_waited_in_vain |= self._pacemaker.has_run_out
-            self._begin_round()
+            self._begin_round(self._pacemaker.turn)
         self._submit()
         if self.leader == ctx.me:
             self._leading.review()
@@ -119,15 +124,22 @@ class Height:
         self._scope.close()
         if self._proposed_at is not None and self.agreement.commit:
             pacemaker.learn(self._ctx, self._ctx.now - self._proposed_at, failed=self._has_waited_in_vain)
+            if self._heir == self._ctx.me and self._is_closing:
+                self._ctx.sent_ahead = self._view.height + 1, self._leading.pool.candidates()
 
-    def _begin_round(self) -> None:
+    def _begin_round(self, turn: int) -> None:
         self._round_scope.close()
         self._round, self._round_scope = self.agreement.round, self._scope.child()
-        self._submitted = self._proposed_at = None
+        self._submitted, self._proposed_at = {}, None
         self._read: set[Signed] = set()
         self._pacemaker = Pacemaker(
-            self._ctx, self._router, self._round_scope, self.agreement, self._on_overdue
+            self._ctx, self._router, self._round_scope, self.agreement, self._on_overdue, turn
         )
+
+    @property
+    def _is_closing(self) -> bool:
+        is_overdue = any(isinstance(petition, TimeUp) for petition in self._wants.petitions)
+        return is_overdue or closing.is_under_way(self._view.state)
 
     @property
     def _is_due(self) -> bool:
@@ -154,26 +166,32 @@ class Height:
 
     def repeat(self) -> None:
         """The leader may have missed what I have sent."""
-        self._submitted, self.dirty = None, True
+        self._submitted, self.dirty = {}, True
         self._voter.repeat_vote()
 
     def _submit(self) -> None:
+        """The leaders of a closing get my entries a block ahead, so that they need not wait for them."""
         view, wants = self._view, self._wants
+        entries = tuple(wants.entries[:MAX_SUBMITTED])
+        if entries and self._is_closing and self._heir != self.leader:
+            self._send(self._heir, Submission(view.height, None, entries, ()))
         if self.agreement.candidate:
             return
         messages = [petitions.message_of(view.domain, petition) for petition in wants.petitions]
         messages += [view.domain.heard(view.state.clock)] if wants.presence else []
         shares = tuple((message, self._bls_sign(message)) for message in messages)
-        lock = self.agreement.lock
-        submission = Submission(view.height, lock, tuple(wants.entries[:MAX_SUBMITTED]), shares)
-        if submission != self._submitted and (lock or wants.entries or shares):
-            self._submitted = submission
-            if self.leader == self._ctx.me:
-                self._leading.on_submission(self.leader, submission)
-                for petition in wants.petitions:
+        if self.agreement.lock or entries or shares:
+            self._send(self.leader, Submission(view.height, self.agreement.lock, entries, shares))
+
+    def _send(self, leader: PeerId, submission: Submission) -> None:
+        if submission != self._submitted.get(leader):
+            self._submitted[leader] = submission
+            if leader == self._ctx.me:
+                self._leading.on_submission(leader, submission)
+                for petition in self._wants.petitions:
                     self._leading.pool.add_petition(petition)
             else:
-                self._router.to_leader(self.leader, self._ctx.sign(submission))
+                self._router.to_leader(leader, self._ctx.sign(submission))
 
     def on_statement(self, sender: PeerId, signed: Signed, statement: OfHeight) -> None:
         if signed.signer not in self._view.seated:

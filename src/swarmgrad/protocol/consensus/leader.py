@@ -43,6 +43,10 @@ class Leader:
         self.pool = Pool(ctx, ctx.view)
         self._round = self._proposed = -1
         self._ready_at = self._heard_at = self._ask_at = self._alarm = -inf
+        height, entries = ctx.sent_ahead
+        self._has_heard = height == ctx.view.height
+        for entry in entries if self._has_heard else ():
+            self.pool.add(entry)
 
     def on_submission(self, sender: PeerId, submission: Submission) -> None:
         summed = summed_voters(self._view, submission.summed)
@@ -59,6 +63,8 @@ class Leader:
             # I wait for all who are ready, or the first few would be dealt a whole step.
             waits = round > 0 or not self._view.crews
             self._round, self._heard_at = round, self._after_round_trip()
+            if self._has_heard and not waits:
+                self._heard_at = ctx.now
             self._ready_at = self._heard_at if waits else ctx.now
             if rest := ctx.stragglers.rest_seconds():
                 self._ready_at = ctx.committed_at + rest

@@ -10,6 +10,7 @@ from swarmgrad.protocol.types.commits import Vote
 from swarmgrad.protocol.types.run import PeerId
 
 JITTER_SECONDS, GUESSED_SECONDS = 0.5, 0.3
+MOST_PASSED = 4
 PACE = "agreement"
 """The name of the time from a proposal to its commit, which is two round trips and two writes."""
 
@@ -38,19 +39,25 @@ class Pacemaker:
         scope: Scope,
         agreement: Agreement,
         on_overdue: Callable[[], None],
+        last_turn: int,
     ) -> None:
+        """`last_turn` is the `turn` of the round before."""
         self._ctx, self._view, self._router, self._scope = ctx, ctx.view, router, scope
         self._agreement, self._on_overdue, self._round = agreement, on_overdue, agreement.round
         self._timer: Scope | None = None
         self.has_run_out = self._has_proposal = False
-        self._turn = self._round
+        self.turn = self._round
         """The last round whose leader I have sent my vote to leave."""
+        has_answered = agreement.entry and agreement.entry.origin == ctx.view.leader(last_turn)
+        self._answering = last_turn if has_answered and last_turn <= self._round + MOST_PASSED else 0
+        """The leaders before this round's have just left those votes unanswered, so nobody waits for them."""
 
     def review(self, *, is_due: bool, is_hopeless: bool) -> None:
         """`is_due` says that I expect the leader to make a block now."""
-        if self._turn == self._round and (is_hopeless or self._is_gone(self._view.leader(self._round))):
+        is_hopeless |= self._round < self._answering
+        if self.turn == self._round and (is_hopeless or self._is_gone(self._view.leader(self._round))):
             self._time_out()
-        elif self._agreement.candidate and not self._has_proposal and self._turn == self._round:
+        elif self._agreement.candidate and not self._has_proposal and self.turn == self._round:
             self._has_proposal = True
             self._wait()
         elif is_due and self._timer is None:
@@ -79,11 +86,12 @@ class Pacemaker:
     def _time_out(self) -> None:
         """Each repeat goes to the leader of a later round, until one of them is there to add up the votes."""
         ctx, view = self._ctx, self._view
-        turns = range(self._turn + 1, self._turn + 1 + len(view.voters))
-        self._turn = next((turn for turn in turns if not self._is_gone(view.leader(turn))), turns[0])
+        first = max(self.turn + 1, self._answering)
+        turns = range(first, first + len(view.voters))
+        self.turn = next((turn for turn in turns if not self._is_gone(view.leader(turn))), turns[0])
         if not self._agreement.candidate and (leader := view.leader(self._round)) != ctx.me:
             ctx.missed_turns.setdefault(leader, (view.height, view.state.clock))
-        collector = view.leader(self._turn)
+        collector = view.leader(self.turn)
 
         def send(vote: Vote) -> None:
             if self._router.routes.star:

@@ -26,13 +26,15 @@ def demoted(state: State) -> list[PeerId]:
     """Voters that are likely to waste their turn. There is room for all the hostile, and for no more."""
     scores = state.workers.scores
     late = sorted(scores, key=lambda member: (-scores[member], member))
-    suspects = [*(member for member in late if scores[member] > 1), *late]
+    suspects = [*(member for member in late if scores[member] > 1), *state.skipped, *late]
     awake = (peer for peer in dict.fromkeys(suspects) if roll.is_here(state, peer))
     return [peer for peer in awake if peer in state.seats.voters][: state.seats.hostile]
 
 
 def pass_turn(state: State, leaders: list[PeerId], maker: PeerId) -> None:
     """The `leaders` are those of the block that the maker has just made."""
+    skipped = dict.fromkeys([*leaders[: leaders.index(maker)], *state.skipped])
+    state.skipped = tuple(peer for peer in skipped if peer != maker)[: state.seats.hostile]
     state.turn = turn_of(state, maker)
 
 

@@ -265,6 +265,8 @@ class State(Part, kw_only=True):
     """The last block whose voters differ from those of the next."""
     turn: bytes = b""
     """The rank of the last block's maker. The next leaders follow it."""
+    skipped: tuple[PeerId, ...] = ()
+    """The leaders whose rounds have lately made no block, the latest first."""
     revision: int = 1
     coming_revision: int = 0
     roll: Roll
