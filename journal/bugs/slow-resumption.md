@@ -6,7 +6,7 @@
 
 **Cause.** Timeouts stay long, and a restarted peer guesses the time of a step.
 
-**Open.** It still shows in the simulator, but takes a second fault. After a loss of all power alone, the first step of 7 or 12 peers took 0.2 to 5.1 s, where steps took 0.15 to 1 s.
+**Mended in format 7.** In format 6 it took a second fault. After a loss of all power alone, the first step of 7 or 12 peers took 0.2 to 5.1 s, where steps took 0.15 to 1 s.
 If the next two leaders of seven peers lose power just after a general restart, two steps of 0.15 s take 10.2 to 12 s with each of eight seeds. That is about as long as their dead links stay open. Without the restart the same takes 1.3 to 5.3 s.
 Real processes showed it once in [the recorded loads](../independent-check.md#faults-at-delicate-moments). After an upgrade and five faults, a block came 18 s after the quorum had started again, where steps took 0.5 s.
 A step of 121 s had [another cause](silent-draws-stall-a-step.md).
@@ -27,4 +27,4 @@ Every first guess would have to be shorter, which the attempts above show to cos
 **A lead that did not repeat.** A leaver that restarted one block behind was reported to resume only after 45 s. In 800 simulated leaves and restarts among two to four peers, none took over 22 s while another peer ran.
 We did see that a restarted leaver which has kept its seat tells only the leader that it is back. Another leaver then stands by until a block has that news, which took 20 and 26 s among seven and eight peers. To let that one take part made it 10 and 26 s, and was not kept.
 
-**Test.** `test_peers_that_have_just_restarted_soon_pass_over_two_leaders_without_power` in `tests/faults/test_comings_and_goings.py` is expected to fail. It allows 6 s.
+**Test.** `test_peers_that_have_just_restarted_soon_pass_over_two_leaders_without_power` in `tests/faults/test_comings_and_goings.py` allows 6 s. It passes in format 7, since nobody waits for a leader that has [left votes unanswered](../quick-blocks.md).

@@ -162,7 +162,6 @@ def test_a_distant_newcomer_gets_the_model_of_a_quick_swarm(archive, seconds):
     assert loaded
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restarted peer has forgotten its pace")
 def test_peers_that_have_just_restarted_soon_pass_over_two_leaders_without_power():
     """Steps take 0.15 s. The dead leaders' links stay open for 10 s."""
     swarm = WatchedSwarm(7)
