@@ -10,7 +10,6 @@ A limit has an argument that no fix is possible.
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
 - [A try waits for its deadline although its crew has left](try-waits-for-a-crew-that-left.md)
-- [Training resumes slowly after faults](slow-resumption.md)
 - [Members that come and go slow rounds down, and very quick changes stop steps](turnover-slows-steps.md)
 - [Spare invitations keep newcomers idle](spare-invitations-idle-newcomers.md)
 - [A peer that is away when the run ends never gets the final model](absent-at-the-end.md)

@@ -12,7 +12,7 @@ from swarmgrad.protocol.rules import closing, ledger
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.types.commits import Proposal
 from swarmgrad.protocol.types.entries import Tally
-from swarmgrad.protocol.types.messages import Submission
+from swarmgrad.protocol.types.messages import Submission, Submit
 
 
 class Mute(Attack):
@@ -92,3 +92,12 @@ def test_the_leaders_of_a_closing_propose_at_once_what_the_last_one_has_left_out
     height = swarm.view.height
     assert swarm.expect(lambda: swarm.view.height > height) < 7 * 0.06
     assert sum(work.certified is None for work in swarm.view.state.training.current.works) == 1
+
+
+def test_a_voter_that_is_saving_a_block_asks_nobody_to_carry_its_presence():
+    swarm = WatchedSwarm(10, gradient=3)
+    swarm.advance(2)
+    swarm.hosts[0].profile.disk_seconds = 0.7
+    carried = swarm.sent(Submit)
+    swarm.wait(60)
+    assert not carried

@@ -49,5 +49,5 @@ def enter_presence(draft: Draft, presence: Presence) -> None:
     state, signers = draft.state, draft.signers_of(presence.signed)
     require(any(tick.clock == presence.clock for tick in state.ticks), "a presence at no recent tick")
     require(any(state.roll.heard[signer] < presence.clock for signer in signers), "a presence without news")
-    draft.check_bls(signers, draft.domain.heard(presence.clock), presence.signed.signature)
+    draft.check_shares([(presence.signed, draft.domain.heard(presence.clock))])
     hear(state, signers, presence.clock)

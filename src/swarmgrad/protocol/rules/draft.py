@@ -42,12 +42,12 @@ class Draft:
         keys = tuple(self.state.roll.members[signer].bls_key for signer in signers)
         self.check_words([Word(keys, message, signature)])
 
-    def check_shares(self, signed: Iterable[tuple[Shares, bytes]]) -> None:
+    def check_shares(self, signed: Iterable[tuple[Sum | Shares, bytes]]) -> None:
         """Each comes with its message. No rule reads such a signature, so only their sum must be right."""
         members = self.state.roll.members
         words = [
-            Word(tuple(members[signer].bls_key for signer in shares.signers), message, shares.signature)
-            for shares, message in signed
+            Word(tuple(members[signer].bls_key for signer in self.signers_of(each)), message, each.signature)
+            for each, message in signed
         ]
         if self.unchecked is None:
             self.check_words(words)
