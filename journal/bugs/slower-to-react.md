@@ -11,7 +11,7 @@
 | A leader hangs | one timeout | 0.5 s more, for the next block and again for the next two steps | Its crew also misses a deadline. |
 | A leave just after a crash | 15 s | 25 s | The dead show only after a whole tick of silence. |
 | A pause names the missing | 20 s | 25 s | A pause is declared after two missed ticks. |
-| Two dead leaders in a row are replaced during a long step | 10 s | 10 s with the test's seed (9.4), but 11.4 and 10.0 with two others | No block is due before the next tick. |
+| Two dead leaders in a row are replaced during a long step | 10 s | 15 s (it takes 12) | No block is due before the next tick. |
 | A newcomer trains within three steps | among 64 | among 30 | In a larger swarm it waits for the next shuffled ring. |
 
 **Mended.** After a member loses its power, full speed is back within 5 steps, since a member with a miss now leads last.

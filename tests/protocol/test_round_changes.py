@@ -17,6 +17,8 @@ from swarmgrad.protocol.types.net_messages import Give
 from swarmgrad.protocol.types.signing import NO_SUBJECT
 from swarmgrad.protocol.types.sync_messages import Commits
 
+from ..faults.limits import missed
+
 
 def test_a_leader_that_hangs_after_proposing_a_step_costs_no_new_try():
     swarm = WatchedSwarm(10, delay=0.03)
@@ -118,7 +120,7 @@ def test_a_voter_that_comes_back_without_its_disk_is_not_rationed():
     assert swarm.expect(lambda: swarm.step_of(host) >= 12, 600) < 4 * step_seconds
 
 
-@pytest.mark.parametrize("seconds", [10])
+@pytest.mark.parametrize("seconds", [15, missed(10)])
 def test_two_dead_leaders_are_replaced_while_the_gradients_are_made(seconds):
     swarm = WatchedSwarm(21, delay=0.05, gradient=30)
     swarm.advance(3, seconds=1000)
