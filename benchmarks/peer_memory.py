@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from launching import events_of, local, synthetic, table
+from launching import events_of, home_of, local, synthetic, table
 from msgspec.structs import replace
 
 from swarmgrad.cli import main as cli
@@ -64,6 +64,17 @@ def usage(home: Home) -> tuple[int, int]:
     return memory, sum(int(end, 16) - int(start, 16) for start, end in spans) + file_bytes(home.path, "**/*")
 
 
+def joining(home: Home, step: int) -> str:
+    """How long the newcomer took to reach the step at which it was started."""
+    events = events_of(home)
+    reached = next(e for e in events if e["event"] in ("loaded", "applied") and e["step"] >= step)
+    loaded = [e["step"] for e in events if e["event"] == "loaded" and e["time"] <= reached["time"]][-1]
+    seconds = reached["time"] - events[0]["time"]
+    return (
+        f"a newcomer had step {reached['step']} after {seconds:.1f} s, from the checkpoint of step {loaded}"
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path)
@@ -81,6 +92,7 @@ def main() -> None:
         swarm._common = replace(common, disk_bytes=capacity.history_needed(swarm.run, common))
         save(swarm, *arguments)
 
+    join_step = 3 * args.steps // 4
     scenario = f"[task]\nlocal_steps = {args.local_steps}\n[rules]\ncheckpoint_steps = {args.interval}\n"
     scenario += table("peer", gradient_seconds=args.round_seconds, mapped=args.mapped)
     if hidden := list(range(1, args.behind_nat + 1)):
@@ -88,7 +100,7 @@ def main() -> None:
     scenario += table("event", action="restart", number=1, step=min(args.steps - 1, 2 * args.interval + 1))
     if args.faults:
         scenario += table("attack", name="sign-flip", first_step=args.interval + 4)
-        scenario += table("event", action="join", number=args.peers, step=2 * args.interval + 2)
+        scenario += table("event", action="join", number=args.peers, step=join_step)
     peaks: dict[Path, tuple[int, ...]] = {}
     bare: dict[Path, int] = {}
 
@@ -117,6 +129,8 @@ def main() -> None:
         middle, most = np.median(found) / floats, max(found) / floats
         print(f"{kind}: {middle:.1f} bytes a float, at most {most:.1f}, and {foretold / floats:.1f} foretold")
     print(f"beside {least / 1e6:.0f} MB for the bare process")
+    if args.faults:
+        print(joining(home_of(folder, args.peers), join_step))
     events = Counter(event["event"] for home in honest for event in events_of(home))
     print({name: events[name] for name in ("computed", "skipped", "downloading", "convicted", "failed")})
 
