@@ -90,7 +90,7 @@ def test_the_leaders_of_a_closing_propose_at_once_what_the_last_one_has_left_out
     swarm.pause(swarm.hosts[swarm.view.leaders[-1]])
     swarm.expect(lambda: closing.is_under_way(swarm.view.state))
     height = swarm.view.height
-    assert swarm.expect(lambda: swarm.view.height > height) < 7 * 0.06
+    assert swarm.expect(lambda: swarm.view.height > height) < 0.125 + 6 * 0.06
     assert sum(work.certified is None for work in swarm.view.state.training.current.works) == 1
 
 

@@ -5,7 +5,7 @@ from math import inf
 
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.consensus.collector import summed_voters
-from swarmgrad.protocol.consensus.pacemaker import patience
+from swarmgrad.protocol.consensus.pacemaker import JITTER_SECONDS, patience
 from swarmgrad.protocol.consensus.pool import Pool
 from swarmgrad.protocol.consensus.stopwatch import Stopwatch
 from swarmgrad.protocol.context import Context
@@ -64,7 +64,9 @@ class Leader:
             waits = round > 0 or not self._view.crews
             self._round, self._heard_at = round, self._after_round_trip()
             if self._has_heard and not waits:
-                self._heard_at = ctx.now
+                # No trip is needed, but members that are only just late should still get no miss.
+                self._heard_at = ctx.now + ROUND_TRIP_SHARE * JITTER_SECONDS
+                self._scope.at(self._heard_at, self._on_change)
             self._ready_at = self._heard_at if waits else ctx.now
             if rest := ctx.stragglers.rest_seconds():
                 self._ready_at = ctx.committed_at + rest
