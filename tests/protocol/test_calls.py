@@ -35,7 +35,14 @@ def test_a_large_swarm_needs_no_seed_for_its_first_ring():
     bench, _ = calling(1800)
     assert min(map(len, bench.view.crews)) == 55
     bench.calm_step()
-    assert min(map(len, bench.view.crews)) == 9
+    assert bench.current.ring.need(0) == 9
+
+
+def test_a_large_swarm_with_quick_batches_cuts_fewer_crews_that_can_spare_members():
+    quick, slow = Bench(1000).begin(batch_ms=250), Bench(1000).begin(batch_ms=2500)
+    assert (len(quick.view.crews), len(slow.view.crews)) == (50, 111)
+    quick.commit(*(quick.tally(work.name, work.crew[::2] + work.crew[1:9:2]) for work in quick.current.works))
+    assert quick.current.phase == "exchange"
 
 
 def test_nobody_can_work_out_a_hashed_ring_before_the_members_keys_are_known():

@@ -132,10 +132,11 @@ class Attendance:
 
         Otherwise every leader would still be reading their announcements when its round had run out.
         """
-        view, room = self._ctx.view, room_for_requests(self._ctx.view)
-        turns = -(-len(view.seated) // room)
+        me, view, room = self._ctx.me, self._ctx.view, room_for_requests(self._ctx.view)
+        unready = view.seated - view.state.workers.ready.keys()
+        turns = -(-len(unready if me in unready else view.seated) // room)
         lately = sum(height >= view.height - turns for height in view.state.roll.announced)
-        return lately > room and (view.height + self._ctx.me) % turns > 0
+        return (me in unready or lately > room) and (view.height + me) % turns > 0
 
     def invitations(self) -> Invitations | None:
         ctx = self._ctx

@@ -11,6 +11,7 @@ ring is shuffled by the hash of its members, and its crews are large enough for 
 
 from fractions import Fraction
 from functools import partial
+from math import isqrt
 
 from msgspec.structs import replace
 
@@ -28,6 +29,8 @@ OLD_STEPS, OLD_SECONDS = 3, clock.HOUR_SECONDS
 """A ring that is this old in both ways is replaced for any gain."""
 SETBACKS_TO_CALL = 2
 """After so many a new ring is called for even without a gain. After more, one without a seed takes over."""
+CREW_MS, FEW_CREWS = 100, 24
+"""Each crew costs every member about so long for its messages in a step. That matters only above a few."""
 LEEWAY = Fraction(6, 5)
 """A member keeps its place until it states so many times the longest time with which the ring began."""
 GATHERED_SHARE = Fraction(4, 5)
@@ -81,16 +84,17 @@ def _best_ring(draft: Draft, free: dict[PeerId, int], least: int, hostile: int) 
     allowance = odds.allowance(state.rings.odds_left, state.rings.calls)
     price = usual_price(len(free), hostile, allowance, slack)
 
-    def rate_of(size: int, pace_ms: int) -> Fraction:
+    def rate_of(size: int, pace_ms: int, crew_size: int = 0) -> Fraction:
         if size <= hostile or size < least:
             return Fraction(0)
         crew = max(least, odds.need_of(size, hostile, allowance, price)(slack)) + slack
-        return pace.rate(max(1, size // crew), draft.rules.workload.step_batches, pace_ms)
+        return pace.rate(max(1, size // max(crew, crew_size)), draft.rules.workload.step_batches, pace_ms)
 
     pace_ms = pace.choose(free.values(), hostile, state.training.setbacks, rate_of, least)
     pool = [member for member, ms in free.items() if ms <= pace_ms]
     pool.sort(key=partial(leaders.rank, state.rings.seed))
-    rate = rate_of(len(pool), pace_ms)
+    crew_size = _crew_size(draft, len(pool), pace_ms)
+    rate = rate_of(len(pool), pace_ms, crew_size)
     shuffle_pays = rate and odds.need_of(len(pool), hostile, allowance, price)(0) <= hostile
     ring = Ring(
         members=tuple(pool),
@@ -100,8 +104,21 @@ def _best_ring(draft: Draft, free: dict[PeerId, int], least: int, hostile: int) 
         longest_ms=pace.longest(free.values(), hostile, state.training.setbacks),
         step=state.training.step,
         clock=state.clock,
+        crew_size=crew_size,
     )
     return ring, rate
+
+
+def _crew_size(draft: Draft, pool: int, pace_ms: int) -> int:
+    """A large swarm cuts only so many crews that their messages take about as long as a job.
+
+    Those crews have members to spare, so that a few silent ones hold nobody up. They can still fill a step.
+    """
+    workload = draft.rules.workload
+    crews = max(FEW_CREWS, isqrt(workload.step_batches * pace_ms // CREW_MS))
+    return min(
+        draft.state.roll.census.size // crews, pool // -(-workload.step_batches // workload.job_batches)
+    )
 
 
 def usual_price(size: int, hostile: int, allowance: int, slack: int) -> int:

@@ -24,7 +24,7 @@ def at(view: View, peer: PeerId) -> frozenset[PeerId]:
 
 def of(me: PeerId, attempt: Try, voters: frozenset[PeerId], seed: bytes) -> frozenset[PeerId]:
     """If one member is among another's neighbours, then the reverse holds too."""
-    lanes = max(attempt.least, attempt.ring.need(0))
+    lanes = max(attempt.least, attempt.ring.need(0), attempt.ring.crew_size)
     return frozenset(chain(*_circles(attempt.ring, attempt.crews, lanes, voters, seed).get(me, ()))) - {me}
 
 

@@ -33,6 +33,8 @@ class Ring(Struct, frozen=True, dict=True):
     """The step and the ledger's time at which it was called for."""
     doublings: int = 0
     """Its allowance covers two to this power of orders, among which attackers may have chosen."""
+    crew_size: int = 0
+    """Its crews have at least so many members, even if fewer would be enough."""
 
     @cached_property
     def places(self) -> dict[PeerId, int]:
@@ -55,13 +57,13 @@ class Ring(Struct, frozen=True, dict=True):
         return False
 
     def tight_crews(self, workers: Container[PeerId], least: int, slack: int = 0) -> Iterator[Crew]:
-        """The smallest groups of neighbouring workers that are still enough when `slack` of them fail."""
+        """The smallest crews of neighbouring workers that are still enough when `slack` of them fail."""
         crew: list[PeerId] = []
         for place, member in enumerate(self.members):
             if member in workers:
                 crew.append(member)
                 skipped = place - self.places[crew[0]] + 1 - len(crew)
-                if len(crew) - slack >= max(least, self.need(skipped + slack)):
+                if len(crew) >= max(self.crew_size, slack + max(least, self.need(skipped + slack))):
                     yield tuple(crew)
                     crew = []
 
