@@ -14,7 +14,7 @@ from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.simulator.simulation import ENDLESS
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.consensus import pool
+from swarmgrad.protocol.consensus import leader, pool
 from swarmgrad.protocol.consensus.collector import summed_voters
 from swarmgrad.protocol.net import routes
 from swarmgrad.protocol.types import bitmap
@@ -229,3 +229,16 @@ def test_about_as_many_members_offer_to_train_at_once_as_a_block_can_take(monkey
     swarm.observers.append(count)
     assert swarm.run_until(lambda: len(swarm.checker.view.state.workers.ready) == PEERS, 30)
     assert max(map(len, senders.values())) <= 20
+
+
+def test_members_that_keep_leaving_add_few_blocks_to_the_steps_of_a_large_swarm(monkeypatch):
+    """The swarm is made to count as large."""
+    monkeypatch.setattr(leader, "HANDOVER_VOTERS", 4)
+    swarm = Swarm(gradient=1)
+    swarm.advance(2, 60)
+    before = swarm.checker.view
+    for turn, host in enumerate(swarm.hosts[20:30]):
+        swarm.at(2 * turn, lambda host=host: swarm.feed(host, fx.Leave()))
+    swarm.wait(20)
+    steps, blocks = swarm.checker.view.step - before.step, swarm.checker.view.height - before.height
+    assert 0 < blocks <= 2.5 * steps

@@ -40,7 +40,7 @@ def test_a_large_swarm_needs_no_seed_for_its_first_ring():
 
 def test_a_large_swarm_with_quick_batches_cuts_fewer_crews_that_can_spare_members():
     quick, slow = Bench(1000).begin(batch_ms=250), Bench(1000).begin(batch_ms=2500)
-    assert (len(quick.view.crews), len(slow.view.crews)) == (50, 111)
+    assert (len(quick.view.crews), len(slow.view.crews)) == (40, 111)
     quick.commit(*(quick.tally(work.name, work.crew[::2] + work.crew[1:9:2]) for work in quick.current.works))
     assert quick.current.phase == "exchange"
 

@@ -16,8 +16,9 @@ from swarmgrad.protocol.types.commits import Certificate, Proposal
 from swarmgrad.protocol.types.messages import Submission, WantPetition
 from swarmgrad.protocol.types.run import PeerId
 
-HANDOVER_SECONDS = 0.5
-"""News of seats waits for no tick, but for so long after a block, since members can come and go at will."""
+HANDOVER_SECONDS, HANDOVER_VOTERS = 0.5, 100
+"""News of seats waits so long after a block, for each so many voters. In a large swarm somebody always comes
+or goes, and quick blocks would leave no leader the time to collect a quorum's word on the step."""
 ROUND_TRIP_SHARE = 1 / 4
 """This share of a round's patience is ample for one round trip."""
 
@@ -88,7 +89,8 @@ class Leader:
             self._propose(Proposal(self._view.height, round, block, None))
 
     def _is_time_for_seats(self) -> bool:
-        ctx, due = self._ctx, self._ctx.committed_at + HANDOVER_SECONDS
+        ctx = self._ctx
+        due = ctx.committed_at + HANDOVER_SECONDS * max(1, len(self._view.voters) / HANDOVER_VOTERS)
         if ctx.has_ended or not self.pool.changes_seats:
             return False
         if ctx.now < due != self._alarm:

@@ -29,7 +29,7 @@ OLD_STEPS, OLD_SECONDS = 3, clock.HOUR_SECONDS
 """A ring that is this old in both ways is replaced for any gain."""
 SETBACKS_TO_CALL = 2
 """After so many a new ring is called for even without a gain. After more, one without a seed takes over."""
-CREW_MS, FEW_CREWS = 100, 24
+CREW_MS, FEW_CREWS = 160, 24
 """Each crew costs every member about so long for its messages in a step. That matters only above a few."""
 LEEWAY = Fraction(6, 5)
 """A member keeps its place until it states so many times the longest time with which the ring began."""
