@@ -1,0 +1,47 @@
+# Six bits for single steps
+
+## The problem
+
+On home links the bytes of `home-attacked` need 2.7 s of a 5 s step at 8 bits. Six bits are 24% fewer bytes, headers included, and four are 48% fewer.
+Fewer bits count only if the loss stays within 0.5%, and steering within its bound. We took the bound of `tests/lab/test_steering.py`: with the bench, attackers shift the sum by under 0.001 deviations of one batch in a step.
+
+## The loss
+
+`python benchmarks/text_slices.py adamw muon --rules nothing-cut product product-6-bits product-8-6-bits product-4-bits` trains a transformer of width 48 for 300 steps.
+Each cell is the excess held-out loss over training without rounding, as the mean of three seeds, and then the worst seed.
+
+| Bits of inputs and slices | AdamW | Muon |
+|---|---|---|
+| 8 and 8 | +0.03%, +0.05% | +0.12%, +0.21% |
+| 8 and 6 | +0.11%, +0.17% | +0.14%, +0.35% |
+| **6 and 6** | **+0.06%,** +0.15% | +0.33%, +0.46% |
+| 4 and 4 | +0.40%, +0.73% | +3.7%, +4.1% |
+
+With width 128 and three layers under AdamW, six bits were 0.13% worse than eight over four seeds. The single seeds gave +0.63%, -0.52%, -0.01% and +0.42%, so that mean is uncertain by about 0.25%.
+
+`python benchmarks/slice_rules.py learn --rules product product-6-bits` has [twelve small problems](slices.md#learning) without a false input. On eleven, six bits were at most 0.02 points worse than eight.
+On `steep` they were 0.9 points worse, where one seed differs from the next by 8 points.
+
+## Steering
+
+`python benchmarks/steering.py --peers 20 --steps 640 --bits 6` gives the shift of the sum in a step. Each figure is one seed.
+
+| Attackers choose | The bench | 8 bits | 6 bits |
+|---|---|---|---|
+| among true gradients | on | 0.0002 ± 0.0001 | -0.0007 ± 0.0005 |
+| | off | 0.0005 ± 0.0006 | 0.0034 ± 0.0013 |
+| among rounding errors | on | 0.0001 ± 0.0002 | **0.0008** ± 0.0010 |
+| | off | 0.0042 ± 0.0007 | 0.0162 ± 0.0009 |
+
+The bold figure is within the bound, but its error is as large as the bound. The row below it is sharper: 601 vetoes moved the sum by 10.3, which is 0.017 for each.
+The bench allowed 17 vetoes in 640 steps, and that makes 0.0005 a step. So six bits give attackers four times what eight do, and half of the bound. Four bits give 0.12 for each veto, which would be three times the bound.
+
+## The choice
+
+- New runs of the built-in tasks send 6 bits in single steps.
+- Muon keeps 8. Its mean passes, but one seed came close to the limit, and it lengthens the faintest directions of a gradient, of which a larger matrix has more.
+- A user's own task keeps 8, as it does in rounds, and so do running statistics and tiny models. Some of those [lost 2% to 5% at 4 bits](parity.md), and we did not measure them at 6.
+- A migrated run gets 8, as before.
+- Four bits fail on both counts.
+
+No `hf` model was measured at 6 bits, neither from scratch nor as a fine-tune. The benchmarks' `synthetic` task is built in, so their figures are at 6 bits. Format 6 sent its inputs at 4 bits where all members trained, and its tiles and slices at 8.
