@@ -46,27 +46,6 @@ class Word(NamedTuple):
     signature: bytes
 
 
-class Curve:
-    """BLS12-381, for arithmetic on keys and signatures. Malformed points raise ValueError."""
-
-    order: int = _GROUP_ORDER
-    generator: BlstP2Element = _GENERATOR
-
-    def key(self, point: bytes) -> BlstP2Element:
-        return _parse_key(point)
-
-    def signature(self, point: bytes) -> BlstP1Element:
-        return _parse_signature(point)
-
-    def hashed(self, message: bytes) -> BlstP1Element:
-        return BlstP1Element.hash_to_group(message, SIGNATURE_TAG)
-
-    def pair_alike(
-        self, one: tuple[BlstP1Element, BlstP2Element], other: tuple[BlstP1Element, BlstP2Element]
-    ) -> bool:
-        return bool(final_verify(miller_loop(*one), miller_loop(*other)))
-
-
 class Identity:
     """Both key pairs of one peer, derived from a secret seed of 32 bytes."""
 
@@ -111,7 +90,6 @@ def _opens(signed: bytes, key: bytes) -> bool:
 class Verifier:
     """Checks signatures. Any bytes at all may be passed: garbage is false, never an exception."""
 
-    curve = Curve()
     _last_group: _Group = (frozenset(), BlstP2Element())
     _everybody = _last_group
 

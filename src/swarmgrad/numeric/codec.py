@@ -25,7 +25,6 @@ Radii = Sequence[float] | float
 Stage = Literal["input", "slice"]
 
 KEY_BYTES = 8
-GROUP_FLOATS, GROUPS_PER_BLOCK = 64, 2
 SMALLEST = 2.0**-50
 """Any smaller value is sent as zero."""
 

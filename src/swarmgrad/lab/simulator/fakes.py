@@ -3,21 +3,19 @@
 import errno
 import random
 from collections.abc import Collection, Container, Iterable, Sequence
-from dataclasses import dataclass
 from functools import lru_cache
 from hashlib import blake2b
 from itertools import takewhile
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.crypto.keys import Curve, Identity, Verifier, Word
+from swarmgrad.crypto.keys import Identity, Verifier, Word
 from swarmgrad.errors import DiskError, Invalid
 from swarmgrad.node.storage.mapped import Mapper
 from swarmgrad.node.storage.store import Store
 
 _MODULUS = (1 << 127) - 1
 _DAMAGED = b""
-_PLAIN_KEY = b"a key that shows its secret".ljust(80)
 
 
 def _stamp(key: bytes, message: bytes) -> bytes:
@@ -26,47 +24,13 @@ def _stamp(key: bytes, message: bytes) -> bytes:
 
 @lru_cache(maxsize=1 << 16)
 def _number(data: bytes) -> int:
-    plain = data.removeprefix(_PLAIN_KEY)
-    return int.from_bytes(plain if plain != data else blake2b(data, digest_size=16).digest()) % _MODULUS
+    return int.from_bytes(blake2b(data, digest_size=16).digest()) % _MODULUS
 
 
 @lru_cache(maxsize=16)
 def _shared(data: bytes) -> bytes:
     """One copy of what many peers save. A block grows with the swarm, so a copy each would be quadratic."""
     return data
-
-
-@dataclass(slots=True)
-class _Point:
-    number: int
-    padding: bytes = bytes(32)
-
-    def __add__(self, other: "_Point") -> "_Point":
-        return _Point((self.number + other.number) % _MODULUS, self.padding)
-
-    def scalar_mul(self, factor: int) -> "_Point":
-        return _Point(self.number * factor % _MODULUS, self.padding)
-
-    def compress(self) -> bytes:
-        return self.padding + self.number.to_bytes(16)
-
-
-class FakeCurve(Curve):
-    """Its points are their own logarithms, so the real threshold scheme runs on it and hides nothing."""
-
-    order, generator = _MODULUS, _Point(1, _PLAIN_KEY)
-
-    def key(self, point: bytes) -> _Point:
-        return _Point(_number(point), _PLAIN_KEY)
-
-    def signature(self, point: bytes) -> _Point:
-        return _Point(int.from_bytes(point))
-
-    def hashed(self, message: bytes) -> _Point:
-        return _Point(_number(message))
-
-    def pair_alike(self, one: tuple[_Point, _Point], other: tuple[_Point, _Point]) -> bool:
-        return one[0].scalar_mul(one[1].number) == other[0].scalar_mul(other[1].number)
 
 
 class FakeIdentity(Identity):
@@ -86,8 +50,6 @@ class FakeIdentity(Identity):
 
 class FakeVerifier(Verifier):
     """Its aggregate signatures are linear and unique, as BLS's are."""
-
-    curve = FakeCurve()
 
     def verify(self, key: bytes, message: bytes, signature: bytes) -> bool:
         return signature == _stamp(key, message)
