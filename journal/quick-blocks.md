@@ -1,1 +1,82 @@
 # Quick blocks
+
+What do blocks cost a step, at any size and under attack?
+
+## The problem
+
+[The first measurements](where-the-time-goes.md) showed three faults. Among 1,800 real peers the first round failed in 22 of 24 blocks, and a block took 10.6 s.
+On `home-attacked`, 7 to 11 blocks of a run needed a later round, and one took 27 s. And every member checked each certificate of a block by itself.
+
+A block needs five one-way trips and two writes. A trip is one hop between linked members, and two through a relay. At 75 ms a hop, that is 0.4 s in a mesh and 0.8 s through relays.
+
+| From the proposal to the median member's commit | Seconds |
+|---|--:|
+| `home-attacked`, simulated | 0.48 |
+| 110 and 130 real peers of `collective`, in a star | 0.65 to 0.75 |
+| 1,800 real peers in a grid, on idle machines | 1.3 to 1.7 |
+| The same, while the exchange filled the machines | 4 to 26 |
+
+So a calm block is near its limit in a star. In a grid the collectors hold their sums for up to 0.3 s. The large costs were failed rounds, closings and full machines.
+
+## What each change gains
+
+Each figure is one run, unless it says otherwise.
+
+| Change | Measured on | Before | After |
+|---|---|--:|--:|
+| Members with a miss lead last, and so do leaders that have wasted a turn | Blocks with a later round in 14 simulated steps of `home-attacked` | 7 | 1 |
+| | Its p99 step, s | 19.1 | 16.9 |
+| | Its batches a second | 9.41 | 9.30 |
+| | Rounds lost in 30 steps to two of 14 members that train but never propose | 10 | 2 |
+| Nobody waits for a leader that has just left the votes to leave a round unanswered | Seconds lost to one, two and three silent leaders in a row, simulated | 1.9, 5.7, 13.2 | 1.9, 3.2, 4.6 |
+| The leaders of a closing are sent the entries a block ahead | Seconds for one of its blocks, among 110 and then 130 real peers | 1.0 to 1.5 | 0.9 to 1.1 |
+| A block's tallies, slices and presences are checked by the sum of their signatures | Milliseconds for 200 tallies, three times | 222 | 92 |
+| A leader drops copies before it checks their signatures | Checks of one submission behind NAT, among 20 | 4 | 1 |
+| A voter does not ask others to carry its presence while it saves a block | Among 1,800, the single presences in one block, each a pairing for everybody | up to 58 | not measured |
+
+The first row's gain in speed is within the noise, since the exchange took most of those steps.
+
+Four more changes went into one run of 1,800 real peers, together with [a first ring without drawers](where-the-time-goes.md). **Their own gains are not known.**
+Then 29 of 31 blocks passed in their first round, and a block without training took 2.2 to 2.7 s, of which its leader waited 0.9 s for entries.
+
+- A leader reads no entry once it has proposed, and checks no signature on what a collector sends over its own link.
+- A round's timer starts again when the proposal comes.
+- Patience doubles if most blocks lose a round, and two do so in a row.
+- The first collector of every group gets a proposal before any second one does.
+
+A link also no longer pays for the time that it takes to check a new proposal or certificate. With 30 busy links among 500, a check of 150 ms would have closed that link for over 10 s.
+That is computed from the shares in `node/net/crowd.py`. We saw no link held up among 130 peers, and did not look among 1,800.
+
+## The block of 27 s
+
+Three silent leaders in a row cost ten times the patience, and not three. The votes to leave round 0 went to the second and the third of them, and only then to a leader that added them up.
+Round 1 then waited twice as long for each of the last two, and round 2 three times as long. At the patience of 2.6 s on real peers that makes 26 s.
+The simulator shows the same multiple. The real run's blocks were not kept, so this is the likely cause and not a proved one.
+
+## Why these are safe
+
+**Demoting leaders.** A closing counts on a random order of leaders. If attackers got honest members demoted, they would have more of the turns. So at most f voters are demoted, and a closing takes as many leaders as it would if all of those were honest.
+That is still four by day, and seven instead of six at night.
+
+**Sums of signatures.** A valid sum shows that each listed signer has signed its message, since every key has a proof of possession. It does not show that each single signature is the true one.
+So the tally whose signature becomes a seed is also checked by itself. Random weights would prove each one, but by the costs of their operations they would save 40% instead of 60%.
+
+**Sending ahead.** Entries go to the next leader whether or not their sender has seen a proposal. Otherwise a hostile leader could hide its proposal from those whom it has left out, and its honest successor would leave them out too.
+
+## Wrong guesses
+
+- **We first timed a block from its first round.** One long pause then made the patience so long that seven fault tests stalled. With that sample capped, two failed blocks still tripled a newcomer's patience, since it had no other samples.
+- **A closing's wait was not only for the network.** Without any wait, members that were a little late got misses. After two slowdowns of the whole swarm, one of ten sat out in six of eight seeds. With a wait of 0.125 s none does.
+- **Entries were not the only load on a leader.** Among 1,800 it spent 9% of its time on single presences, which voters had asked three neighbours to carry while they saved a block.
+
+## Not built
+
+- **A closing of one block.** A hostile leader could then choose the plan. Beginning the exchange on the likely plan hides the closing instead.
+- **A sign of life from the leader while the crews compute.** An attacker would simply send it. So two dead leaders in a row still cost [up to a tick and two waits](bugs/slower-to-react.md).
+- **Checking slices' certificates together as they arrive.** A member passes each on, so it needs weights and a delay. That would save about 0.1 s of a step's processor time among 1,800.
+
+## Open
+
+- In one step among 1,800, the busiest peer used 14.3 s of processor time and the median 6.0 s. That is within three times only because the median is far too high. It uploaded 73 MB, against 14 MB.
+- Votes wait in one queue with the exchange's messages. On full machines a block therefore takes as long as the exchange's backlog.
+- Three leaders of ticks in that run proposed no announcement, although some were probably due. We did not find why.

@@ -70,12 +70,14 @@ class Voter:
 
     def on_proposal(self, signed: Signed, rival: Signed | None) -> None:
         self._mark("proposal")
+        self._ctx.progress += 1
         self._router.spread(signed.signer, signed)
         if candidate := self.agreement.candidate:
             self._scope.at(self._stopwatch.allowed_at(candidate.block.seconds), self._on_change)
         self._on_change()
 
     def on_certified(self, certified: Certified) -> None:
+        self._ctx.progress += 1
         self._router.spread(certified.origin, certified, vital=certified.phase is not Phase.PREVOTE)
         self._on_change()
 
