@@ -51,7 +51,7 @@ class BadSlice(Attack):
         for column, name in enumerate(job.plan.slice_names(self.ctx.view.domain.run_id)):
             signed = self.sign_result(attempt.number, name, Result("root", forged.digest)).signed
             share = SliceShare(attempt.number, Part(column, tag), forged.digest, signed.signature)
-            self.send(sorted(self.allies.union(attempt.crews[column % len(attempt.crews)])), share)
+            self.send(sorted(self.allies.union(attempt.crews[column])), share)
         return forged
 
 

@@ -1,6 +1,6 @@
 """Adding up columns, and gathering the certificates of all slices.
 
-The columns are dealt to the crews in turn, and those of crews that have failed at their jobs go to others.
+Each of the first crews adds up one column, unless it has failed at its job. Then another crew does.
 If a column has no certificate after a wait, the crews on both sides add it up too. After each further wait
 about three times as many do, until all of them do.
 """
@@ -45,8 +45,7 @@ class Columns:
         crews = [stage.crew_of[work.crew[0]] for work in works]
         failed = {crew for at, crew in enumerate(crews) if at not in self.works and not works[at].is_trial}
         heirs = cycle(crews[at] for at in self.works)
-        owners = (column % len(stage.attempt.crews) for column in range(self.plan.columns))
-        return [next(heirs) if owner in failed else owner for owner in owners]
+        return [next(heirs) if column in failed else column for column in range(self.plan.columns)]
 
     def is_within_reach(self, member: PeerId, column: int, extra_waits: int = 0) -> bool:
         """Whether a member is to add up a column if that still has no certificate."""

@@ -43,8 +43,7 @@ class Exchange:
         self._planned_at: float | None = None
         """It is None again once I have timed the arrival of my inputs."""
         attempt, crew = stage.attempt, stage.crew_of.get(stage.ctx.me)
-        mine = () if crew is None else range(crew, attempt.columns, len(attempt.crews))
-        inputs = (Part(column, work) for column in mine for work in range(len(attempt.works)))
+        inputs = [] if crew is None else [Part(crew, work) for work in range(len(attempt.works))]
         self.intake.ask_ahead([*map(Part, range(attempt.columns)), *filter(self._needs, inputs)])
 
     def _needs(self, part: Part) -> bool:
@@ -59,7 +58,7 @@ class Exchange:
         attempt, planned = self._stage.attempt, self.columns
         if planned is None:
             is_job = part.work < len(attempt.works) and not attempt.works[part.work].is_trial
-            return is_job and self._stage.crew_of.get(member) == part.column % len(attempt.crews)
+            return is_job and self._stage.crew_of.get(member) == part.column
         is_open = part.work in planned.works and part.column not in planned.proofs
         return is_open and planned.is_within_reach(member, part.column, extra_waits)
 
@@ -258,10 +257,9 @@ class Exchange:
 
     def _time_inputs(self, planned: Columns) -> None:
         """Attackers can delay their own inputs at will, so the last third is not timed."""
-        stage = self._stage
-        if self._planned_at is not None and stage.ctx.me in stage.crew_of:
-            mine = (c for c in range(planned.plan.columns) if stage.ctx.me in planned.crew(c))
-            inputs = [part for column in mine for part in planned.inputs_of(column)]
+        stage, column = self._stage, self._stage.crew_of.get(self._stage.ctx.me)
+        if self._planned_at is not None and column is not None:
+            inputs = planned.inputs_of(column)
             if 3 * sum(part in stage.held for part in inputs) > 2 * len(inputs):
                 stage.timing.pace.record("inputs", stage.ctx.now - self._planned_at)
                 self._planned_at = None

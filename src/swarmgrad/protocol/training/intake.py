@@ -127,7 +127,7 @@ class Intake:
         gain = GAIN_ROUND_TRIPS * stage.timing.round_trip + stage.timing.for_answer / 8
         needed = [part for part in dict.fromkeys(parts) if part in stage.offered_by and self._needs(part)]
         stage.ctx.random.shuffle(needed)
-        for part in sorted(needed, key=stage.rank):
+        for part in sorted(needed, key=lambda part: part.is_slice):
             old, taken = self._orders.get(part), self._taken_from.setdefault(part, set())
             # Only a lost order may go back to a source that I have left, or it could go to and fro.
             offerers = stage.offered_by[part] - (taken if old else self._failed.get(part, set()))

@@ -97,7 +97,7 @@ class Offers:
         """
         stage, view = self._stage, self._stage.view
         if not part.is_slice:
-            return 0, part.column // len(stage.attempt.crews)
+            return (0,)
         is_welcome = peer in stage.neighbours or (stage.ctx.me in view.dialable and peer not in view.willing)
         return 1, not is_welcome, peer not in stage.crew_of
 

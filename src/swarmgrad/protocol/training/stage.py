@@ -95,10 +95,6 @@ class Stage:
     def crew_of(self) -> dict[PeerId, int]:
         return {member: at for at, crew in enumerate(self.attempt.crews) for member in crew}
 
-    def rank(self, part: Part) -> tuple[bool, int]:
-        """Everybody waits for the inputs, so they go first, and among them each crew's first column."""
-        return part.is_slice, part.column // len(self.attempt.crews)
-
     @cached_property
     def part_bytes(self) -> int:
         return self.view.codec(self.attempt.columns).size("input")
