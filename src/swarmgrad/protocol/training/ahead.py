@@ -62,11 +62,13 @@ class Ahead:
         guess.scope.run(PrepareStep(step, slices), prepared)
 
     def _is_worth_guessing(self, stage: "Stage", plan: Plan, work: Work) -> bool:
-        """A job that has failed changes the crews and returns its batches."""
+        """A job that has failed changes the crews and returns its batches. A lone voter waits for no votes."""
         view, is_full = stage.view, len(plan.updates) == len(stage.attempt.works)
         is_last = view.step + 1 == view.run.last_step(self._ctx.options.stop_at)
         seconds = len(work.job.batches) * stage.timing.batch_ms / 1000
-        is_short = seconds < LONGEST_JOB_BLOCKS * stage.timing.pace.typical("votes", 0)
+        is_short = len(view.voters) > 1 and seconds < LONGEST_JOB_BLOCKS * stage.timing.pace.typical(
+            "votes", 0
+        )
         is_steady = not (view.state.amendments.pending or stage.computes_twice)
         return self.guesses_jobs and is_full and is_short and is_steady and not is_last
 
