@@ -146,7 +146,11 @@ class CrewJob:
             or me in tallies.signers_of(work, mine.result)
         ):
             return []
-        total = None if work.certified else self.shares.total(mine.result)
+        # One speaks for all who were too late for the certificate. Its fuller tally is also a cheaper seed.
+        late = sorted(self.shares.signers(mine.result) - tallies.signers_of(work, mine.result))
+        if work.certified and me in late and me != late[self._stage.number % len(late)]:
+            return []
+        total = self.shares.total(mine.result)
         if total and me in total.signed.signers:
             return [total]
         return [Tally(self._stage.number, work.name, mine.result, Shares((me,), mine.signature))]

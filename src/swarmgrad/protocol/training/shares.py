@@ -21,6 +21,7 @@ class ShareCollector:
         self._signatures: dict[Result, Signatures] = {}
         self._results_of: Counter[PeerId] = Counter()
         self._totals: dict[Result, Tally | None] = {}
+        self._certified: set[Result] = set()
 
     def sign(self, result: Result) -> bytes:
         return self._ctx.options.identity.bls_sign(self._message(result))
@@ -31,20 +32,27 @@ class ShareCollector:
         if signer not in ring.places or self._results_of[signer] >= RESULTS_PER_SIGNER:
             return None
         if result not in self._signatures:
-            self._signatures[result] = Signatures(
-                self._ctx, self._message(result), 0, lambda signers: ring.is_enough(signers, least)
-            )
+            self._signatures[result] = Signatures(self._ctx, self._message(result), 0, lambda _: False)
         if not self._signatures[result].wants(signer):
             return None
         self._results_of[signer] += 1
         self._totals.pop(result, None)
-        return self._tally(result, self._signatures[result].add(signer, signature))
+        self._signatures[result].add(signer, signature)
+        if result in self._certified or not ring.is_enough(self.signers(result), least):
+            return None
+        # Adding the shares up drops any false ones.
+        if not ((total := self.total(result)) and ring.is_enough(total.signed.signers, least)):
+            return None
+        self._certified.add(result)
+        return total
+
+    def signers(self, result: Result) -> set[PeerId]:
+        return self._signatures[result].voters if result in self._signatures else set()
 
     def total(self, result: Result) -> Tally | None:
         """The sum of the valid shares for a result, however few they are."""
         if result in self._signatures and result not in self._totals:
-            signatures = self._signatures[result]
-            self._totals[result] = self._tally(result, signatures.certificate or signatures.total())
+            self._totals[result] = self._tally(result, self._signatures[result].total())
         return self._totals.get(result)
 
     def other_roots(self, root: bytes) -> list[Tally]:
