@@ -62,7 +62,7 @@ class Ahead:
         guess.scope.run(PrepareStep(step, slices), prepared)
 
     def _is_worth_guessing(self, stage: "Stage", plan: Plan, work: Work) -> bool:
-        """A job that has failed changes the crews and returns its batches. A lone voter waits for no votes."""
+        """A failed job changes the crews and returns its batches. A lone voter waits for no votes."""
         view, is_full = stage.view, len(plan.updates) == len(stage.attempt.works)
         is_last = view.step + 1 == view.run.last_step(self._ctx.options.stop_at)
         seconds = len(work.job.batches) * stage.timing.batch_ms / 1000
