@@ -84,6 +84,9 @@ def test_the_pretraining_example_fits_a_gaming_pc(collective, monkeypatch):
     assert settings.mapped and capacity.history_needed(run, settings) + first_weights < 53.5e9
     successor = replace(run, origin=Origin(bytes(32), 100, (), ()), steps=7000)
     assert capacity.history_needed(successor, settings) == capacity.history_needed(run, settings)
+    # Its first test holds a copy of the parameters and a gradient, however little its steps need.
+    rules = replace(run.rules, workload=replace(run.rules.workload, job_batches=1))
+    assert capacity.memory_needed(replace(run, rules=rules), settings) >= 8 * floats
 
 
 def test_a_successor_stays_within_the_disk_of_the_run_before(collective):

@@ -90,9 +90,12 @@ def memory_needed(run: Run, settings: Settings) -> int:
     floats = run.calibration.floats
     computing = ROUND_BYTES if run.task.has_rounds and settings.device == "cpu" else GRADIENT_BYTES
     computing += FLOAT64_BYTES * (run.task.arithmetic == "float64" and settings.device == "cpu")
-    computing += SUM_BYTES * (run.rules.workload.job_batches > 1)
-    unmapped = 0 if settings.mapped else _state_bytes(run) + VERSIONS_BYTES * floats
-    return unmapped + _exchange_bytes(run) + job_bytes(run) + ceil(computing * floats)
+    stepping = (
+        _exchange_bytes(run) + job_bytes(run) + SUM_BYTES * floats * (run.rules.workload.job_batches > 1)
+    )
+    if settings.mapped:  # The test of a machine copies the parameters, before any step needs memory.
+        return max(stepping, 4 * floats) + ceil(computing * floats)
+    return _state_bytes(run) + VERSIONS_BYTES * floats + stepping + ceil(computing * floats)
 
 
 def peak_memory(run: Run, settings: Settings) -> float:
