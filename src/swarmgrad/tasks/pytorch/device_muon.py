@@ -54,7 +54,7 @@ class DeviceMover:
     def __call__(self, move: Move, out: Array) -> None:
         try:
             weights = self._new_weights(move) if self._is_sound else None
-        except RuntimeError as error:
+        except Exception as error:
             weights = None
             warnings.warn(f"Muon runs slowly on the host, since {describe(error)}", stacklevel=1)
         if weights is None:
