@@ -1,5 +1,7 @@
 """What `init` chooses for the links and machines that the organizer expects, and what it foretells."""
 
+import dataclasses
+import re
 import time
 
 import pytest
@@ -13,15 +15,16 @@ from swarmgrad.node.compute import leftovers
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity, ledger_size
-from swarmgrad.node.setup.choice import best_length
+from swarmgrad.node.setup.choice import best_rounds
 from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.runfile import RunFile
-from swarmgrad.numeric.specs import Precision, TensorSpec
+from swarmgrad.numeric.specs import OptimizerSpec, Precision, TensorSpec
 from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.run import FULL_EFFORT, Rules, TaskSpec, Workload
 from swarmgrad.tasks import Machine
-from swarmgrad.tasks.registry import load_task
+from swarmgrad.tasks.founding.stopwatch import Stopwatch
+from swarmgrad.tasks.registry import load_task, prepare_task
 from tests.protocol.bench import Bench
 
 TEXT = '[task]\nname = "text"\nwidth = 32\nlayers = 1\ncontext = 16\nbatch = 64\n'
@@ -36,6 +39,10 @@ def forecast(floats, network="internet", **expected):
     )
 
 
+def best_length(planned, gradients):
+    return rounds.length if (rounds := best_rounds(planned, gradients)) else 1
+
+
 def charter(folder, text, **options):
     pytest.importorskip("torch")
     (folder / "run.toml").write_text(f'name = "n"\n{text}')
@@ -46,6 +53,16 @@ def test_rounds_are_for_exchanges_that_outlast_a_gradient():
     assert best_length(forecast(1_300_000_000, peers=1800), 7000) > 100
     assert best_length(forecast(1_300_000_000, "private", peers=1800, gradient_seconds=50), 7000) == 1
     assert best_length(forecast(1_300_000_000, peers=1800, device="cpu"), 7000) == 1
+
+
+def test_a_step_gets_as_many_rounds_as_pay():
+    def rounds(peers):
+        planned = forecast(100_000_000, peers=peers, gradient_seconds=1)
+        scratch = replace(planned.task, options=planned.task.options | {"config": {"hidden_size": 1024}})
+        return best_rounds(dataclasses.replace(planned, task=scratch), 100_000).count, planned.crews
+
+    assert rounds(16) == (5, 5)
+    assert 32 < rounds(1800)[0] < 128 < rounds(1800)[1]
 
 
 def test_round_trips_alone_make_rounds_pay():
@@ -75,10 +92,10 @@ def test_a_step_has_about_a_batch_for_each_member_that_is_awake(expected, step_b
 
 @pytest.mark.parametrize(("peers", "length"), [(4, 1), (16, 1), (40, 1), (100, 1), (16, 8), (40, 8)])
 def test_the_crews_fill_each_step_although_the_hostile_and_sleepers_do_not_train(peers, length):
-    """In single steps half of the honest may rest too."""
+    """In single steps half of the honest may rest too. Rounds are planned for all the members."""
     sizes, honest = forecast(1000, peers=peers).workload(length), peers - peers * 15 // 100
     bench = Bench(peers, workload=sizes)
-    working = range(honest if length > 1 else -(-honest // 2))
+    working = range(peers if length > 1 else -(-honest // 2))
     bench.commit(*(bench.announcement(member, batch_ms=1000) for member in working), seconds=3600)
     if bench.state.rings.call:
         bench.calm_step()
@@ -146,7 +163,7 @@ def test_the_file_can_insist_on_single_steps(tmp_path, line):
     assert (chosen.task.local_steps, chosen.steps, chosen.optimizer.name) == (1, 400, "adamw")
 
 
-@pytest.mark.parametrize(("batch", "limit", "said"), [(32, 4, "4 such rounds"), (8, 3, "3 such rounds")])
+@pytest.mark.parametrize(("batch", "limit", "said"), [(32, 5, "5 such rounds"), (8, 3, "3 such rounds")])
 def test_small_batches_are_joined_and_a_step_then_has_fewer_rounds(tmp_path, batch, limit, said):
     lines, text = [], f"steps = 400\n{SLOW}{TEXT.replace('64', str(batch))}"
     chosen = charter(tmp_path, text, report=lines.append)
@@ -191,7 +208,7 @@ def test_init_says_what_it_chose_and_what_that_will_take(cli, tmp_path):
     run = Home(tmp_path / "home").run()
     assert (run.task.local_steps, run.steps) == (50, 20) and "round of 50 local steps" in said
     assert "8 peers in 4 crews, with 2 Mbit/s up, and 100 ms for a gradient" in said
-    assert f"a step takes {run.step_seconds:.2f} s and about 2 MB of upload, and the run 0:04:" in said
+    assert f"a step takes {run.step_seconds:.2f} s and about 2 MB of upload, and the run 0:05:" in said
 
 
 def test_a_volunteer_is_told_what_it_will_write_in_a_day(monkeypatch):
@@ -227,6 +244,17 @@ def test_init_says_when_one_machine_would_be_quicker(cli, tmp_path, expect, pays
     assert (1 < worth < 16 / 3) == pays == ("would be quicker" not in said)
 
 
+def test_init_says_what_would_make_the_swarm_worth_more(cli, tmp_path):
+    def said(home, rules):
+        task = '[task]\nname = "synthetic"\nfloats = 1000\n[expect]\npeers = 4\ngradient_seconds = 60\n'
+        (tmp_path / "run.toml").write_text(f'name = "n"\nsteps = 100\n{task}plain_share = 0.6\n{rules}')
+        return cli("init", tmp_path / "run.toml", "--home", tmp_path / home, "--address", "127.0.0.1:7433")
+
+    first = said("first", "")
+    promised = re.search(r"would be (\S+) with least_signers = 1", first)[1]
+    assert "Mbit/s." not in first and f"is worth {promised} " in said("then", "[rules]\nleast_signers = 1")
+
+
 @pytest.mark.parametrize(
     ("thousands", "seconds", "share", "length", "rounds", "sooner"),
     [
@@ -236,11 +264,23 @@ def test_init_says_when_one_machine_would_be_quicker(cli, tmp_path, expect, pays
 )
 def test_the_worth_is_within_30_percent_of_a_real_race(thousands, seconds, share, length, rounds, sooner):
     """Of sixteen peers on home links, with the times that `init` took on their machine."""
-    task = TaskSpec("text", {"batch": 16, "context": 64})
+    task = TaskSpec("text", {"batch": 16, "context": 64}, local_optimizer=OptimizerSpec("muon"))
     expected = Expectation(peers=16, upload_mbit=60, gradient_seconds=seconds, plain_share=share)
     tensors = [TensorSpec("w", (thousands, 1000), "trained")]
     race = Forecast(expected, "internet", Rules(), task, tensors, step_batches=5)
     assert race.worth(length, rounds, Precision(2, 2)) == pytest.approx(sooner, rel=0.3)
+
+
+def test_a_gradient_is_timed_on_one_thread(tmp_path):
+    torch = pytest.importorskip("torch")
+    task, used = load_task(prepare_task("synthetic", {}, [], tmp_path, 0), Machine(tmp_path.joinpath)), []
+    task.gradient = lambda *_: used.append(torch.get_num_threads())
+    before = torch.get_num_threads()
+    torch.set_num_threads(2)
+    Stopwatch().time(task, task.initial(), 0)
+    after = torch.get_num_threads()
+    torch.set_num_threads(before)
+    assert (set(used), after) == ({1}, 2)
 
 
 @pytest.mark.parametrize("rounds", ["local_steps = 1", "local_steps = 8"])

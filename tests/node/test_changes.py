@@ -31,7 +31,7 @@ def test_the_data_is_called_new_only_if_what_is_trained_on_differs():
 OPTIMIZER = """
     name learning_rate momentum beta2 epsilon weight_decay warmup_steps decay_steps final_rate_share nesterov
     short_momentum muon_gain schedule cooldown_steps momentum_schedule decay_vectors groups clip_norm
-    average_decay spans flags unlike_rows brakes
+    average_decay spans flags unlike_rows tuned_rounds brakes
 """
 SHOWN = {
     "": "name seed steps inviter",

@@ -89,7 +89,9 @@ def local_step(task, gradient):
     space = task.workspace()
     point = space.load(np.zeros_like(gradient))
     places = list(places_of(task.table()))
-    LocalOptimizer(MUON, places, space, point).step([space.load(gradient[p.span]) for p in places], None, 1)
+    LocalOptimizer(MUON, places, space, point, 1, {}).step(
+        [space.load(gradient[p.span]) for p in places], None
+    )
     return space.unload(point)
 
 

@@ -99,6 +99,33 @@ def test_the_schedule_moves_within_a_round():
     assert np.allclose(rates, 0.1 * np.array([2, 4, 6, 8, 8, 7, 6, 5, 4, 3, 2, 1]) / 8)
 
 
+@pytest.mark.parametrize(("length", "last"), [(4, 2), (40, 5)])
+def test_a_tuned_rounds_rate_rises_and_its_last_step_is_longer(length, last):
+    inner = Slope([1])
+    end = -travel(Rounds(inner, length, replace(SGD, tuned_rounds=True)))
+    rates = -np.diff([*(point[0] for point, *_ in inner.calls), end[0]])
+    rising = 0.1 * (0.7 + 0.6 * (np.arange(length) + 0.5) / length)
+    assert np.allclose(rates, [*rising[:-1], last * rising[-1]], rtol=1e-4)
+
+
+def test_a_rare_tokens_row_keeps_pace_with_a_common_ones():
+    """A row's gradients grow with the root of its token's uses."""
+    inner, muon = Slope(np.outer([100, 10, 2], [1, -1])), replace(ADAM, name="muon")
+    inner.row_uses = lambda seeds: {"weights": np.array([9996, 96, 0])}
+    tuned, plain = (
+        np.abs(travel(Rounds(inner, 8, replace(muon, tuned_rounds=each))))[::2] for each in (True, False)
+    )
+    assert np.allclose(tuned, tuned[0], rtol=1e-4) and plain[2] < plain[0] / 20
+
+
+def test_a_language_model_counts_the_tokens_of_a_whole_round(founder):
+    task = founder.task("text", **TINY, local_steps=3).inner
+    seeds = [seed_of_step(bytes(32), number) for number in range(3)]
+    whole, parts = task.row_uses(seeds), [task.row_uses([seed])["head.weight"] for seed in seeds]
+    assert whole.keys() == {"embedding.weight", "head.weight"} and whole["head.weight"].sum() == 3 * 4 * 17
+    assert (whole["head.weight"] == sum(parts)).all() and whole["head.weight"].argmax() == ord(" ")
+
+
 def test_groups_and_clipping_apply_to_each_local_step():
     spec = replace(SGD, clip_norm=1.0, groups=(Group(("weights",), learning_rate=0.5),))
     assert np.allclose(travel(Rounds(Slope([3, -4]), 2, spec)), [0.6, -0.8])
@@ -129,7 +156,8 @@ def test_an_abandoned_round_leaves_no_trace(founder):
 
 @pytest.mark.parametrize("device", DEVICES)
 @pytest.mark.parametrize("how", ["fastest", "specification", "short of memory", "no room"])
-def test_two_rounds_give_their_pinned_hash(founder, monkeypatch, tmp_path, device, how):
+@pytest.mark.parametrize(("tuned", "pinned"), [(False, "f5cc537df2b0e57b"), (True, "PIN")])
+def test_two_rounds_give_their_pinned_hash(founder, monkeypatch, tmp_path, device, how, tuned, pinned):
     if how in ("short of memory", "no room"):
         monkeypatch.setattr(device_memory, "free_bytes", lambda _: 1e6 + 25_000 * (how != "no room"))
         monkeypatch.setattr(device_memory, "peak_bytes", lambda _, work: work() or 1e6 / device_memory.SLACK)
@@ -139,14 +167,14 @@ def test_two_rounds_give_their_pinned_hash(founder, monkeypatch, tmp_path, devic
     # The hash is that of a released run, whose data keeps the split that it was founded with.
     options, released = TINY | {"local_steps": 3, "arithmetic": "exact"}, TaskSpec("text", {}, ())
     spec = prepare_task("text", options, [text], founder.folder, 1, earlier=released)
-    optimizer = OptimizerSpec("muon", 0.01, clip_norm=0.5, warmup_steps=1, decay_steps=4)
+    optimizer = OptimizerSpec("muon", 0.01, clip_norm=0.5, warmup_steps=1, decay_steps=4, tuned_rounds=tuned)
     task = founder.load(replace(spec, local_optimizer=optimizer), device=device)
     point = task.initial()
     with using(Kernels() if how == "specification" else fastest(torch.device(device))):
         for step in 1, 2:
             point = point - travel(task, step=step, start=point)
     assert task.loss(point) < task.loss(task.initial())
-    assert digest(point.tobytes()).hex()[:16] == "f5cc537df2b0e57b"
+    assert digest(point.tobytes()).hex()[:16] == pinned
 
 
 def test_muon_takes_the_hidden_matrices_alone(founder):
@@ -372,7 +400,18 @@ def test_rounds_of_hf_from_scratch_have_their_own_rates_unless_the_file_gives_on
         default_optimizer(spec, 20, keys) for keys in ({}, {"learning_rate": 1}, {"name": "adamw"})
     )
     assert (own.learning_rate, own.muon_gain) == pytest.approx((0.01, 1 / 3))
-    assert given == adamw and (given.learning_rate, given.muon_gain) == (0.002, 1)
+    assert (given.learning_rate, given.muon_gain) == (adamw.learning_rate, adamw.muon_gain) == (0.002, 1)
+    assert own.tuned_rounds and given.tuned_rounds and not adamw.tuned_rounds
+
+
+@pytest.mark.parametrize("tuned", [True, False])
+def test_a_successor_has_tuned_rounds_only_if_its_run_had_them(tmp_path, tuned):
+    run = found_run(tmp_path, f"{TINY_TEXT}local_steps = 2")
+    assert run.task.local_optimizer.tuned_rounds and run.precision.input_bits >= 4
+    stored = default_optimizer(run.task, run.steps, tuned=tuned)
+    earlier = replace(run, task=replace(run.task, local_optimizer=stored))
+    assert RunFile(tmp_path / "run.toml").charter(tmp_path / "shards", earlier=earlier).optimizer == stored
+    assert (stored.tuned_rounds, stored.final_rate_share) == (tuned, 0.1 * tuned)
 
 
 def test_a_stored_run_that_names_no_products_keeps_the_fine_ones(tmp_path):

@@ -22,6 +22,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
+from swarmgrad.node.setup.advice import remedies
 from swarmgrad.node.setup.forecast import UNCERTAINTY, Forecast
 from swarmgrad.node.setup.founding import Charter, check_statistics, found, outline, settle
 from swarmgrad.node.setup.invitations import terms
@@ -225,7 +226,9 @@ def _foretell(heading: str, planned: Run, forecast: Forecast) -> None:
         say(f"By its time to a loss, the swarm is worth {worth:.2f} such machines with plain PyTorch.")
         if worth < UNCERTAINTY:
             verb = "would" if worth < 1 else "may"
-            say(f"One machine alone {verb} be quicker. Pooling needs more peers, or larger batches.")
+            say(f"One machine alone {verb} be quicker.")
+            for better, change in remedies(forecast, planned.steps, precision):
+                say(f"  The worth would be {better:.2f} {change}.")
 
 
 def _describe_arithmetic(task: TaskSpec) -> None:

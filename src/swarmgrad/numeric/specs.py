@@ -139,6 +139,12 @@ class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """The start and stop of each buffer that holds only zeros and ones. Founding finds any."""
     unlike_rows: tuple[str, ...] = ()
     """In rounds, the tensors whose values each keep their own second moment. Only stored runs have any."""
+    tuned_rounds: bool = False
+    """In rounds, whether the rate rises within each, and each token's rows move by how common that token is.
+
+    It saves a new run of Muon from scratch a third of its tokens, so founding sets it there. Stored runs lack
+    it, and it was not measured on a fine-tune (journal/better-rounds.md).
+    """
     brakes: bool = False
     """For SGD: whether `braking` applies. Founding sets it, so only an earlier format lacks it."""
 

@@ -124,6 +124,10 @@ class Task(ABC):
         """Of the examples in the batch that `seed` fixes, if the task can make them without a gradient."""
         return b""
 
+    def row_uses(self, seeds: Sequence[bytes]) -> dict[str, NDArray[np.int64]]:
+        """For each matrix that has a row for each token: how often these batches hold that token."""
+        return {}
+
     def workspace(self) -> Workspace:
         """Where a round of local steps is to run."""
         return Workspace(self.gradient)

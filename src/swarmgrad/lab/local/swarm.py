@@ -27,7 +27,8 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.marks import Marks
 from swarmgrad.node.migration.procedure import migrate_together
 from swarmgrad.node.settings import Contact, Pass, Settings
-from swarmgrad.node.setup.choice import SCRIPT_BATCHES, advice_on_script, with_best_rounds
+from swarmgrad.node.setup.advice import advice_on_script
+from swarmgrad.node.setup.choice import SCRIPT_BATCHES, with_best_rounds
 from swarmgrad.node.setup.forecast import Forecast
 from swarmgrad.node.setup.founding import Charter, check_statistics, found, settle
 from swarmgrad.node.setup.overrides import overridden

@@ -3,14 +3,15 @@
 import dataclasses
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.setup.forecast import FEWEST_ROUNDS, UNCERTAINTY, Forecast
 from swarmgrad.node.storage.shelf import Shelf
-from swarmgrad.numeric.specs import FITTED_BITS, Precision
-from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, Workload
+from swarmgrad.numeric.specs import FITTED_BITS, ROUND_BITS, Precision
+from swarmgrad.protocol.types.run import MAX_BATCH_BYTES
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.founding.arithmetic import may_be_exact
 from swarmgrad.tasks.registry import founding_threads, is_from_scratch, least_floats, load_task
@@ -22,6 +23,8 @@ LONGEST_CHOSEN_ROUND = 128
 """It stays near what has been measured."""
 FEWEST_JOINED_ROUNDS = 3
 """Batches that are so small that a step would have fewer rounds are left to single steps."""
+ENOUGH = 0.95
+"""A step gets the fewest rounds that keep this share of the worth, since further ones only use up data."""
 SCRIPT_BATCHES = 1
 """A script's rate suits its own batch and its own number of steps, so by default the run keeps both.
 
@@ -29,18 +32,33 @@ Fewer steps undertrain it, and more passes over its data overfit (journal/bugs/s
 """
 
 
-def best_length(forecast: Forecast, gradients: int) -> int:
-    """Of a round, in a run of so many optimizer steps. It is 1 if single steps are about as good."""
-    longest, rounds = min(LONGEST_CHOSEN_ROUND, gradients // FEWEST_ROUNDS), forecast.with_joined_batches()
+class Rounds(NamedTuple):
+    worth: float
+    length: int
+    count: int
+    """In a step."""
+
+
+def best_rounds(forecast: Forecast, gradients: int) -> Rounds | None:
+    """For a run of so many optimizer steps, unless single steps are about as good."""
+    longest, joined = min(LONGEST_CHOSEN_ROUND, gradients // FEWEST_ROUNDS), forecast.with_joined_batches()
     if dataset := forecast.task.dataset:
         longest = min(longest, MAX_BATCH_BYTES // (forecast.joined * dataset.batch_bytes))
-    too_few = forecast.joined > 1 and rounds.step_batches < FEWEST_JOINED_ROUNDS
+    too_few = forecast.joined > 1 and joined.step_batches < FEWEST_JOINED_ROUNDS
     if longest < 2 or too_few or not forecast.gradient_seconds:
-        return 1
-    fitted = Precision(FITTED_BITS, FITTED_BITS)
-    worth, length = max((rounds.worth(n, gradients // n, fitted), n) for n in range(2, longest + 1))
-    single = forecast.worth(1, gradients, Precision(8, 8))
-    return length if worth >= UNCERTAINTY * single else 1
+        return None
+    bits = Precision(*[ROUND_BITS if is_from_scratch(forecast.task) else FITTED_BITS] * 2)
+
+    def best_of(count: int) -> Rounds:
+        sized = dataclasses.replace(joined, step_batches=count)
+        return max(Rounds(sized.worth(n, gradients // n, bits), n, count) for n in range(2, longest + 1))
+
+    best = most = best_of(joined.workload(2).step_batches)
+    while not forecast.step_batches and best.count > 1:
+        if (fewer := best_of(best.count * 3 // 4)).worth < ENOUGH * most.worth:
+            break
+        best = fewer
+    return best if best.worth >= UNCERTAINTY * forecast.worth(1, gradients, Precision(8, 8)) else None
 
 
 def with_best_rounds(
@@ -55,11 +73,11 @@ def with_best_rounds(
     with stages() as tell:
         tell("choosing the length of a round")
         task = load_task(spec, Machine(Shelf(shards).path, founding_threads(spec)))
-        length = best_length(dataclasses.replace(given, tensors=task.table()), gradients)
-        if length == 1 or not may_be_exact(spec, task):
+        best = best_rounds(dataclasses.replace(given, tensors=task.table()), gradients)
+        if not (best and may_be_exact(spec, task)):
             return given
-    chosen = given.with_joined_batches()
-    _explain_rounds(length, chosen.workload(length).step_batches, given, report)
+    chosen, length = dataclasses.replace(given.with_joined_batches(), step_batches=best.count), best.length
+    _explain_rounds(length, best.count, given, report)
     dataset = spec.dataset and regrouped(spec.dataset, shards, length * given.joined)
     spec = replace(chosen.task, local_steps=length, dataset=dataset, counts_gradients=True)
     return dataclasses.replace(chosen, task=spec)
@@ -77,18 +95,3 @@ def _explain_rounds(length: int, rounds: int, given: Forecast, report: Callable[
         f"The run will read {share:.0%} of the data that single steps would."
     )
     report("Rounds learn less from the same data. For the same loss, allow up to half as much more.")
-
-
-def advice_on_script(workload: Workload, crews: int) -> str:
-    """For a run that ends after its script's own epochs."""
-    if (batches := workload.step_batches) > SCRIPT_BATCHES:
-        return (
-            f"The script's loop takes {batches:,} times as many steps, so this run may learn far less, "
-            f"unless you have divided the script's batch_size by {batches:,}."
-        )
-    if crews > batches:
-        return (
-            f"A step has one batch, as in the script, so only one of {crews:,} crews has work. To share it, "
-            f"divide the script's batch_size by a number up to {crews:,}, and give that as step_batches."
-        )
-    return ""

@@ -32,8 +32,8 @@ SHARED_MUON_OPERATIONS = 6e10
 """In a second. In single steps each peer runs Muon on its processor, in float32."""
 PLAIN_SHARES = {"exact": 0.75, "float64": 1 / 3}
 """Of a gradient's time, that one machine would take in PyTorch's own arithmetic, if nobody timed it."""
-BUSY_SLOWDOWN = 94 / 73
-"""A gradient has taken up to so many times as long in a peer at work as when it was timed alone."""
+BUSY_SLOWDOWN = 1.2
+"""A step waits for the slowest of many busy processors, which also measure the held-out loss."""
 UNCERTAINTY = 1.3
 """The worth is no better than this."""
 FEWEST_ROUNDS = 20
@@ -189,6 +189,12 @@ class Forecast:
         local = self.task.local_optimizer
         return (self.optimizer if length == 1 else local.name if local else "muon") == "muon"
 
+    @property
+    def _knee(self) -> float:
+        local = self.task.local_optimizer
+        is_tuned = local.tuned_rounds if local else is_from_scratch(self.task)
+        return learning.TUNED_KNEE if is_tuned else learning.PLAIN_KNEE
+
     def computing_seconds(self, length: int) -> float:
         """Of one gradient or round."""
         seconds = self.gradient_seconds or 0
@@ -210,7 +216,8 @@ class Forecast:
         return round((size("input") * jobs / self.crews + size("slice")) * (1 - 1 / self.crews))
 
     def step_seconds(self, length: int, precision: Precision) -> float:
-        computing = self._job_batches(length) * self.computing_seconds(length)
+        slowdown = BUSY_SLOWDOWN if self.expected.device == "cpu" else 1
+        computing = slowdown * self._job_batches(length) * self.computing_seconds(length)
         sending = self.upload_bytes(length, precision) * 8e-6 / (UPLINK_USE * self.mbit)
         muon = self._muon_seconds(SHARED_MUON_OPERATIONS) if length == 1 and self._has_muon(1) else 0
         besides = ROUND_TRIPS * self.round_trip_seconds + STEP_SECONDS + FLOAT_SECONDS * self.floats + muon
@@ -219,11 +226,10 @@ class Forecast:
     def worth(self, length: int, steps: int, precision: Precision) -> float:
         """How many times as long one such machine would take to the run's loss, in plain PyTorch."""
         counted, tokens = self.counted_batches(length), self.tokens or FEWEST_TOKENS
-        excess = learning.excess_of_rounds(counted, steps) if length > 1 else 1
+        excess = learning.excess_of_rounds(counted, steps, self._knee) if length > 1 else 1
         if is_from_scratch(self.task) and not self._has_muon(length):
             excess *= learning.ADAMW_EXCESS
-        batches = learning.taught(steps * length, counted * tokens, excess) / tokens
+        batches = learning.taught(steps * length, counted, tokens, excess)
         share = self.expected.plain_share or PLAIN_SHARES.get(self.task.arithmetic or "exact", 1)
         alone = batches * (self.gradient_seconds or 0) * share
-        slowdown = BUSY_SLOWDOWN if self.expected.device == "cpu" else 1
-        return alone / (slowdown * steps * self.step_seconds(length, precision))
+        return alone / (steps * self.step_seconds(length, precision))

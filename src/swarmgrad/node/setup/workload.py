@@ -9,8 +9,8 @@ from swarmgrad.protocol.types.run import MAX_JOB_BATCHES, MAX_STEP_BATCHES, Rule
 
 EARLIER_CALLS = 9
 """Crews are planned at the size that they have on a run's tenth ring. Later rings have slightly larger."""
-MOST_ROUNDS = 32
-"""More rounds in one step teach hardly more."""
+MOST_ROUNDS = 128
+"""Nobody has measured more in one step."""
 
 
 def expected_peers(run: Run) -> int:
@@ -51,8 +51,8 @@ def of_single_steps(rules: Rules, peers: int, awake: int | None = None, step_bat
 
 
 def of_rounds(rules: Rules, peers: int, awake: int | None = None, step_batches: int = 0) -> Workload:
-    """A job is one round, so a step gets a round for each crew that the honest members can form."""
-    return Workload(step_batches or min(crews(rules, peers, awake or honest(rules, peers)), MOST_ROUNDS), 1)
+    """A job is one round, so a step gets a round for each crew of those who are `awake`, or else of all."""
+    return Workload(step_batches or min(crews(rules, peers, awake or peers), MOST_ROUNDS), 1)
 
 
 def for_swarm(rules: Rules, task: TaskSpec, peers: int) -> Workload:

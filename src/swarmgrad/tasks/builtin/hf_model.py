@@ -248,6 +248,9 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
             else:
                 getattr(model, f"{kind}_checkpointing_disable")()
 
+    def token_layers(self, model: PreTrainedModel) -> list[nn.Module | None]:
+        return [model.get_input_embeddings(), model.get_output_embeddings()]
+
     def logits(self, model: PreTrainedModel, tokens: Tensor) -> Tensor:
         scores: Tensor = forward(model, tokens).logits
         return scores

@@ -2,13 +2,14 @@
 
 import math
 from abc import abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import Protocol
 
 import numpy as np
 import torch
-from torch import Tensor
+from numpy.typing import NDArray
+from torch import Tensor, nn
 from torch.nn import functional
 
 from swarmgrad.numeric.specs import Role
@@ -56,6 +57,18 @@ class LanguageModelTask(TorchTask[Model]):
     @abstractmethod
     def logits(self, model: Model, tokens: Tensor) -> Tensor:
         """Scores for the token after each of `tokens`."""
+
+    @abstractmethod
+    def token_layers(self, model: Model) -> Sequence[nn.Module | None]:
+        """Those whose `weight` has a row for each token."""
+
+    def row_uses(self, seeds: Sequence[bytes]) -> dict[str, NDArray[np.int64]]:
+        layers = self.token_layers(self._model)
+        names = {f"{name}.weight" for name, layer in self._model.named_modules() if layer in layers}
+        windows = np.concatenate([self._corpus.batch(seed, self._sizes.batch) for seed in seeds])
+        tokens = np.where(windows < 0, ~windows, windows).ravel()
+        tables = (row for row in self._with_role("trained") if row.name in names and len(row.shape) == 2)
+        return {row.name: np.bincount(tokens, minlength=row.shape[0])[: row.shape[0]] for row in tables}
 
     def window_loss(self, model: Model, windows: Tensor) -> Tensor:
         """The mean loss on predicting each row of `windows` from its second token on."""

@@ -87,6 +87,9 @@ class TextTask(LanguageModelTask[ByteTransformer]):
     def logits(self, model: ByteTransformer, tokens: Tensor) -> Tensor:
         return model.forward(tokens)
 
+    def token_layers(self, model: ByteTransformer) -> list[nn.Module]:
+        return [model.embedding, model.head]
+
     def sample(self, parameters: Vector) -> str:
         written = bytes(self.continue_held_out(parameters, SAMPLE_BYTES))
         return printable(written.decode(errors="replace"))

@@ -1,5 +1,6 @@
 """How long one thread of the founder's machine takes for a gradient."""
 
+import sys
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -23,6 +24,11 @@ class Stopwatch:
     def time(self, task: Task, parameters: Vector, seed: int) -> None:
         """The task is not fit to train afterwards."""
         batches = proven_batches(seed)
+        if torch := sys.modules.get(
+            "torch"
+        ):  # A volunteer has one, and the clock would count those that spin.
+            threads = torch.get_num_threads()
+            torch.set_num_threads(1)
         inner, steps = (task.inner, TRIAL_STEPS) if isinstance(task, Rounds) else (task, 1)
         self.seconds = _least(partial(task.gradient, parameters, batch, 1.0) for batch in batches) / steps
         shares = []
@@ -30,6 +36,8 @@ class Stopwatch:
             with suppress(Exception):  # A model need not work in an arithmetic that the run does not use.
                 shares.append(_least(way) / self.seconds)
         self.plain_share = min(shares, default=None)
+        if torch:
+            torch.set_num_threads(threads)
 
 
 def _least(computations: Iterable[Callable[[], object]]) -> float:

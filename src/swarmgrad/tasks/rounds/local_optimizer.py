@@ -2,11 +2,15 @@
 
 An AdamW that began as usual would take a full step on every value at once, however little its gradient says,
 and with rare tokens that ruins a run. So each second moment begins as a mean over many rows, which gives
-way to its own squares (journal/moments-in-rounds.md).
+way to its own squares (journal/moments-in-rounds.md). A task that can count its tokens knows better than that
+how large each row's gradients will be (journal/better-rounds.md).
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from swarmgrad.numeric.muon import MATRIX, Array, orthogonalized
 from swarmgrad.numeric.rates import for_tensor, learning_rate, momentum
@@ -15,6 +19,12 @@ from swarmgrad.tasks.workspace import Workspace
 
 POOL_WEIGHT = 19
 """For how many gradients the mean over many rows counts in a second moment. That is a `beta2` of 0.95."""
+SPARE_USES = 4
+"""Each token counts as if a round had it so many more times, since one round says little of a rare one."""
+RAMP = 0.3
+"""In a tuned round the rate rises from 1 - RAMP to 1 + RAMP times itself, since early steps know least."""
+EXTRA_STEPS = 4
+"""Its last step goes on for up to so many more, to spend the momentum that the round would otherwise drop."""
 
 Formula = Callable[..., Array]
 
@@ -44,10 +54,27 @@ def places_of(table: Sequence[TensorSpec]) -> Iterator[Place]:
             start += tensor.size
 
 
+def _shares(uses: NDArray[np.int64]) -> Array:
+    """A column of how common each row's token is. Its mean is 1."""
+    counts = uses[:, None] + SPARE_USES
+    return (counts * len(counts) / counts.sum()).astype(np.float32)
+
+
 class LocalOptimizer:
     """Moves `point`, which holds the whole vector, one tensor at a time."""
 
-    def __init__(self, spec: OptimizerSpec, places: Sequence[Place], space: Workspace, point: Array) -> None:
+    def __init__(
+        self,
+        spec: OptimizerSpec,
+        places: Sequence[Place],
+        space: Workspace,
+        point: Array,
+        length: int,
+        uses: Mapping[str, NDArray[np.int64]],
+    ) -> None:
+        """The round has `length` steps. `uses` are its `Task.row_uses`."""
+        self._count = length
+        self._shares = {name: space.load(_shares(counts)) for name, counts in uses.items()}
         self._spec, self._places, self._space, self._point = spec, places, space, point
         self._specs = [for_tensor(spec, place.tensor) for place in places]
         self._sums: dict[int, Array] = {}
@@ -59,8 +86,8 @@ class LocalOptimizer:
         """What this step keeps of a second moment, and the weight that the mean over rows still has."""
         self._steps = 0
 
-    def step(self, gradient: Array, time: float | None, stride: float) -> None:
-        """`time` and `stride` count the swarm's steps. Without a time, every rate is at its peak."""
+    def step(self, gradient: Array, time: float | None) -> None:
+        """`time` counts the swarm's steps. Without a time, every rate is at its peak."""
         kept = self._spec.momentum if time is None else momentum(self._spec, time)
         self._forgotten *= kept
         self._steps += 1
@@ -72,13 +99,20 @@ class LocalOptimizer:
             if place.tensor.role == "averaged":
                 weights -= slope
                 continue
-            rate = spec.learning_rate if time is None else learning_rate(spec, time, stride)
+            rate = spec.learning_rate if time is None else self._rate(spec, time)
             slope = slope if excess is None else slope / excess
             shrink = 1 - rate * spec.weight_decay
             if spec.weight_decay and spec.name in ("sgd", "adam"):
                 # It passes through the momentum, as in PyTorch.
                 slope, shrink = slope + weights * spec.weight_decay, 1
             self._move(weights, shrink, rate, *self._direction(number, slope, kept))
+
+    def _rate(self, spec: OptimizerSpec, time: float) -> float:
+        rate = learning_rate(spec, time, 1 / self._count)
+        if not spec.tuned_rounds:
+            return rate
+        rate *= 1 + RAMP * ((2 * self._steps - 1) / self._count - 1)
+        return rate * (1 + min(EXTRA_STEPS, self._count / 4)) if self._steps == self._count else rate
 
     def _move(self, weights: Array, shrink: float, rate: float, direction: Formula, *arrays: Array) -> None:
         self._space.evaluate(
@@ -146,9 +180,14 @@ class LocalOptimizer:
 
         Beside Muon it begins at the first gradient's mean square. Otherwise it leans on its column's mean in
         all gradients so far, since features may differ in size, and a batch may miss a whole tensor.
+        A table of tokens has one moment for each row: its token's share of the table's mean square so far.
         """
         spec, space, beta2 = self._spec, self._space, self._beta2
         earlier, alone = self._squares.get(number), self._places[number].tensor.name in spec.unlike_rows
+        if (shares := self._shares.get(self._places[number].tensor.name)) is not None:
+            mean = space.mean(slope * slope, MATRIX)
+            self._squares[number] = total = mean if earlier is None else earlier + mean
+            return [shares * (total * (1 / self._steps))]
         seeded = spec.name == "muon" and not alone
         held = [] if earlier is None else [space.fetch(earlier)]
         start = [space.mean(slope * slope, MATRIX)] if seeded and not held else held

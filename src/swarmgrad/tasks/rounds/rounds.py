@@ -27,9 +27,16 @@ OUTER = OptimizerSpec(
 """The swarm's step along the mean of the rounds. They have followed the schedule already."""
 SCRATCH_MOMENTS = {"momentum": 0.8, "beta2": 0.999}
 """For Muon's rounds from scratch. At its default rate a fine-tune loses (journal/round-settings.md)."""
+FINAL_RATE_SHARE, MOST_DECAY = 0.1, 0.02
+"""Of tuned rounds, whose mean is far less noisy than any one of them."""
 TRIAL_STEPS = 2
 """Enough to use every operation of a round."""
 SCHEDULE_SAMPLES = 256
+
+
+def with_tuned_rounds(local: OptimizerSpec) -> OptimizerSpec:
+    decay = min(local.weight_decay, MOST_DECAY)
+    return replace(local, tuned_rounds=True, weight_decay=decay, final_rate_share=FINAL_RATE_SHARE)
 
 
 def default_outer(local: OptimizerSpec, local_steps: int, steps: int, *, script: bool) -> OptimizerSpec:
@@ -94,11 +101,13 @@ class Rounds(Task):
     def _travel(self, parameters: Vector, seed: bytes, share: float, times: Sequence[float | None]) -> Vector:
         space = self.inner.workspace()
         point = space.load(parameters)
-        optimizer = LocalOptimizer(self.local_optimizer, self._places, space, point)
+        seeds = [seed_of_step(seed, number) for number in range(len(times))]
+        uses = self.inner.row_uses(seeds) if self.local_optimizer.tuned_rounds else {}
+        optimizer = LocalOptimizer(self.local_optimizer, self._places, space, point, len(times), uses)
         with np.errstate(all="ignore"):  # The caller looks for values that are not finite.
-            for number, time in enumerate(times):
+            for own, time in zip(seeds, times, strict=True):
                 self.between_steps()
-                optimizer.step(space.gradient(point, seed_of_step(seed, number), share), time, 1 / len(times))
+                optimizer.step(space.gradient(point, own, share), time)
             del optimizer
             end = space.unload(point)
             return np.subtract(parameters, end, out=end)
