@@ -59,7 +59,7 @@ def test_a_step_gets_as_many_rounds_as_pay():
     def rounds(peers):
         planned = forecast(100_000_000, peers=peers, gradient_seconds=1)
         scratch = replace(planned.task, options=planned.task.options | {"config": {"hidden_size": 1024}})
-        return best_rounds(dataclasses.replace(planned, task=scratch), 100_000).count, planned.crews
+        return best_rounds(dataclasses.replace(planned, task=scratch), 100_000).batches, planned.crews
 
     assert rounds(16) == (5, 5)
     assert 32 < rounds(1800)[0] < 128 < rounds(1800)[1]

@@ -156,7 +156,7 @@ def test_an_abandoned_round_leaves_no_trace(founder):
 
 @pytest.mark.parametrize("device", DEVICES)
 @pytest.mark.parametrize("how", ["fastest", "specification", "short of memory", "no room"])
-@pytest.mark.parametrize(("tuned", "pinned"), [(False, "f5cc537df2b0e57b"), (True, "PIN")])
+@pytest.mark.parametrize(("tuned", "pinned"), [(False, "f5cc537df2b0e57b"), (True, "ed33aba8c6cc9779")])
 def test_two_rounds_give_their_pinned_hash(founder, monkeypatch, tmp_path, device, how, tuned, pinned):
     if how in ("short of memory", "no room"):
         monkeypatch.setattr(device_memory, "free_bytes", lambda _: 1e6 + 25_000 * (how != "no room"))

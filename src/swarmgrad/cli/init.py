@@ -228,7 +228,7 @@ def _foretell(heading: str, planned: Run, forecast: Forecast) -> None:
             verb = "would" if worth < 1 else "may"
             say(f"One machine alone {verb} be quicker.")
             for better, change in remedies(forecast, planned.steps, precision):
-                say(f"  The worth would be {better:.2f} {change}.")
+                say(f"The worth would be {better:.2f} {change}.")
 
 
 def _describe_arithmetic(task: TaskSpec) -> None:

@@ -35,8 +35,8 @@ Fewer steps undertrain it, and more passes over its data overfit (journal/bugs/s
 class Rounds(NamedTuple):
     worth: float
     length: int
-    count: int
-    """In a step."""
+    batches: int
+    """The rounds in a step."""
 
 
 def best_rounds(forecast: Forecast, gradients: int) -> Rounds | None:
@@ -54,8 +54,8 @@ def best_rounds(forecast: Forecast, gradients: int) -> Rounds | None:
         return max(Rounds(sized.worth(n, gradients // n, bits), n, count) for n in range(2, longest + 1))
 
     best = most = best_of(joined.workload(2).step_batches)
-    while not forecast.step_batches and best.count > 1:
-        if (fewer := best_of(best.count * 3 // 4)).worth < ENOUGH * most.worth:
+    while not forecast.step_batches and best.batches > 1:
+        if (fewer := best_of(best.batches * 3 // 4)).worth < ENOUGH * most.worth:
             break
         best = fewer
     return best if best.worth >= UNCERTAINTY * forecast.worth(1, gradients, Precision(8, 8)) else None
@@ -76,8 +76,8 @@ def with_best_rounds(
         best = best_rounds(dataclasses.replace(given, tensors=task.table()), gradients)
         if not (best and may_be_exact(spec, task)):
             return given
-    chosen, length = dataclasses.replace(given.with_joined_batches(), step_batches=best.count), best.length
-    _explain_rounds(length, best.count, given, report)
+    chosen, length = dataclasses.replace(given.with_joined_batches(), step_batches=best.batches), best.length
+    _explain_rounds(length, best.batches, given, report)
     dataset = spec.dataset and regrouped(spec.dataset, shards, length * given.joined)
     spec = replace(chosen.task, local_steps=length, dataset=dataset, counts_gradients=True)
     return dataclasses.replace(chosen, task=spec)

@@ -249,7 +249,7 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
                 getattr(model, f"{kind}_checkpointing_disable")()
 
     def token_layers(self, model: PreTrainedModel) -> list[nn.Module | None]:
-        return [model.get_input_embeddings(), model.get_output_embeddings()]
+        return [model.get_input_embeddings(), model.get_output_embeddings()]  # type: ignore[no-untyped-call]
 
     def logits(self, model: PreTrainedModel, tokens: Tensor) -> Tensor:
         scores: Tensor = forward(model, tokens).logits
