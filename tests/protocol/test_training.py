@@ -24,6 +24,23 @@ class Withhold(Member):
         return None if blob else (message, blob)
 
 
+class Lure(Withhold):
+    """It offers to deliver at once, and answers each order with a wait of days."""
+
+    def receive(self, sender, message, blob):
+        if isinstance(message, messages.Take):
+            queued = messages.Queued(message.try_number, tuple((p, messages.MAX_MS) for p in message.parts))
+            other = self.swarm.members[sender]
+            self.swarm.at(self.swarm.now + 0.04, other.act, other.receive, self.me, queued, None)
+        else:
+            super().receive(sender, message, blob)
+
+    def sends(self, to, message, blob):
+        if isinstance(message, messages.Offer):
+            message = replace(message, busy_ms=0, part_ms=0)
+        return super().sends(to, message, blob)
+
+
 class NoSlices(Member):
     def sends(self, to, message, blob):
         return (message, blob) if isinstance(message, messages.UpdateShare) else None
@@ -103,7 +120,7 @@ def test_a_calm_step_takes_one_try_and_about_two_vectors_from_each_member(member
     assert not swarm.state.workers.scores and not convicted(swarm)
 
 
-@pytest.mark.parametrize("attacker", [Withhold, NoSlices, Junk, HalfOfTheMates, Greedy])
+@pytest.mark.parametrize("attacker", [Withhold, Lure, NoSlices, Junk, HalfOfTheMates, Greedy])
 @pytest.mark.parametrize("members", [7, 20, 40])
 def test_attacks_on_the_exchange_cost_time_but_no_step(members, attacker):
     swarm = warm(members, attacker)
@@ -117,6 +134,20 @@ def test_every_liar_is_convicted_and_nobody_else(attacker):
     swarm = warm(20, attacker)
     steps_per_second(swarm)
     assert convicted(swarm) == swarm.hostile
+
+
+def test_an_order_goes_back_to_a_source_that_it_has_left_for_a_false_promise():
+    swarm = warm(5)
+    member, part = swarm.members[swarm.view.crews[0][0]], messages.Part(0, 1)
+    attempt = member.trainer._attempt
+    while attempt.stage.number != swarm.current.number:
+        attempt = swarm.run(steps=1, seconds=0.01) and member.trainer._attempt
+    intake, number, (honest, liar) = attempt._exchange.intake, swarm.current.number, attempt.stage.wide[:2]
+    intake.on_offer(honest, messages.Offer(number, (part,), 1000, 0))
+    intake.on_offer(liar, messages.Offer(number, (part,), 0, 0))
+    intake.on_queued(liar, messages.Queued(number, ((part, messages.MAX_MS),)))
+    sends = [effect for effect in member.ctx.effects if isinstance(effect.message, messages.Take)]
+    assert [send.to for send in sends] == [[honest], [liar], [honest]]
 
 
 def test_quick_uplinks_carry_the_load_of_slow_ones():

@@ -3,6 +3,7 @@
 Members state their own speeds. One that keeps breaking its word counts as slow, whatever it states.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -14,7 +15,10 @@ from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Drop, Got
 
 EXTRA_SUPPLIERS = 32
 """Most members that can be dialled may be hostile, so many are asked."""
+MOST_OFFERED = 8 * MAX_PARTS
+"""I remember so many offered parts of one member in a try."""
 UNTIMED_SHARE = 3 / 4
+"""On lines that have just turned out slow, an order may take this share of a step's time."""
 GAIN_ROUND_TRIPS = 2.0
 """An order is moved only to gain so much, since its source may send the part before it hears of that."""
 
@@ -40,6 +44,7 @@ class Intake:
     ) -> None:
         self._stage, self._needs, self._makers = stage, needs, makers
         self._sources: dict[PeerId, _Source] = {}
+        self._offers = Counter[PeerId]()
         self._orders: dict[Part, _Order] = {}
         self._taken_from: dict[Part, set[PeerId]] = {}
         """All who may still deliver each part."""
@@ -88,8 +93,11 @@ class Intake:
     def on_offer(self, sender: PeerId, offer: Offer) -> None:
         stage, asked = self._stage, self._asked.get(sender, ())
         # Honest members offer a stranger only what it has asked for.
-        parts = [p for p in offer.parts if (sender in stage.neighbours or p in asked) and stage.can_exist(p)]
+        parts = [p for p in offer.parts if sender in stage.neighbours or p in asked]
         self._sources[sender] = _Source(stage.ctx.now + offer.busy_ms / 1000, offer.part_ms / 1000)
+        self._offers[sender] += len(parts)
+        if self._offers[sender] > MOST_OFFERED:
+            return
         for part in parts:
             stage.offered_by.setdefault(part, set()).add(sender)
         self.review(parts)
@@ -99,8 +107,10 @@ class Intake:
         for part, ms in queued.times:
             if (order := self._orders.get(part)) and order.source == sender and not order.is_answered:
                 self._note_answer(order)
-                self._sources[sender].free_at, order.due = now + queued.busy_ms / 1000, now + ms / 1000
+                order.due = now + ms / 1000
                 mine.append(part)
+        if mine:
+            self._sources[sender].free_at = max(self._orders[part].due for part in mine)
         self.review(mine)
 
     def _note_answer(self, order: _Order) -> None:
@@ -129,10 +139,13 @@ class Intake:
         stage.ctx.random.shuffle(needed)
         for part in sorted(needed, key=lambda part: part.is_slice):
             old, taken = self._orders.get(part), self._taken_from.setdefault(part, set())
-            # Only a lost order may go back to a source that I have left, or it could go to and fro.
-            offerers = stage.offered_by[part] - (taken if old else self._failed.get(part, set()))
+            # Only an order that is lost or far off goes back to a source, or it could go to and fro.
+            is_near = old and old.due < stage.ctx.now + stage.timing.wait
+            offerers = stage.offered_by[part] - (taken if is_near else self._failed.get(part, set()))
             due, best = min(((self._due(p) + self._penalty(p), p) for p in offerers), default=(0, None))
-            if best is None or (old and due + gain >= old.due + self._penalty(old.source)):
+            if best is None or (
+                old and (best == old.source or due + gain >= old.due + self._penalty(old.source))
+            ):
                 continue
             if old and not self._penalty(old.source):
                 drops.setdefault(old.source, []).append(part)
@@ -163,7 +176,6 @@ class Intake:
                 self.give_up(part, order.source)
 
         if self._orders.get(part) is order:
-            # On lines that have just turned out slow, no source can know how long it will take.
             stage.after(lambda: max(deadline - watched_at, UNTIMED_SHARE * ctx.untimed_seconds), check)
 
     def give_up(self, part: Part, source: PeerId) -> None:

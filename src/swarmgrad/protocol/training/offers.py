@@ -76,7 +76,8 @@ class Offers:
         return part in self._awaited.get(peer, ())
 
     def on_ask(self, sender: PeerId, parts: Sequence[Part]) -> None:
-        self._awaited.setdefault(sender, set()).update(filter(self._stage.can_exist, parts))
+        if len(awaited := self._awaited.setdefault(sender, set())) < MAX_PARTS:
+            awaited.update(parts)
         self._offer(
             sender, [part for part in dict.fromkeys(parts) if part not in self._taken.get(sender, ())]
         )
@@ -121,7 +122,7 @@ class Offers:
         times = tuple((part, self._ms(places[part])) for part in new)
         # Small parts are their own answer.
         if any(ms > _ms(stage.timing.round_trip / 2) for _, ms in times):
-            stage.send([sender], Queued(stage.number, times, self._ms(max(places.values()))))
+            stage.send([sender], Queued(stage.number, times))
         self._pump()
 
     def on_drop(self, sender: PeerId, parts: Sequence[Part]) -> None:

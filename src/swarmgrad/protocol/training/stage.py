@@ -99,11 +99,6 @@ class Stage:
     def part_bytes(self) -> int:
         return self.view.codec(self.attempt.columns).size("input")
 
-    def can_exist(self, part: Part) -> bool:
-        return part.column < self.attempt.columns and -len(self.attempt.works) <= part.work < len(
-            self.attempt.works
-        )
-
     @cached_property
     def is_large(self) -> bool:
         """With so many neighbours, offering every part to all would cost more than sending the parts."""

@@ -90,10 +90,9 @@ class Take(OfTry, tag="take", frozen=True):
 
 
 class Queued(OfTry, tag="queued", frozen=True):
-    """The answer to an order: when each part will have left, and how long your next order would wait."""
+    """The answer to an order: when each part will have left."""
 
     times: Annotated[tuple[tuple[Part, Milliseconds], ...], Meta(max_length=MAX_PARTS)]
-    busy_ms: Milliseconds
 
 
 class Drop(OfTry, tag="drop", frozen=True):
