@@ -33,7 +33,7 @@ SOUGHT_AT_ONCE = 16
 """The new voters that one search polls. Silence may come of overload, so they are few."""
 
 
-def _sits_out(said: Status, height: int, round: int) -> bool:
+def _sits_out(said: Status | Poll, height: int, round: int) -> bool:
     return said.height == height and said.muted_through >= round
 
 
@@ -43,7 +43,7 @@ class StatusPoll:
     def __init__(self, ctx: Core, router: Router, status: Callable[[], Status]) -> None:
         self._ctx, self._router, self._status = ctx, router, status
         self.latest: dict[PeerId, Status] = {}
-        self._muted: dict[PeerId, Status] = {}
+        self._muted: dict[PeerId, Status | Poll] = {}
         self._heard_at: dict[PeerId, float] = {}
         self._sought: dict[PeerId, float] = {}
         """When I began to look for each distant voter."""
@@ -59,10 +59,13 @@ class StatusPoll:
         if peer >= 0:
             self.latest[peer], self._heard_at[peer] = status, self._ctx.now
             self._in_vain.pop(peer, None)
-            if status.muted_through >= 0:
-                self._muted[peer] = status
-                turn, peers = self._sitting_out
-                peers.add(peer) if _sits_out(status, *turn) else peers.discard(peer)
+            self.hear_of_rounds(peer, status)
+
+    def hear_of_rounds(self, peer: PeerId, said: Status | Poll) -> None:
+        if said.muted_through >= 0:
+            self._muted[peer] = said
+            turn, peers = self._sitting_out
+            peers.add(peer) if _sits_out(said, *turn) else peers.discard(peer)
 
     @property
     def room(self) -> int:
@@ -89,7 +92,7 @@ class StatusPoll:
         ctx, distant = self._ctx, sorted(filterfalse(self._rests, set(peers) - self._ctx.links))
         if not dialled_too:
             distant = [peer for peer in distant if not self._router.is_dialled(peer)]
-        signed = ctx.sign(Poll(ctx.view.height))
+        signed = ctx.sign(Poll(ctx.view.height, self._status().muted_through))
         count = min(len(distant), POLLS_PER_LINK * len(ctx.links), self.room if paced else len(distant))
         distant = ctx.random.sample(distant, len(distant) if count else 0)
         if count < len(distant):

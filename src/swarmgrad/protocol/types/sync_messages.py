@@ -44,6 +44,9 @@ class Status(Record, tag="status", frozen=True):
 class Poll(Statement, frozen=True):
     """To a voter that I have no link to: where do you stand?"""
 
+    muted_through: LastRound = -1
+    """As in my `Status`. A voter that sits out can save the others the wait for its vote."""
+
 
 class StatusReply(Statement, frozen=True):
     asker: Annotated[bytes, Meta(max_length=8)]
