@@ -32,6 +32,7 @@ Each figure is one run, unless it says otherwise.
 | The leaders of a closing are sent the entries a block ahead | Seconds for one of its blocks, among 110 and then 130 real peers | 1.0 to 1.5 | 0.9 to 1.1 |
 | A block's tallies, slices and presences are checked by the sum of their signatures | Milliseconds for 200 tallies, three times | 222 | 92 |
 | A leader drops copies before it checks their signatures | Checks of one submission behind NAT, among 20 | 4 | 1 |
+| A voter that sits out a round after its start also tells the few voters to whom it has no link | Seconds for 20 steps while three newcomers behind NAT get seats, simulated | 6.6 | 4.0 |
 | A voter does not ask others to carry its presence while it saves a block | Among 1,800, the single presences in one block, each a pairing for everybody | up to 58 | not measured |
 
 The first row's gain in speed is within the noise, since the exchange took most of those steps.
