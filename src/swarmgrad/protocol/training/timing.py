@@ -13,6 +13,8 @@ JITTER_SECONDS = 0.5
 GUESSED_ROUND_TRIP_SECONDS = 0.2
 EXCHANGE_WAITS = 8
 TELLING_TRIES, RELAYED_TRIES = 3, 2
+RELAYED_BYTES = 1_000_000
+"""Relays carry a smaller vector without holding anybody up."""
 NOTICED_SECONDS = 0.05
 """No job is stated to take less."""
 STATED_MARGIN = 1.25
@@ -79,7 +81,7 @@ class Timing:
         # One slow job may be chance. Two in a row count at once, before they cost me further misses.
         computing = max(median_low(self._batch_seconds), min(list(self._batch_seconds)[-2:]))
         lateness = max(0, self.pace.typical("model", 0, TELLING_TRIES) - self.wait / 2)
-        lateness += self.wait * all(self._is_relayed)
+        lateness += self.wait * (all(self._is_relayed) and self._vector_bytes > RELAYED_BYTES)
         # Differences that no step would notice must not keep a member out of the crews.
         needed_ms = 1000 * max(computing + lateness / self._job_batches, NOTICED_SECONDS / self._job_batches)
         if not needed_ms < self.batch_ms <= 1.1 * STATED_MARGIN * needed_ms:
