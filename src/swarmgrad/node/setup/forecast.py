@@ -20,7 +20,7 @@ from swarmgrad.tasks.registry import is_from_scratch
 UPLINK_MBIT: dict[Network, float] = {"internet": 20, "private": 1000, "machine": 10_000}
 ROUND_TRIP_SECONDS: dict[Network, float] = {"internet": 0.15, "private": 0.002, "machine": 0.002}
 ROUND_TRIPS, VOTING_TRIPS = 8, 4
-"""In a step, which takes two blocks. During the last few a crew can already compute its next job."""
+"""In a step, which takes two blocks. During the last few a crew can already compute a short job."""
 UPLINK_USE = 0.75
 """The share of an exchange for which a member's uplink is busy."""
 STEP_SECONDS, FLOAT_SECONDS = 0.03, 1.5e-8
@@ -221,7 +221,8 @@ class Forecast:
         sending = self.upload_bytes(length, precision) * 8e-6 / (UPLINK_USE * self.mbit)
         muon = self._muon_seconds(SHARED_MUON_OPERATIONS) if length == 1 and self._has_muon(1) else 0
         besides = ROUND_TRIPS * self.round_trip_seconds + STEP_SECONDS + FLOAT_SECONDS * self.floats + muon
-        return max(0, computing - VOTING_TRIPS * self.round_trip_seconds) + sending + besides
+        ahead = min(computing, VOTING_TRIPS * self.round_trip_seconds) if length == 1 else 0
+        return computing - ahead + sending + besides
 
     def worth(self, length: int, steps: int, precision: Precision) -> float:
         """How many times as long one such machine would take to the run's loss, in plain PyTorch."""
