@@ -370,15 +370,22 @@ def dealt(swarm):
 def test_each_gradient_is_of_the_data_of_its_step(streaming):
     swarm, data = streaming()
     swarm.hosts[5].profile.gradient_seconds *= 6
-    tasks, checked = (swarm.task, Shelf(swarm.shards).load_task(data.given_to(swarm.run.task))), set()
+    tasks = swarm.task, Shelf(swarm.shards).load_task(data.given_to(swarm.run.task))
+    jobs, runs, models = {}, {}, {}
 
-    def recompute(host, effect):
-        if isinstance(effect, fx.Perform) and isinstance(asked := effect.job, ComputeUpdate):
-            run, task = host.peer.ctx.view.run, tasks[asked.job.step >= 15]
-            true = compute_update(run, task, host.engine.model.parameters, asked.job, asked.name).root
-            checked.add((asked.name, true))
+    def note(host, effect):
+        """A job may be begun before the step that it follows is committed."""
+        runs[swarm.checker.view.step] = swarm.checker.view.run
+        if (model := host.engine.model) and model.step not in models:
+            models[model.step] = model.parameters.copy()
+        if isinstance(effect, fx.Perform) and isinstance(effect.job, ComputeUpdate):
+            jobs[effect.job.name] = effect.job.job
 
-    swarm.observers.append(recompute)
+    def true_root(name):
+        step = jobs[name].step
+        return compute_update(runs[step], tasks[step >= 15], models[step], jobs[name], name).root
+
+    swarm.observers.append(note)
     batches = dealt(swarm)
     swarm.wish(swarm.hosts[0], motion=Motion(1, encode(Change(data=data)), at=15))
     assert swarm.run_until(lambda: swarm.checker.view.step == 16, 120)
@@ -391,7 +398,7 @@ def test_each_gradient_is_of_the_data_of_its_step(streaming):
         for entry in block.entries
         if isinstance(entry, Tally) and entry.result.kind == "root"
     }
-    assert len(certified) > 40 and certified <= checked
+    assert len(certified) > 40 and all(root == true_root(name) for name, root in certified)
     later = {position: number for (step, position), number in batches.items() if step > 15}
     assert len(set(later.values())) == len(later) > 150 and max(later.values()) > 500
 

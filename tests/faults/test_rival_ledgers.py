@@ -187,6 +187,8 @@ def lose_a_disk_beside_a_second_ledger(*, invited_again):
     if invited_again:
         lost.peer.ctx.options = replace(lost.peer.ctx.options, anchor=(view.last_height, view.tip))
     swarm.start(liar)
+    if invited_again:
+        swarm.expect(lambda: liar.store.height() > view.last_height)
     swarm.wait(5)
     return swarm, lost
 

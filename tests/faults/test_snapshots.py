@@ -587,7 +587,7 @@ def test_the_first_block_of_a_snapshot_needs_a_quorum_too(monkeypatch, seats):
     base = next(
         block
         for block in swarm.checker.blocks[first.height :]
-        if block.checkpoint and block.step > first.step
+        if block.checkpoint and block.hashed_step > first.hashed_step
     )
     offer, domain = true_offer(liar, base.height, first.height), liar.peer.ctx.view.domain
 
