@@ -33,6 +33,7 @@ Each bug has a file in [bugs/](bugs/README.md), whose index lists the open ones.
 | [Foundations](foundations.md) | Why a projection, Tendermint's rules, and a protocol without I/O? | changed in part |
 | **The shape of a step** | | |
 | [Crews on a ring](ring-rules.md) | What are the rules of format 7, and do they make steps under attack? | current |
+| [Seeds and crew sizes](seeds-and-crew-sizes.md) | How does a large swarm get its ring although members withhold, and why are its crews larger than they must be? | current |
 | [Old attacks on the new rules](old-attacks.md) | Which rule of format 7 answers each earlier attack, and which test shows it? | current |
 | [Waits of an exchange](exchange-waits.md) | Why did calm swarms and slow lines flood themselves, and what ended that? | current |
 | [Offers](offers.md) | How do inputs and slices travel among crews, and what does a member state of its speed? | current |
