@@ -35,7 +35,7 @@ SIZES = {
     "llama-512": (512, 4, 8192, 4, 256),
     "llama-1024": (1024, 4, 8192, 2, 512),
     "llama-2048": (2048, 2, 8192, 1, 1024),
-    "llama-1.3b": (2048, 24, 32000, 8, 2048),
+    "llama-1.3b": (2048, 24, 32000, 1, 2048),
 }
 
 
@@ -47,6 +47,8 @@ def build(name, seed=0):
         return model, model
     from transformers import LlamaConfig, LlamaForCausalLM
 
+    from swarmgrad.tasks.builtin.hf_layers import fuse_layers
+
     torch.manual_seed(seed)
     config = LlamaConfig(
         vocab_size=vocabulary,
@@ -55,7 +57,7 @@ def build(name, seed=0):
         num_hidden_layers=layers,
         num_attention_heads=width // (128 if width >= 2048 else 64),
     )
-    model = LlamaForCausalLM(config)
+    fuse_layers(model := LlamaForCausalLM(config))
     return model, lambda tokens: model(tokens, use_cache=False).logits
 
 

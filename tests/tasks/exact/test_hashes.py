@@ -218,7 +218,7 @@ def test_a_processor_that_flushes_subnormal_numbers_fails_the_device_test():
 
 
 @pytest.mark.parametrize(
-    "method", ["curve", "total", "drop", "scaled_exp", "product", "attend", "attend_backward"]
+    "method", ["curve", "evaluate", "total", "drop", "scaled_exp", "product", "attend", "attend_backward"]
 )
 def test_a_kernel_that_is_wrong_in_one_last_bit_fails_the_device_test(method):
     def slightly_wrong(*arguments):

@@ -40,6 +40,7 @@ def interpret(program, *arguments):
         "attention with wide heads",
         "losses",
         "norms and convolutions",
+        "fused layers",
     ],
 )
 def test_the_interpreted_kernels_give_the_pinned_hashes(case):

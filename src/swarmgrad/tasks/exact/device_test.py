@@ -10,6 +10,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from swarmgrad.errors import Inexact, UserError
+from swarmgrad.tasks.exact.blocks import RmsNorm, Rotary, SiluGate
 from swarmgrad.tasks.exact.mode import ExactMode
 
 Case = Callable[[torch.device], Iterable[Tensor]]
@@ -114,6 +115,14 @@ def _layers(device: torch.device) -> Iterable[Tensor]:
     yield from _with_gradients(sequence, _wild(device, 3, 11, 50), _wild(device, 50))
 
 
+def _blocks(device: torch.device) -> Iterable[Tensor]:
+    def block(x: Tensor, gain: Tensor) -> Tensor:
+        x, normed = RmsNorm.run_for_many(x, gain, 1e-6)
+        return Rotary.run(SiluGate.run(normed, x), *_wild(device, 2, 1, 11, 24))
+
+    return _with_gradients(block, _wild(device, 3, 11, 72), _wild(device, 72))
+
+
 def _random_numbers(device: torch.device) -> Iterable[Tensor]:
     yield from (torch.randn(99, device=device), torch.randperm(99, device=device))
     yield from (torch.empty(99, device=device).bernoulli_(0.9), torch.randn(3, device=device))
@@ -130,6 +139,7 @@ CASES: dict[str, tuple[Case, str]] = {
     "attention with wide heads": (_wide_heads, "ae35fb310bed07be"),
     "losses": (_losses, "60a598f6ed9e7453"),
     "norms and convolutions": (_layers, "b7b3facf2731bbd7"),
+    "fused layers": (_blocks, "331359a9f99348ce"),
 }
 
 
