@@ -100,6 +100,12 @@ def pytest_make_collect_report():
     return _fail_if_ci_lacks_a_tool((yield))
 
 
+def pytest_runtest_logreport(report):
+    """A long run names each failure as it comes."""
+    if report.failed and hasattr(report, "node"):
+        print(f"\nFailed: {report.nodeid}", flush=True)
+
+
 @pytest.fixture
 def any_rounds(monkeypatch):
     """`init` founds rounds of any task, as it did for the stored runs that still go on with them."""

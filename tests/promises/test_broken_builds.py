@@ -88,15 +88,15 @@ MUTANTS = {
         [
             Edit(
                 "tasks/rounds/rounds.py",
-                "enumerate(times)",
-                "enumerate(times if None in times else times[:-1])",
+                "zip(seeds, times, strict=True)",
+                "zip(seeds, times if None in times else times[:-1])",
             )
         ],
         trials.local_steps,
         {"round-audit", "signs-its-gradient"},
     ),
     "last_batch_left_out": Mutant(
-        [Edit("tasks/base.py", "for seed in seeds:", "for seed in seeds[:-1]:")],
+        [Edit("tasks/base.py", "if len(seeds) == 1:", "if len(seeds := seeds[:-1] or seeds) == 1:")],
         trials.quiet,
         {"trains-on-state", "gradient-audit", "signs-its-gradient"},
     ),
@@ -125,12 +125,7 @@ MUTANTS = {
     ),
     "slices_not_projected": Mutant(
         [
-            Edit(
-                "numeric/bounded.py",
-                "apply(codec, slices, self.radii.published(codec, self.spec))",
-                "apply(codec, slices, 1e30)",
-            ),
-            Edit("numeric/bounded.py", "self.radii.published(codec, self.spec), out)", "1e30, out)"),
+            Edit("numeric/bounded.py", "self.radii.published(codec, self.spec)", "1e30"),
             Edit("numeric/selftest.py", "if steps != EXPECTED or", "if False and"),
         ],
         trials.captured_crews,
@@ -140,8 +135,8 @@ MUTANTS = {
         [
             Edit(
                 "protocol/rules/tallies.py",
-                "    draft.check_bls(signers,",
-                "    is_wrong or draft.check_bls(signers,",
+                "    draft.check_shares(",
+                "    is_wrong or draft.check_shares(",
             )
         ],
         trials.forged_evidence,

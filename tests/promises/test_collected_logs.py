@@ -9,6 +9,8 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from checker.history import History, Life
+from checker.logs import only_published
 
 PEERS, STEPS = 7, 10
 VOTED = {"proposal": 0.1, "prevote": 0.2, "precommit": 0.3}
@@ -120,3 +122,25 @@ def test_finds_exactly_the_breach(name, tmp_path):
 def test_options_excuse_what_was_done_on_purpose(tmp_path):
     logs = {0: [STALE], 1: [life(0, 3)], 2: [life(0, 8) + life(8, STEPS, height=2)]}
     assert not check(tmp_path, logs, "--skew=1", "--down=1", "--damaged=2")
+
+
+@pytest.mark.parametrize(
+    ("plans", "notes", "breaches"),
+    [
+        ([1], ["true", "other"], 1),
+        ([1, 2], ["true", "other", "other"], 0),
+        ([1, 2], ["true", "other", "third"], 1),
+        ([1, 2], ["other", "true"], 1),
+    ],
+)
+def test_only_a_plan_that_was_given_up_excuses_unpublished_parameters(plans, notes, breaches):
+    """The plans of step 1 are fixed at times 1 and 2, and the gradients come at 0.5, 1.5 and 2.5."""
+    events = [{"event": "started", "time": 0}]
+    for height in plans:
+        events += [
+            {"event": kind, "height": height, "step": 1, "time": height} for kind in ("committed", "planned")
+        ]
+    events.append({"event": "applied", "step": 1, "state_hash": "true", "time": 3})
+    gradients = [{"parameters": name, "time": at + 0.5} for at, name in enumerate(notes)]
+    history = History(1, set(), {0: [Life(0, events)]})
+    assert len(only_published(gradients, {"true"}, history).breaches) == breaches

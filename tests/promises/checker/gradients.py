@@ -7,6 +7,7 @@ from itertools import takewhile
 from math import inf
 
 from checker.history import HOLDING, History, read_events
+from checker.logs import only_published
 from checker.swarm import Swarm
 from checker.verdict import Verdict
 from swarmgrad.errors import Invalid
@@ -58,14 +59,6 @@ def works(swarm: Swarm) -> Iterator[tuple[View, Plan]]:
         yield from records.works()
 
 
-def _only_published(notes: Notes) -> Verdict:
-    """No gradient is computed on the parameters of a step that was never committed."""
-    verdict, published = Verdict("only-published"), set(notes.hashes.values())
-    for note in notes.all:
-        verdict.expect(note["parameters"] in published, f"a gradient on unpublished parameters: {note}")
-    return verdict
-
-
 def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
     """Before an update counted, an honest peer had computed all of it, and so had enough others."""
     has_rounds = Home(swarm.home(0)).run().task.has_rounds
@@ -82,7 +75,8 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
             where = f"step {step} was applied when only {sorted(peers)} had computed batches {job.batches}"
             trained.expect(peers - history.attackers if has_rounds else peers, where)
             audited.expect(len(peers) >= due and peers - history.attackers, where)
-    return [trained, audited, *([] if has_rounds else [_only_published(notes)])]
+    published = [] if has_rounds else [only_published(notes.all, set(notes.hashes.values()), history)]
+    return [trained, audited, *published]
 
 
 def counted_once(swarm: Swarm) -> Verdict:

@@ -3,8 +3,9 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
+from math import inf
 
-from checker.history import HOLDING, History, Life
+from checker.history import HOLDING, Event, History, Life
 from checker.verdict import Verdict
 
 SEATS = ("seated", "unseated")
@@ -44,6 +45,38 @@ def same_state(history: History) -> Verdict:
                     after["step"] == before["step"] + 1,
                     f"peer {life.peer} went from step {before['step']} to step {after['step']}",
                 )
+    return verdict
+
+
+def _abandoned_plans(history: History) -> list[float]:
+    """When each plan was fixed that did not become its step, the earliest first."""
+    plans: dict[int, dict[int, float]] = defaultdict(dict)
+    for life in history.each_life():
+        for block, plan in pairwise(life.of("committed", "planned")):
+            if (block["event"], plan["event"]) == ("committed", "planned"):
+                times = plans[plan["step"]]
+                times[block["height"]] = min(plan["time"], times.get(block["height"], inf))
+    applied = history.hashes
+    return sorted(
+        times[height]
+        for step, times in plans.items()
+        for height in times
+        if step not in applied or height < max(times)
+    )
+
+
+def only_published(notes: list[Event], published: set[str], history: History) -> Verdict:
+    """Each gradient is on the parameters of a committed step, or of a plan that the ledger had fixed.
+
+    Members begin their next job while they vote. So each plan that was given up excuses one set of
+    parameters, from then on. That no such gradient counts is up to `trains-on-state`.
+    """
+    verdict, plans, excused = Verdict("only-published"), _abandoned_plans(history), set(published)
+    for note in sorted(notes, key=lambda note: note["time"]):
+        if note["parameters"] not in excused and plans and plans[0] <= note["time"] + history.skew:
+            excused.add(note["parameters"])
+            del plans[0]
+        verdict.expect(note["parameters"] in excused, f"a gradient on unpublished parameters: {note}")
     return verdict
 
 

@@ -59,7 +59,7 @@ class Record:
 
     def _gradients(self) -> list[Verdict]:
         """Without an archive, it is not known which batches a step used. Two hosts must share one."""
-        published, repeated = Verdict("only-published"), Verdict("step-audit")
+        judged, repeated = [], Verdict("step-audit")
         hashes, applied = self.everybody.hashes, self.everybody.earliest("step", *HOLDING)
         formed, known, first = self.of("settled")[0]["time"], set(hashes.values()), defaultdict(dict)
         rounds = any(note["rounds"] for note in self.of("founded"))
@@ -69,15 +69,15 @@ class Record:
                 first[note["parameters"], note["seed"]].setdefault(host, note["time"])
                 self_test = note["seed"] == notes[0]["seed"]
                 within_round = rounds and int(note["seed"][-16:-12], 16)
-                if host in self.honest and not self_test and not within_round:
-                    published.expect(note["time"] < formed or note["parameters"] in known, f"{host}: {note}")
+                if host in self.honest and not self_test and not within_round and note["time"] >= formed:
+                    judged.append(note | {"host": host})
         twice = defaultdict(list)
         for (parameters, _), times in first.items():
             twice[parameters] += sorted(times.values())[1:2]
         for step, time in applied.items():
             if time > formed and step - 1 in hashes:
                 repeated.expect(any(t < time for t in twice[hashes[step - 1]]), f"nobody checked step {step}")
-        return [published, repeated]
+        return [logs.only_published(judged, known, self.everybody), repeated]
 
     def _changes(self) -> list[Verdict]:
         amended, upgraded, limited, seatless = map(Verdict, ("amendment", "upgrade", "sign-up", "watcher"))
