@@ -1,8 +1,9 @@
-"""A round's exact local step against the quickest step of plain PyTorch, each with Muon and on one thread.
+"""A round's exact local step against the quickest step of plain PyTorch, on one thread.
 
     python benchmarks/local_step.py DIR text llama-128 llama-256 llama-1024 llama-2048 lora
 
-Each model has a process of its own. To time a processor without VNNI, give `--build avx2` and set
+Both take one batch and a step of Muon, except that plain LoRA takes one of AdamW. Each model has a process
+of its own. To time a processor without VNNI, give `--build avx2` and set
 ATEN_CPU_CAPABILITY=avx2, ONEDNN_MAX_CPU_ISA=AVX2 and MKL_ENABLE_INSTRUCTIONS=AVX2.
 """
 
@@ -53,7 +54,8 @@ def compare(folder: Path, build: str, name: str) -> str:
             began = time.perf_counter()
             task.gradient(point, bytes(32), 1.0, 20)
             seconds.append((time.perf_counter() - began) / steps)
-    plain, kernels = quickest(load_task(prepared(options), machine), Recipe("muon", 1e-3, 1, 0.9, 0.1))
+    recipe = Recipe("adamw" if name == "lora" else "muon", 1e-3, 1, 0.9, 0.1)
+    plain, kernels = quickest(load_task(prepared(options), machine), recipe)
     return f"{name}: exact {median(seconds) * 1e3:.1f} ms, plain {plain * 1e3:.1f} ms with {kernels}"
 
 
