@@ -135,6 +135,7 @@ Each bug has a file in [bugs/](bugs/README.md), whose index lists the open ones.
 | [Streaming data](streaming-data.md) | Who gets which data, and how does an auditor get it? | changed in part |
 | [Left out](left-out.md) | How does a run account for its data, and when has it failed? | current |
 | [Exact arithmetic](exact-arithmetic.md) | How can strangers get the same gradient bytes, without paying much for it? | current |
+| [Exact local steps](exact-steps.md) | How near can an exact local step come to the best plain PyTorch? | current |
 | [Tasks](tasks.md) | How can a stranger repeat a gradient? | changed in part |
 | [Exports and doctor](exports-and-doctor.md) | How are checkpoints published on a schedule, and a machine tested before it joins? | current |
 | [Exports of a fine-tune](exports.md) | How does every loader get the model that was trained? | current |
