@@ -2,16 +2,18 @@
 
 from collections import Counter
 
+import pytest
+
 from swarmgrad.lab.attacks import BUILT_IN, Attack
 from swarmgrad.lab.attacks.base import signed_in
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.consensus.leader import Leader
 from swarmgrad.protocol.consensus.pacemaker import patience
-from swarmgrad.protocol.rules import closing, ledger
+from swarmgrad.protocol.rules import closing, leaders, ledger
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.types.commits import Proposal
-from swarmgrad.protocol.types.entries import Tally
+from swarmgrad.protocol.types.entries import Profile, Tally
 from swarmgrad.protocol.types.messages import Submission, Submit
 
 
@@ -101,3 +103,17 @@ def test_a_voter_that_is_saving_a_block_asks_nobody_to_carry_its_presence():
     carried = swarm.sent(Submit)
     swarm.wait(60)
     assert not carried
+
+
+@pytest.mark.parametrize("here", [{6}, {5, 6}])
+def test_an_attacker_does_not_get_every_turn_while_the_honest_are_away(here):
+    """Members that have fallen behind say that they are away, and it takes a block to bring them back."""
+    state, makers = WatchedSwarm(12).view.state.draft(), set()
+    state.workers.scores[5] = 2
+    for member in state.seats.voters - here:
+        state.roll.profiles[member] = Profile(attendance="away")
+    for _ in range(12):
+        order = leaders.order(state)
+        leaders.pass_turn(state, order, order[0])
+        makers.add(order[0])
+    assert makers == state.seats.voters

@@ -42,12 +42,14 @@ def order(state: State) -> list[PeerId]:
     """The leaders of the next block's rounds.
 
     Absent voters come last. They must have a turn too, since it takes a block to show that they are back.
+    If the others are few, all take turns alike. Otherwise attackers could have every turn, and keep them out.
     """
+    absent = {voter for voter in state.seats.voters if not roll.is_here(state, voter)}
+    are_few = len(state.seats.voters) - len(absent) <= 2 * state.seats.hostile
+    lateness = {} if are_few else dict.fromkeys(demoted(state), 1) | dict.fromkeys(absent, 2)
 
-    last = set(demoted(state))
-
-    def place(voter: PeerId) -> tuple[bool, bool, bool, bytes]:
+    def place(voter: PeerId) -> tuple[int, bool, bytes]:
         own = turn_of(state, voter)
-        return not roll.is_here(state, voter), voter in last, own <= state.turn, own
+        return lateness.get(voter, 0), own <= state.turn, own
 
     return sorted(state.seats.voters, key=place)
