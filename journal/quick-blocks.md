@@ -60,7 +60,7 @@ The simulator shows the same multiple. The real run's blocks were not kept, so t
 That is still four by day, and seven instead of six at night.
 
 **Sums of signatures.** A valid sum shows that each listed signer has signed its message, since every key has a proof of possession. It does not show that each single signature is the true one.
-So the tally whose signature becomes a seed is also checked by itself. Random weights would prove each one, but by the costs of their operations they would save 40% instead of 60%.
+So the tally whose signature becomes a seed is also checked by itself, as is [one that convicts](bugs/leader-spoils-a-bans-evidence.md). Random weights would prove each one, but by the costs of their operations they would save 40% instead of 60%.
 
 **Sending ahead.** Entries go to the next leader whether or not their sender has seen a proposal. Otherwise a hostile leader could hide its proposal from those whom it has left out, and its honest successor would leave them out too.
 

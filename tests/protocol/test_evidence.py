@@ -1,11 +1,15 @@
 """Wrong shares convict, being late only benches, and honest code is never banned."""
 
 import pytest
+from msgspec.structs import replace
 
+from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import workers
+from swarmgrad.protocol.rules import ledger, workers
 from swarmgrad.protocol.rules.events import Conviction
+from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.entries import Result
+from swarmgrad.protocol.types.records import encode
 
 from .bench import Bench, true_result, wrong_result
 from .swarm import Swarm
@@ -91,6 +95,24 @@ def test_only_a_wrong_share_from_a_try_within_the_notice_bans():
     assert convictions(bench) == [(5, False), (5, True)]
     bench.commit()
     assert 5 not in bench.view.voters
+
+
+def test_a_leader_cannot_spoil_the_signature_behind_a_ban():
+    """Two swapped signatures have the right sum, but neither would prove anything to `verify`."""
+    bench = Bench(7, keys=(Identity, Verifier)).begin()
+    bench.calm_step()
+    bench.commit(lie_about_last_try(bench, 5))
+    bench.calm_step()
+    bench.calm_step()
+    lie, true = lie_about_last_try(bench, 5), bench.certify_all()[0]
+    data = ledger.build(bench.view, 0, bench.commits[-1].certificate, 0, [lie, true])
+    swapped = tuple(
+        replace(tally, signed=replace(tally.signed, signature=other.signed.signature))
+        for tally, other in ((lie, true), (true, lie))
+    )
+    with pytest.raises(Invalid, match="bad BLS signature"):
+        ledger.apply(bench.view, encode(replace(decode_block(data), entries=swapped)))
+    assert 5 in ledger.apply(bench.view, data).state.roll.banned
 
 
 def test_a_chip_with_a_lasting_fault_ends_on_notice_for_good_and_is_never_banned():

@@ -52,7 +52,10 @@ class UpdateRecord:
         return sorted({signer for tally in self.tallies for signer in tally.signed.signers})
 
     def check_signatures(self) -> None:
-        """Raises `Invalid` unless all its signers have signed this root for this job."""
+        """Raises `Invalid` unless all its signers have signed this root for this job.
+
+        It also raises if a hostile leader has swapped signatures, since the ledger checks only their sum.
+        """
         view = self.of.view
         name, result = self.update.job.name(view.domain.run_id), Result("root", self.update.root)
         for tally in self.tallies:

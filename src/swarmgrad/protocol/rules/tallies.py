@@ -23,7 +23,12 @@ def enter(draft: Draft, tally: Tally) -> None:
     is_wrong = right is not None and result.kind == "root" and result.value != right
     convicts = is_wrong and any(evidence.is_news(state, signer, number) for signer in signers)
     require(at is not None or convicts, "a tally without news")
-    draft.check_shares([(tally.signed, draft.domain.share(number, tally.job, result))])
+    message = draft.domain.share(number, tally.job, result)
+    if is_wrong:
+        # It may be all that a pruned ledger keeps of a ban's evidence, so it must be valid by itself.
+        draft.check_bls(signers, message, tally.signed.signature)
+    else:
+        draft.check_shares([(tally.signed, message)])
 
     if right is not None and is_wrong:
         evidence.convict(draft, signers, number, tally.job, result.value, right)
