@@ -19,7 +19,7 @@ from itertools import cycle
 from pathlib import Path
 
 from checker.hosts import Site
-from checker.occasions import OCCASIONS, WAYS, Load
+from checker.occasions import OCCASIONS, WAYS, CountedLoad, Load
 from checker.record import Record
 from checker.verdict import broken
 
@@ -36,7 +36,8 @@ def ask(site: Site, done: threading.Event) -> None:
 
 def run(options: argparse.Namespace) -> None:
     site, done, end = Site(options.dir.absolute()), threading.Event(), time.monotonic() + options.seconds
-    load, occasions = Load(site, options.way, options.attacks, options.seed), cycle(options.occasions)
+    kind = CountedLoad if options.counted else Load
+    load, occasions = kind(site, options.way, options.attacks, options.seed), cycle(options.occasions)
     asking = ThreadPoolExecutor().submit(ask, site, done)
     try:
         well = load.found(options.peers, options.dialable)
@@ -65,6 +66,7 @@ def main() -> int:
     add = parser.add_argument
     add("dir", type=Path)
     add("--way", choices=WAYS, default="steps", help="single steps or local rounds (default: steps)")
+    add("--counted", action="store_true", help="end with an epoch, and count the batches from the weights")
     add("--peers", type=int, default=14, help="of whom 15%% attack (default: 14)")
     add("--dialable", type=int, default=3, help="the others are behind NAT (default: 3)")
     add("--seconds", type=float, default=600, help="after which no occasion begins (default: 600)")

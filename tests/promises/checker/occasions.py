@@ -1,5 +1,6 @@
 """Faults, and the delicate moments in a run's life at which they strike."""
 
+import json
 import re
 import time
 from collections.abc import Callable
@@ -11,7 +12,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from checker.hosts import Host, Site, shell, until
 from checker.release import next_release
-from checker.swarm import toml
+from checker.swarm import PATIENCE_S, toml
 from swarmgrad.signup import invitation
 
 FAULTS = "kill", "stop", "freeze", "sleep", "cut", "one-way", "break", "power", "old-disk", "empty-disk"
@@ -19,6 +20,8 @@ WAYS = {"steps": 1, "rounds": 4}
 """Their `local_steps`."""
 STEP_BATCHES = 4
 """About one for each crew."""
+EPOCH = 101
+"""The batches or rounds in an epoch of a counted load. Steps straddle its end."""
 LONG_STEP_PACE, SIGN_UPS, DRAIN_SECONDS = 50, 2, 20
 
 
@@ -323,6 +326,38 @@ class Load:
             for host in asleep:
                 host.start()
             until(lambda asleep=asleep: all(host.said("resumed") for host in asleep))
+
+
+class CountedLoad(Load):
+    """A run by epochs, whose last weights show how often each batch has counted."""
+
+    epochs = 1000
+
+    def _run_file(self, rate: float, *, founding: bool = False) -> str:
+        """An amendment changes `job_batches`, since another rate would change the weight of a mark."""
+        steps, folder = WAYS[self.way], self.site.folder
+        (data := folder / "data").write_text(str(EPOCH * steps))
+        plain = {"learning_rate": 1, "momentum": 0, "weight_decay": 0}
+        tables = [("[optimizer]", plain | {"name": "sgd", "warmup_steps": 0, "decay_steps": 0})]
+        tables += [("[outer]", {"learning_rate": 1, "momentum": 0})] * (steps > 1)
+        self._jobs = 4 if founding else self._jobs + 1
+        workload = {"step_batches": STEP_BATCHES, "job_batches": self._jobs}
+        tables += [("[rules]", {"checkpoint_steps": 8} | workload)]
+        tables += [("[precision]", {"input_bits": 8, "slice_bits": 8})]
+        tables += [("[task]", {"name": "marked:make", "local_steps": steps, "data": [str(data)]})]
+        (file := folder / "run.toml").write_text(f'name = "load"\nepochs = {self.epochs}\n{toml(tables)}')
+        return str(file)
+
+    def finish(self) -> None:
+        """The run is cut to a whole number of epochs, and every member exports its last weights."""
+        super().finish()
+        self.epochs = self.site.step * STEP_BATCHES // EPOCH + 2
+        self._amend(self._run_file(1))
+        self.site.note("last-epoch", epochs=self.epochs, step_batches=STEP_BATCHES)
+        until(lambda: all(host.said("finished") for host in self.site.honest), 2 * PATIENCE_S)
+        for host in self.site.honest:
+            host.command("export", self.site.record / f"{host.number}.safetensors")
+            host.note("usage", **json.loads(host.command("status", "--json").stdout)["usage"])
 
 
 OCCASIONS = (

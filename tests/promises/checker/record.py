@@ -4,9 +4,14 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
+from safetensors.numpy import load_file
+
 from checker import logs
 from checker.history import HOLDING, Event, History, Life, read_events
 from checker.verdict import Verdict
+
+MARKS = 32
+"""A counted load marks each batch in so many places, so one that counted in only some slices shows."""
 
 
 class Record:
@@ -40,6 +45,7 @@ class Record:
             *self._answers(),
             *self._gradients(),
             *self._changes(),
+            self._counts(),
             self._progress(),
         ]
 
@@ -48,8 +54,9 @@ class Record:
         hashes = self.everybody.hashes
         for note in self.of("export"):
             on_disk.expect(note.get("step", 0) >= note["applied"], str(note))
-            if note.get("step") in hashes:
-                export.expect(note["digest"] == hashes[note["step"]], str(note))
+            # The last step may be saved although the load ended before anybody had applied it.
+            if note.get("step", 0) not in (0, self.everybody.last_step + 1):
+                export.expect(note["digest"] == hashes.get(note["step"]), str(note))
         for note in self.of("verify"):
             verify.expect(not note["code"], str(note))
         for note in self.of("status"):
@@ -77,6 +84,10 @@ class Record:
         for step, time in applied.items():
             if time > formed and step - 1 in hashes:
                 repeated.expect(any(t < time for t in twice[hashes[step - 1]]), f"nobody checked step {step}")
+        # In a counted load, every batch that was dealt has counted in the end.
+        checked = {seed for (_, seed), times in first.items() if len(times) > 1}
+        for seed in {note["seed"] for note in judged} if self.of("last-epoch") else ():
+            repeated.expect(seed in checked, f"only one host computed the batch {seed}")
         return [logs.only_published(judged, known, self.everybody), repeated]
 
     def _changes(self) -> list[Verdict]:
@@ -96,10 +107,26 @@ class Record:
             seatless.expect(host not in self.members, f"host {host} is on the roll")
         return [amended, upgraded, limited, seatless]
 
+    def _counts(self) -> Verdict:
+        """In each member's last weights, every copy of every batch's mark has counted once an epoch."""
+        verdict = Verdict("batches-once")
+        for last in self.of("last-epoch"):
+            epochs = last["epochs"]
+            for note in self.of("usage"):
+                (weights,) = load_file(self.folder / f"{note['host']}.safetensors").values()
+                times = weights[::2].reshape(MARKS, -1) * last["step_batches"]
+                is_off = (abs(times - epochs).max(0) > 0.5) | (abs(times.mean(0) - epochs) > 0.1)
+                wrong = {int(batch): float(times[:, batch].mean()) for batch in is_off.nonzero()[0][:5]}
+                verdict.expect(not wrong, f"host {note['host']}: in {epochs} epochs, batches counted {wrong}")
+                is_true = note["ended"] and note["used"] == note["wanted"] == epochs * note["epoch"]
+                verdict.expect(is_true, f"the run's own count is off: {note}")
+        return verdict
+
     def _progress(self) -> Verdict:
         verdict, refused = Verdict("progress"), {note["host"] for note in self.of("refused")}
         ended = {(n["host"], n["life"]) for n in self.of("signal") if n["name"] in ("SIGKILL", "SIGTERM")}
         ended |= {(note["host"], note["life"]) for note in self.of("told")}
+        finished = {(note["host"], note["life"]) for note in self.of("usage") if note["ended"]}
         verdict.expect(self.of("ended"), "the load was cut short")
         for note in self.of("settled"):
             verdict.expect(note["well"], f"the swarm did not recover: {note}")
@@ -111,7 +138,8 @@ class Record:
         for note in self.of("exit"):
             if note["host"] in self.honest - refused:
                 output = (self.folder / f"{note['host']}.{note['life']}.out").read_text()
-                asked = (note["host"], note["life"]) in ended
+                life = note["host"], note["life"]
+                asked = life in ended or (life in finished and not note["code"])
                 verdict.expect(
                     asked and not note["hung"] and "Traceback" not in output, f"{note}: {output[-300:]}"
                 )
