@@ -135,8 +135,8 @@ MUTANTS = {
         [
             Edit(
                 "protocol/rules/tallies.py",
-                "    draft.check_shares(",
-                "    is_wrong or draft.check_shares(",
+                "    draft.check_bls(signers,",
+                "    is_wrong or draft.check_bls(signers,",
             )
         ],
         trials.forged_evidence,
