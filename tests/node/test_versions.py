@@ -15,7 +15,7 @@ FLOATS = 1000
 CODEC = Codec(FLOATS, 2, Precision(4, 4))
 
 
-def slices_of(step, _=()):
+def slices_of(step):
     return CODEC.encode(step * np.random.default_rng(step).standard_normal(FLOATS, np.float32), b"")
 
 
@@ -32,14 +32,19 @@ def model_at(request):
 
 
 def versions_of(model, folder=None, mapped_bytes=0):
-    mapper = Mapper(folder, mapped_bytes)
-    return Versions(model, SimpleNamespace(mapper=mapper, slices_of=slices_of, tune=lambda *_: CODEC))
+    history = SimpleNamespace(slices_of=lambda work, _: slices_of(work.number), tune=lambda *_: CODEC)
+    history.mapper = Mapper(folder, mapped_bytes)
+    return Versions(model, history)
+
+
+def apply(versions, step):
+    return versions.apply(SimpleNamespace(number=step), ())
 
 
 def test_two_buffers_take_turns_and_hold_the_last_two_steps(model_at):
     versions, buffers = versions_of(model_at(0)), []
     for step in range(1, 7):
-        assert versions.apply(step, ())
+        assert apply(versions, step)
         buffers.append(versions.model.parameters)
         assert not versions.held(step - 2) and not versions.held(step + 1)
         for held in map(versions.held, (step - 1, step)):
@@ -53,10 +58,10 @@ def test_two_buffers_take_turns_and_hold_the_last_two_steps(model_at):
 @pytest.mark.parametrize("mapped_bytes", [0, 4 * FLOATS])
 def test_steps_leave_alone_what_a_waiting_task_reads(model_at, mapped_bytes, tmp_path):
     versions = versions_of(model_at(1), tmp_path, mapped_bytes)
-    versions.apply(2, ())
+    apply(versions, 2)
     read = list(filter(None, map(versions.held, [1, 2])))
     with versions.lending():
         for step in range(3, 7):
-            assert versions.apply(step, ())
+            assert apply(versions, step)
     assert read and all(version.is_intact() for version in read)
-    assert versions.apply(7, ()) and versions.current.state_hash == model_at(7).state_hash()
+    assert apply(versions, 7) and versions.current.state_hash == model_at(7).state_hash()
