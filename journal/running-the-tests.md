@@ -47,6 +47,8 @@ The tests' own times add up to about 11,500 s in each stage, at a load of 30 to 
 | The installer compiles the package | 0.25 s of each command's 0.95 s of processor time, where `PYTHONDONTWRITEBYTECODE` is set |
 | A leaver no longer waits for a busy heir to apply steps that it holds | 60 s in one test of real peers, and in any run with long gradients |
 
+Together they brought a whole run to 17 minutes, at a load of 55 to 100 from other work: 14 for each stage, and 3.8 GB at the peak.
+
 The priority keeps the simulations from starving peers that go by the clock. In return their guard against hangs is 20 minutes of wall time instead of 5. Their limits in simulated time are the same.
 
 We looked at these and left them:

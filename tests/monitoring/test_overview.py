@@ -117,6 +117,7 @@ def test_a_reused_process_id_is_not_the_peer(home):
     [
         ({"applied": 1, "computed": 3, "planned": 7}, [1, 2, 4, 3]),
         ({"applied": 1, "computed": 9, "planned": 7}, [1, 6, 0, 3]),
+        ({"applied": 1, "computed": 1, "job": 2, "planned": 7}, [1, 2, 6, 1]),
         ({"applied": 1, "planned": 7}, [1, 0, 6, 3]),
         ({"applied": 12}, [10, 0, 0, 0]),
     ],

@@ -12,6 +12,7 @@ def split(seconds: float, marks: dict[str, float]) -> dict[str, float]:
 
     A peer may skip an event, or reach it late, as when its gradient misses the step. So the phases are cut
     from the end, each no later than the next, and one without a mark passes its time on to the next.
+    A job may begin during the votes. What its time, the mark "job", has beyond its phase comes off the last.
     """
     ends, end = {"exchange": seconds}, seconds
     for phase, mark in reversed(_ENDED_BY.items()):
@@ -21,7 +22,8 @@ def split(seconds: float, marks: dict[str, float]) -> dict[str, float]:
     for phase in PHASES:
         end = ends.get(phase, start)
         phases[phase], start = end - start, end
-    return phases
+    early = min(max(0.0, marks.get("job", 0) - phases["compute"]), phases["exchange"])
+    return phases | {"compute": phases["compute"] + early, "exchange": phases["exchange"] - early}
 
 
 class Stopwatch:
@@ -43,6 +45,8 @@ class Stopwatch:
                 self._marks["applied"] = event["time"] - self._since
             case "computed" | "planned" if event["step"] == self._step + 1:
                 self._marks[event["event"]] = event["time"] - self._since
+                if "seconds" in event:
+                    self._marks["job"] = float(event["seconds"])
             case "committed" if event["step"] != self._step:
                 return self._end_step(event["step"], event["time"])
         return None

@@ -60,6 +60,7 @@ class CrewJob:
 
     def _computed(self, outcome: Outcome) -> None:
         stage, job = self._stage, self._work.job
+        seconds = 0 if self._began is None else round(stage.ctx.now - self._began, 3)
         if isinstance(outcome, Computed):
             self._record_time()
         self._began = None
@@ -68,7 +69,7 @@ class CrewJob:
                 stage.mark("computed")
                 self._sign(Result("root", outcome.root))
                 self._exchange.on_computed(self._place, outcome)
-                stage.ctx.reach(Milestone.COMPUTED, job.step + 1, batches=len(job.batches))
+                stage.ctx.reach(Milestone.COMPUTED, job.step + 1, batches=len(job.batches), seconds=seconds)
             case TaskFailed():
                 batches = [job.batches[place] for place in outcome.places]
                 stage.ctx.note("batch_failed", step=job.step + 1, batches=batches, reason=outcome.reason)
