@@ -57,7 +57,7 @@ The simulator shows the same multiple. The real run's blocks were not kept, so t
 ## Why these are safe
 
 **Demoting leaders.** A closing counts on a random order of leaders. If attackers got honest members demoted, they would have more of the turns. So at most f voters are demoted, and a closing takes as many leaders as it would if all of those were honest.
-That is still four by day, and seven instead of six at night.
+That is still four by day, and seven instead of six at night. Nobody is put back [while few voters are here](bugs/one-attacker-keeps-the-lead.md).
 
 **Sums of signatures.** A valid sum shows that each listed signer has signed its message, since every key has a proof of possession. It does not show that each single signature is the true one.
 So the tally whose signature becomes a seed is also checked by itself, as is [one that convicts](bugs/leader-spoils-a-bans-evidence.md). Random weights would prove each one, but by the costs of their operations they would save 40% instead of 60%.
@@ -68,6 +68,7 @@ So the tally whose signature becomes a seed is also checked by itself, as is [on
 
 - **We first timed a block from its first round.** One long pause then made the patience so long that seven fault tests stalled. With that sample capped, two failed blocks still tripled a newcomer's patience, since it had no other samples.
 - **A closing's wait was not only for the network.** Without any wait, members that were a little late got misses. After two slowdowns of the whole swarm, one of ten sat out in six of eight seeds. With a wait of 0.125 s none does.
+- **We thought that nothing reads a tally's signature later.** The evidence of a ban does, as a second reader found. A leader could have swapped two signatures, and left evidence that fails by itself.
 - **Entries were not the only load on a leader.** Among 1,800 it spent 9% of its time on single presences, which voters had asked three neighbours to carry while they saved a block.
 
 ## Not built
