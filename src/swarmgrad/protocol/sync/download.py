@@ -33,6 +33,7 @@ class Download:
         self._piece_bytes = min(CHUNK_BYTES, max(4 * floats, MANIFEST_BYTES))
         self._progress_at = self._reported_at = ctx.now
         self._awaited: list[bytes] = []
+        self._has_begun = False
         self._probes, self._timer = 0, scope.child()
 
     @property
@@ -76,8 +77,13 @@ class Download:
         """Another checkpoint is no cure for a slow disk."""
         return bool(self._awaited) and not self.has_gained_within(seconds)
 
+    @property
+    def is_gone(self) -> bool:
+        """Nobody gives me its first piece, so I lose nothing by turning to a later one."""
+        return not self._has_begun and any(map(self._fetcher.is_refused_by_all, self._awaited))
+
     def _store(self, blob: Blob) -> None:
-        self._progress_at = self._ctx.now
+        self._progress_at, self._has_begun = self._ctx.now, True
         self._awaited.remove(blob.digest)
         self._scope.run(SaveBlobs("checkpoint", self.step, [blob]), self._stored)
 

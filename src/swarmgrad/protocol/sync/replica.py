@@ -243,7 +243,8 @@ class Replica:
             # Once I have begun to follow the swarm, a window of its aggregates may always be on the way.
             on_the_way = self._window if self._reached else 0
             far = behind - on_the_way > max(FAR_STEPS, run.rules.checkpoint_steps)
-            if (far and self._has_the_ledger()) or ctx.now - self._held_at > patience:
+            is_hopeless = far or (download and download.is_gone)
+            if (is_hopeless and self._has_the_ledger()) or ctx.now - self._held_at > patience:
                 return saved.checkpoint
         if download and download.stuck_for(patience):
             steps = range(min(self._held, saved.checkpoint[0]), download.step, -1)
