@@ -45,6 +45,16 @@ def test_a_large_swarm_with_quick_batches_cuts_fewer_crews_that_can_spare_member
     assert quick.current.phase == "exchange"
 
 
+def test_the_crews_of_a_large_swarm_get_spare_members_once_misses_are_common():
+    bench = Bench(1000).begin(batch_ms=2500)
+    late = bench.current.works[:60]
+    bench.commit(*bench.certify_all(but=late), *(bench.tally(work.name, work.crew[1:]) for work in late))
+    bench.close()
+    bench.commit(bench.step())
+    bench.commit(*(bench.tally(work.name, work.crew[:3] + work.crew[5:]) for work in bench.current.works))
+    assert bench.current.phase == "exchange"
+
+
 def test_nobody_can_work_out_a_hashed_ring_before_the_members_keys_are_known():
     (one, _), other = calling(400), Bench(400)
     other.state.roll.keys = bytes(32)

@@ -3,10 +3,13 @@
 from swarmgrad.numeric.pieces import Shape
 from swarmgrad.protocol.rules import calls, queue, steps
 from swarmgrad.protocol.rules.draft import Draft
-from swarmgrad.protocol.rules.ring import Crew
+from swarmgrad.protocol.rules.ring import Crew, Ring
 from swarmgrad.protocol.rules.state import State, Try, Work
 from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.run import PeerId
+
+MEMBERS_PER_MISS, MOST_SPARES = 40, 3
+"""Crews get a spare member for each fortieth of the ring that has a miss."""
 
 
 def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
@@ -15,7 +18,7 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
     if ring is None:
         return None
     # Each setback doubles what a crew can lose, until the whole ring is one crew.
-    slack = draft.rules.slack + 2 ** min(training.setbacks, len(ring.members).bit_length()) - 1
+    slack = _usual_slack(draft, ring) + 2 ** min(training.setbacks, len(ring.members).bit_length()) - 1
     working, disputes = calls.within_pace(ring, free), _disputes(draft.state)
     # Whoever has lost a dispute sits out this try, or liars would spoil each other's trials.
     suspects = frozenset[PeerId]().union(*(work.missed for work in disputes))
@@ -37,6 +40,17 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
         crews=tuple(crews),
         columns=min(len(crews), Shape.of(draft.run.calibration.floats, 1).pieces),
         works=works + trials,
+    )
+
+
+def _usual_slack(draft: Draft, ring: Ring) -> int:
+    """If misses are common, one of many crews fails in every try. Larger ones cost less than that wait."""
+    workload, size = draft.rules.workload, len(ring.members)
+    crews = size // ring.need(0)
+    if crews <= calls.FEW_CREWS or crews * workload.job_batches < 2 * workload.step_batches:
+        return draft.rules.slack
+    return max(
+        draft.rules.slack, min(MOST_SPARES, MEMBERS_PER_MISS * len(draft.state.workers.scores) // size)
     )
 
 
