@@ -41,6 +41,7 @@ Each bug has a file in [bugs/](bugs/README.md), whose index lists the open ones.
 | [Collectors without hubs](hubs.md) | How do votes and letters travel among thousands, when most relays may be hostile? | current |
 | [The size of a step](step-size.md) | How many batches does a step get, and when does a run end? | current |
 | [Slices and radii](slices.md) | How little can format 7 cut from true gradients, and still bound a forged step? | current |
+| [A peer's processor time](arithmetic-of-a-step.md) | Where does a step of format 7 spend it, from 10M floats to 1.3B? | current |
 | [Six bits](six-bits.md) | May single steps send fewer than eight bits? | current |
 | [The old faults, against the new peer](faults-on-the-ring.md) | What failed when format 7 met the fault tests of format 6, and what is worse than before? | current |
 | [Ticking agreement](ticking-agreement.md) | How does a peer of format 7 agree on blocks, when no vote waits for a gradient? | current |

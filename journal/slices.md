@@ -103,7 +103,7 @@ The format6 rows were measured at 0286e299, and that rival has since left the be
 | 2 and 2 | | | -0.10% |
 
 - The rule costs a language model nothing that we can measure, and its projection never cut the median slice.
-- **Four-bit inputs cost Muon 2%** in all three seeds, and AdamW nothing. So single steps default to 8 bits for inputs too.
+- **Four-bit inputs cost Muon 2%** in all three seeds, and AdamW nothing. So single steps under Muon default to 8 bits for inputs too, and [others to 6](six-bits.md).
 - Under Muon the weights end far from one process's even at 8 bits: a quarter of the way on `StatisticsInALargerModel`, against 2 to 3% for AdamW and SGD on other problems. We take the cause to be that it lengthens a gradient's faintest directions, with their rounding errors. So the test of parity compares only its loss.
 - Rounds lost nothing at two bits, although no residue makes up for that rounding any more, so they keep that default. This was one small model for 30 rounds, and the seeds' spread hides anything under about 0.5%.
 - On this model a forged slice can be 1.4 to 3.4 times as long as under the crews rule, and not eight times. The eight times of the next section belong to heavy tails, where the room is for true gradients: the crews rule doubles the loss on a rare class. Rounds are the widest, and their outer optimizer is SGD, so there a captured ring moves the weights about seven honest steps at once.
