@@ -1,5 +1,7 @@
 # What members wait for on home links
 
+This has two parts. The first removed faults from the exchange by offers. [The second](#the-second-pass) replaced it, and let members work ahead of the ledger.
+
 On real peers, `home-attacked` took 12 to 13 s for a step of format 7, while uplinks were only 28% busy. We traced every order, request and widening in the simulator, with 10M floats. It has no downlinks and computes faster than real peers do.
 
 Each figure below is one run. Runs of nearly the same code differ by about half a batch a second, so smaller differences mean nothing.
@@ -50,8 +52,59 @@ These were tried among 60 peers on top of forgiving, which alone gave 6.4.
 | The same, and keep less room for an offer, since most are declined | 5.4 |
 | The same, and widen only after two waits | 5.5 |
 
-## Open
+## The second pass
 
-- A silent leader costs about 3.5 s while the crews compute, since no round is given up before the jobs' deadline.
-- Slices still need about 3 s from the last certificate to the last member.
-- A crew without slack waits for its slowest member, which may be fetching the last aggregate for up to 6 s.
+### Where it began
+
+The two commits ran in turns on an idle machine of 32 cores, with 8 bits.
+
+| `home-attacked` | Batches a second | Median step, s | Longest step, s |
+|---|---|---|---|
+| 13643f78, format 7 with the changes above | 8.09, 8.61, 9.26 | 8.5, 8.5, 8.7 | 37.4, 23.0, 16.7 |
+| 8c65cc67, format 6 | 9.61, 10.59, 10.60 | 8.2, 7.6, 7.5 | 10.6, 8.5, 9.6 |
+
+Uplinks were under 30% busy. A simulated step showed why: updates were ready at 1.7 s, the plan came at 2.8, the inputs at 4.2, the slices at 6.9 and the commit at 7.1. Each phase waited for the last member of the one before.
+
+- **Inputs could not pass between mates before the plan's block,** so until then each depended on one sender.
+- **Members that cannot punch held up every crew that they were in.** Thirteen dialable members carried all their bytes. Most inputs moved in 1.3 s, and theirs took up to 4 s.
+- **Three offers in four were declined,** and each had kept room in the uplink for a round trip. A receiver that lost a part had forgotten the other offers, and waited for a timer.
+- **Nothing was computed during the votes.**
+
+### What each change gains
+
+These are simulated runs of seed 0, in which a batch takes 0.09 to 0.12 s, as it does for real peers that share 32 cores. A *steady* step is one after the lurkers have been benched. Each row includes those above it, and has only 3 to 7 steady steps. So differences under 0.3 s mean little, and the middle rows are too noisy to part their changes.
+
+| | Steady steps, s |
+|---|---|
+| Before | 6.8 to 7.3 |
+| Crews pass their certificates around, and slices are added up before the plan's block | 7.4 to 8.4 |
+| Members that cannot punch state a longer time, and so leave the crews | 5.7 to 8.2 |
+| The next update is computed during the votes, and widening waits while parts keep coming | 5.0 to 5.7, and one of 12.0 |
+| Orders queue at the sender, and move to whoever is quicker | 4.9 to 6.0 |
+| 6 bits in place of 8, beside quicker blocks | 4.4 to 4.9 |
+| Slices leave their makers before they are certified | 3.9 to 5.1, with a median of 4.3 |
+
+**The first change lost time by itself.** It began the wait for widening a second earlier, while the slowest inputs came no sooner. Widening then tripled the inputs of most columns. That collapse also stopped 1,800 real peers, so a wait is now stretched while needed parts still arrive.
+
+The early start also overlaps a closing with the exchange. In the steps in which the attack begins, the step now follows the plan's block after about 1 s, and not after 4.3.
+
+### What failed
+
+| Idea | Steady steps, s | Against | Why |
+|---|---|---|---|
+| Keep the old offers, but offer the same room three times, and refuse what does not fit (branch `home-overbooked-offers`) | 6.7 to 12.6 | 5.0 to 12.0 | A refusal cost two more round trips, and the last parts were refused most |
+| Two columns for each crew, so that inputs and slices overlap (branch `home-waves`) | 4.5 to 5.2 | 4.4 to 4.9 | A step waits for the last update, whose inputs are all late together. It also takes 70% more offers |
+| Slack 1 | 5.2 to 6.0 | 4.4 to 4.9 | There are fewer crews, so jobs are longer. It had won a tenth only while thin paths made the tail |
+| Serve benched members only once the sender has all slices | 4.2 to 5.3 | 4.4 to 4.9 | They already come last in each queue |
+| Send one's own slice before those that one passes on | 4.3 to 4.9 | 4.4 to 4.9 | No clear gain |
+| Less under way, by 0.15 s | 4.3 to 5.9 | 4.4 to 4.9 | Uplinks ran dry |
+| Move an order for a gain of one round trip, and not two | 4.3 to 4.9 | 4.4 to 4.9 | No clear gain, and 3% more bytes |
+
+We did not build one block for a calm step. The plan's block now runs beside the exchange, so it costs nothing unless its leader is silent.
+
+Nor did we let slack follow the misses. Crews that do not count on a member never show that it is silent, so attackers would stay off the bench, and every step would pay for their inputs.
+
+### Two mistakes on the way
+
+- A guessed job was kept after it had been signed. If the try failed and the job was dealt again, the member signed the same result again, so two flaky machines never agreed. A guess now serves one try.
+- At first every member that cannot punch left the crews, even beside a model of 10,000 floats, where relays cost nothing. Tests of NAT caught that. The longer time now applies only to vectors over 1 MB.

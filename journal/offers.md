@@ -1,6 +1,6 @@
 # How the parts of a try travel in format 7
 
-The code is in `src/swarmgrad/protocol/training/`. It has run only on the modelled links of `tests/protocol/trainers.py`, beside a ledger that never fails. Nothing in it has been tuned.
+This is the first design, as measured on the modelled links of `tests/protocol/trainers.py`. [Orders that queue at the sender](home-waits.md#the-second-pass) have since replaced its offers, and members now state their uplinks' speeds.
 
 ## The problem
 
