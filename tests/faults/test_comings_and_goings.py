@@ -276,10 +276,7 @@ def test_seats_pass_among_the_first_six_but_not_to_a_seventh_until_its_floor_is_
     assert swarm.view.state.seats.hostile == 1
 
 
-TURNOVER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the turnover stops the steps")
-
-
-@pytest.mark.parametrize("sleeping", [False, pytest.param(True, marks=TURNOVER)])
+@pytest.mark.parametrize("sleeping", [False, True])
 def test_distant_members_that_sleep_in_turn_keep_a_third_of_their_pace(sleeping, monkeypatch):
     monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 4)
     swarm = WatchedSwarm(20, hidden=range(4, 20), delay=0.3, gradient=0.2, options={"floats": 64})

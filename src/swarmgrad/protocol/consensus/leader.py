@@ -43,7 +43,7 @@ class Leader:
         )
         self.pool = Pool(ctx, ctx.view)
         self._round = self._proposed = -1
-        self._ready_at = self._heard_at = self._ask_at = self._alarm = -inf
+        self._ready_at = self._heard_at = self._ask_at = self._alarm = self._signatures_due = -inf
         height, entries = ctx.sent_ahead
         self._has_heard = height == ctx.view.height
         for entry in entries if self._has_heard else ():
@@ -84,9 +84,19 @@ class Leader:
         seconds = 0 if course.is_complete(self._view.state) else self._stopwatch.seconds(round)
         # A block that was due from the start would be empty, unless the members' entries can reach me first.
         is_due = (seconds or closing.is_under_way(self._view.state)) and ctx.now >= self._heard_at
-        if is_due or self.pool.is_urgent or self._is_time_for_seats():
+        if self.pool.is_urgent or ((is_due or self._is_time_for_seats()) and not self._awaits_signatures()):
             block = ledger.build(self._view, round, self._parent, seconds, self.pool.candidates())
             self._propose(Proposal(self._view.height, round, block, None))
+
+    def _awaits_signatures(self) -> bool:
+        """The others have probably signed what I have. After each block they must send that again."""
+        due = self._ctx.committed_at + 2 * ROUND_TRIP_SHARE * patience(self._ctx, 0)
+        if not self.pool.awaits_signatures or self._ctx.now >= due or closing.is_under_way(self._view.state):
+            return False
+        if due != self._signatures_due:
+            self._signatures_due = due
+            self._scope.at(due, self._on_change)
+        return True
 
     def _is_time_for_seats(self) -> bool:
         ctx = self._ctx

@@ -80,6 +80,10 @@ class Pool:
             self._petitions[message] = petition
             self._complete(message)
 
+    @property
+    def awaits_signatures(self) -> bool:
+        return bool(self._petitions)
+
     def lacking(self) -> dict[bytes, set[PeerId]]:
         """The signers of each message that has a quorum, if I have no valid copy of its petition."""
         return {

@@ -210,8 +210,8 @@ class Exchange:
             slices = [part for part in planned.slices if planned.waits or part.column in planned.proofs]
             self.intake.review(stage.offered_by)
             self.intake.ask_for([*self._inputs_wanted(planned), *slices])
-            for part in (part for part in planned.slices if self._unconfirmed.get(part, me) != me):
-                holders = stage.offered_by[part].union(planned.crew(part.column)) - {me}
+            for part in filter(self._unconfirmed.__contains__, planned.slices):
+                holders = stage.offered_by.get(part, set()).union(planned.crew(part.column)) - {me}
                 stage.send(
                     stage.ctx.random.sample(sorted(holders), min(2, len(holders))), Ask(stage.number, (part,))
                 )
