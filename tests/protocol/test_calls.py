@@ -120,7 +120,7 @@ def test_a_call_without_a_seed_costs_its_odds():
 
 def test_a_member_that_gets_a_little_slower_keeps_its_place():
     bench = Bench(100).begin()
-    bench.commit(bench.announcement(0, batch_ms=1200), bench.announcement(1, batch_ms=1300))
+    bench.commit(bench.announcement(0, batch_ms=2000), bench.announcement(1, batch_ms=2100))
     bench.calm_step()
     assert {0, 1}.intersection(set().union(*bench.view.crews)) == {0}
 

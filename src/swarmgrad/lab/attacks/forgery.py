@@ -50,7 +50,7 @@ class BadSlice(Attack):
         tag = SLICE - sum(not work.is_trial for work in attempt.works) + len(job.plan.updates)
         for column, name in enumerate(job.plan.slice_names(self.ctx.view.domain.run_id)):
             signed = self.sign_result(attempt.number, name, Result("root", forged.digest)).signed
-            share = SliceShare(attempt.number, Part(column, tag), forged.digest, signed.signature)
+            share = SliceShare(attempt.number, Part(column, tag), name, forged.digest, signed.signature)
             self.send(sorted(self.allies.union(attempt.crews[column])), share)
         return forged
 

@@ -15,7 +15,6 @@ from swarmgrad.protocol.training.shares import ShareCollector
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.types.entries import Result, Slice
 from swarmgrad.protocol.types.jobs import Plan
-from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.training_messages import SLICE, Part, Proof, SliceShare
 
@@ -92,7 +91,8 @@ class Columns:
                 stage.mark("slice")
                 stage.timing.pace.record("slice", stage.ctx.now - began)
                 signature = self._collector(column).sign(Result("root", outcome.digest))
-                share = SliceShare(stage.number, Part(column, self.tag), outcome.digest, signature)
+                part = Part(column, self.tag)
+                share = SliceShare(stage.number, part, self.names[column], outcome.digest, signature)
                 self._mine[column] = share
                 self._send_share(column)
                 self._on_slice(share, outcome)
@@ -124,13 +124,16 @@ class Columns:
             )
         return self.shares[column]
 
+    def is_about(self, message: SliceShare | Proof) -> bool:
+        column, tag = message.part
+        return tag == self.tag and self.names[column : column + 1] == [message.job]
+
     def on_share(self, sender: PeerId, share: SliceShare) -> None:
         stage, column = self._stage, share.part.column
-        require(column < self.plan.columns, "a share of no column")
         certificate = self._collector(column).add(sender, Result("root", share.root), share.signature)
         if certificate and column not in self.proofs:
             proof = self.proofs[column] = Proof(
-                stage.number, share.part, Slice(share.root, certificate.signed)
+                stage.number, share.part, share.job, Slice(share.root, certificate.signed)
             )
             stage.send(sorted(set(certificate.signed.signers) - stage.linked - {stage.ctx.me}), proof)
             stage.send(sorted(stage.linked), proof)
@@ -138,7 +141,6 @@ class Columns:
 
     def on_proof(self, proof: Proof) -> None:
         column = proof.part.column
-        require(column < self.plan.columns, "a certificate of no column")
         if column not in self.proofs:
             self._stage.check_certificate(self.names[column], proof.slice.root, proof.slice.signed)
             self.proofs[column] = proof

@@ -140,7 +140,7 @@ class Exchange:
 
     def _keep(self, source: PeerId, given: Input, blob: Blob) -> bool:
         stage, certified = self._stage, self._stage.certified_root(given.part.work)
-        if certified not in (None, given.root):
+        if certified != given.root and (certified or stage.attempt.works[given.part.work].certified):
             return False
         proof = None if stage.is_large else stage.proofs.get(given.part.work)
         stage.held[given.part] = replace(given, signed=proof.signed if proof else None), blob
@@ -153,6 +153,11 @@ class Exchange:
     def on_block(self) -> None:
         """More roots may be certified, or the plan may be fixed."""
         stage, confirmed = self._stage, []
+        for part, (given, _) in list(stage.held.items()):
+            # The ledger may have taken another certificate than the one that I saw first.
+            is_confirmed = isinstance(given, Input) and part not in self._unconfirmed
+            if is_confirmed and stage.certified_root(part.work) != given.root:
+                del stage.held[part]
         for part, source in list(self._unconfirmed.items()):
             if not part.is_slice and stage.certified_root(part.work):
                 del self._unconfirmed[part]
@@ -288,7 +293,7 @@ class Exchange:
     def on_slice_news(self, sender: PeerId, message: SliceShare | Proof, blob: Blob | None) -> None:
         planned, part = self.columns, message.part
         is_taken = blob is not None and part.is_slice and self.intake.accepts(sender, part)
-        if planned is None or part.work != planned.tag:
+        if planned is None or not planned.is_about(message):
             if not self._stage.attempt.plan:
                 self._early.setdefault(sender, deque(maxlen=EARLY_MESSAGES)).append(message)
             return

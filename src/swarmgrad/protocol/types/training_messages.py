@@ -56,6 +56,8 @@ class SliceShare(OfTry, tag="slice share", frozen=True):
     """If a blob comes with it, that is the slice, whose certificate is to follow."""
 
     part: Part
+    job: Digest
+    """The slice's name. If an update has two certificates, honest members may begin on different plans."""
     root: Digest
     signature: BlsSignature
 
@@ -64,6 +66,7 @@ class Proof(OfTry, tag="proof", frozen=True):
     """A slice's certificate. If a blob comes with it, that is the slice."""
 
     part: Part
+    job: Digest
     slice: Slice
 
 
