@@ -297,6 +297,7 @@ def test_a_sleeper_returns_by_a_snapshot_while_the_roll_is_too_large_for_the_cen
     swarm.advance(2)
     swarm.leave(swarm.hosts[3:], 30)
     swarm.advance(20, [swarm.join(Profile())])
+    swarm.expect(lambda: len(swarm.view.membership.members) == 7, 1)
     assert roll.newcomers(swarm.view.state) == {6}
     swarm.leave([sleeper := swarm.hosts[1]], 30)
     prune_past(swarm, sleeper)
