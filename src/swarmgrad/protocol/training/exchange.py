@@ -155,8 +155,8 @@ class Exchange:
         stage, confirmed = self._stage, []
         for part, (given, _) in list(stage.held.items()):
             # The ledger may have taken another certificate than the one that I saw first.
-            is_confirmed = isinstance(given, Input) and part not in self._unconfirmed
-            if is_confirmed and stage.certified_root(part.work) != given.root:
+            is_confirmed = part not in self._unconfirmed
+            if isinstance(given, Input) and is_confirmed and stage.certified_root(part.work) != given.root:
                 del stage.held[part]
         for part, source in list(self._unconfirmed.items()):
             if not part.is_slice and stage.certified_root(part.work):
