@@ -159,7 +159,7 @@ def main() -> None:
     )
     honest = (options.peers or max(logs, default=0) + 1) - sum(attack.count for attack in scenario.attack)
     logs = {
-        number: [event for event in events if event.get("step", 0) <= options.last_step]
+        number: [event for event in events if (event.get("step") or 0) <= options.last_step]
         for number, events in logs.items()
         if number < honest
     }

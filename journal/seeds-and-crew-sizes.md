@@ -52,7 +52,7 @@ With the smallest crews, 1,800 members form 130 or more. That has two costs, whi
 - **Messages.** A member sends about 12 for each crew in a step.
 - **Closings.** Among so many crews, one always has a member that is late or gone. The try then waits for its deadline and four more blocks, about 15 s in all.
 
-So a ring has a least size for its crews. It balances a job's time against 160 ms for each crew, which gives about 65 crews of 27 for `collective`. They are enough with six or seven members missing. Swarms of under 200 members, runs with rounds and `far-attacked` are not affected.
+So a ring has a least size for its crews. It balances a job's time against 160 ms for each crew, which gives about 65 crews of 27 for `collective`. They are enough with six or seven members missing. Swarms of under 200 members, runs with rounds and runs with slow batches are not affected.
 
 | 400 simulated members, the third step | Crews | Messages for each member | Step, s |
 |---|--:|--:|--:|
@@ -63,6 +63,12 @@ So a ring has a least size for its crews. It balances a job's time against 160 m
 The simulator has no processor time, so it shows only what this costs. On real peers it came together with a new exchange and more cores, and its gain there was not measured by itself. With 100 ms, and so crews of 21 with gaps, one of three attacked steps still needed a closing. That is why we chose 160.
 
 A certificate leaves as soon as it has enough signers, so about half of such a crew is missing from it. Each of them would have sent its own share for credit. Now one of them sends the sum of all, which is also a much cheaper seed.
+
+### Where batches are slow
+
+There the balance gives the smallest crews. Under attack some of them failed in every step of `far-attacked`, so every step waited for its deadline. Crews of a large swarm now get a spare member for each fortieth of the ring that has a miss, up to three. That needs no new state, and a calm swarm pays nothing.
+
+By itself it raised `far-attacked` from 11.9 to 15.4 batches a second, from step 6 on. It has two costs. Attackers can keep the crews large by taking some misses every 128 steps, and those who withhold in a crew that succeeds get no miss. We had estimated 18 to 21, but forgot that gaps in the ring make such crews larger still.
 
 ## Blocks for seats
 

@@ -2,26 +2,133 @@
 
 **Status: current.** These are measurements of format 7 on real peers. `benchmarks/phases.py` makes the tables for a step.
 
-## A question for many machines
+## Questions for many machines
 
-One machine holds about 200 peers of this size, and format 7 had run with at most 100 real ones. Where does a step's time go among 1,800, mostly behind NAT and with 270 attackers? Do they keep stepping at all?
-
-The first ring now needs no drawers, and members announce themselves in turns. So we ask again, with the smallest cluster on which 1,800 peers are not short of processors all the time:
+One machine holds about 400 small peers. So we wrote down two questions that only many machines can answer.
 
 1. Do 1,800 real peers behind NAT, with 270 attackers, keep stepping through turnover, a power cut, a lost site and an amendment? Where does a leader's time go?
 2. What does `far-attacked` make, with 1,000 peers of 10M floats?
 
+The machines' links are tunnels that use their own cores, and their processors can differ by a factor of two. Each figure is from one run. Format 6 was not run again beside them, so its figures are from other machines.
+
 ## 1,800 peers
 
-**They hardly step, because they never get a shuffled ring.** We ran the case `collective`, with 4M floats and emulated home links, on 80 machines of 4 cores. Their links are tunnels that use the same cores, and their processors can differ by a factor of two. Attacks and turnover were to begin at step 6, so both runs were calm.
+**They keep stepping, at 116 batches a second under attack and 112 with turnover.** The aims were 120 with a median step of 12 s, and 70. This is the case `collective`, with 4M floats and emulated home links.
+
+| Run | Cores | First ring | Batches a second | Median step, s | Longest, s |
+|---|--:|--:|--:|--:|--:|
+| The limit | | | 330 | 5.4 | |
+| Format 6, in release 0.3.0, by day | | | 28 | 50 | |
+| With drawers, [twice](#the-first-runs-never-got-a-ring) | 320 | never | 0.25 and 0 | | |
+| [Seeds from certificates](seeds-and-crew-sizes.md), calm. Step 3 never ended | 320 | 42 s | 30 | 60 | |
+| With the new exchange and crews of 23, calm | 640 | 24 s | 118 | 15 | 17 |
+| The same run, with attackers and turnover | | | 57 | 33 | 35 |
+| **With crews of 27 and slower blocks for seats: attackers,** steps 5 to 13 | 640 | 50 s | **116** | **14.5** | 19.0 |
+| The same run, with turnover and an amendment, steps 14 to 23 | | | **112** | 16.3 | 18.9 |
+| The same run, also with a power cut and a lost site, steps 24 to 42 | | | 83 | 18.1 | 31.1 |
+
+The limit adds three parts. Nine copies of one batch for each member take 1.8 s. Two vectors of 4 MB take 1.0 s on the mean uplink of 61 Mbit/s. Seventeen one-way trips take 2.6 s.
+The last run had the source of 3fd4cdc7, with the change of 3b39c412. Its first step ended after 68 s. Twice the cores, a new exchange and larger crews came together, so we cannot say what each gained. A peer still had only about a quarter of a core.
+
+Turnover sent 2% of the honest to sleep each minute, half of them without notice. The run ended after 29 such steps and before any sleeper returned. So the aim of 150 steps is not shown, and neither is the day of ten minutes.
+
+### Where a step's time goes
+
+These are the medians of steps 5 to 23 of the last run. They cover 1,339 honest members, since the power cut later took the others' logs.
+
+| Seconds until an honest member... | Half | 90% | Last | Last, in the worst step |
+|---|--:|--:|--:|--:|
+| Has applied the last step | 1.9 | 3.5 | 7.9 | 14.9 |
+| Has computed its update | 4.6 | 6.6 | 9.5 | 13.4 |
+| Hears the plan | 10.0 | 10.1 | 10.6 | 15.1 |
+| Has computed its slice | 10.4 | 10.8 | 11.8 | 15.7 |
+| Has all slices | 13.0 | 13.9 | 16.6 | 19.4 |
+| Has stored them | 13.0 | 14.0 | 17.0 | 19.9 |
+| Hears that the step is committed | 16.5 | 16.6 | 18.0 | 20.3 |
+
+| Until 90% have the commit, a member... | Share of its time |
+|---|--:|
+| Hears of the try, applies the last step and computes its update | 29% |
+| Waits for other crews and for the plan's block | 32% |
+| Waits for inputs | 2% |
+| Waits for slices | 17% |
+| Computes its slice, and writes to its disk | under 1% |
+| Waits for the others and for the step's block | 20% |
+
+A member trained for 41% of the time, partly during the votes. Its uplink was 10% busy, with 9.0 MB in a step. The machines spent 34% of their time in the peers, 12% in the kernel and 0.2% waiting for a disk. The host took 13%, and 40% was idle.
+
+A step took 2.0 s of the median member's processor, and 4.4 s of the busiest's. In profiles of 20 members, the event loop and its system calls had 30% of the samples, the protocol 28% and the gradients 13%. Checks of BLS signatures were 13% of all. Six leaders looked much the same, and entries, votes and the proposal took only 8% of their samples.
+
+**The last ones** to compute are mostly the slow machines: the slowest 14% were half of the last tenth. Members that cannot punch a link are 12% of all, and 20% of the last tenth to have all slices. Thin uplinks made no difference. No step waits for these tails, because its crews have members to spare.
+
+### What stands in the way of 12 s
+
+| Cause | Seconds of a step | What could remove it |
+|---|--:|---|
+| Crews of 27 compute about 30 batches each | 6.6 | Smaller crews compute in 2.5 s. But they need [more messages, and a closing in nearly every step](seeds-and-crew-sizes.md#fewer-and-larger-crews) |
+| From 90% of the updates to the plan | 3.5 | A block takes about 2 s, and a tick may be in its way |
+| Slices reach everybody | 3.9 | Uplinks are nearly idle, so this is trips and processor time. We did not trace it further |
+| From 90% having stored them to the commit | 2.6 | Collecting `Stored`, and a second block |
+
+A silent leader costs another 5 to 10 s. Seven of the 171 blocks needed a second round.
+
+### Faults
+
+| Fault | What happened |
+|---|---|
+| An amendment of the learning rate | It took effect 58 s after the ledger had it. Every member announces its consent and later takes it back, which filled 13 blocks. Steps took 15 to 18 s meanwhile |
+| A power cut on 10 of the 80 machines, with unsynced writes lost, and a restart 30 s later | The next steps took 24, 31 and 21 s. The 185 honest peers that started again resumed after 19 s in the median, and 52 s at most |
+| 16 other machines cut off for 110 s | Four steps took 26 to 31 s, and counted 1,331 to 1,800 batches. Their members had seats again about 25 s after the links came back |
+
+We checked the logs of all 1,530 honest members. Their 60,718 applied steps show one state hash for each of the 42 steps. No honest member was convicted, banned or crashed, and 79 attackers were banned. No restarted peer resumed before the last step that had been committed at its start. All 1,249 honest members that had not gone to sleep were within two steps of the end. One member's ledger passed `swarmgrad verify` up to the replay of its aggregates, which we had not copied. No peer kept an archive.
+
+**One weakness remains.** A member that has vanished loses its seat after one or two ticks, but is dealt into crews for six. So members of the lost site were still in the crews of three steps that opened after they had gone.
+
+### What the runs between showed
+
+| Seen | Cause | Cure |
+|---|---|---|
+| With 130 crews on 320 cores, step 2 took 5.8 s of a member's processor, and step 3 never ended | Overdue columns were widened, which added to the load that had delayed them | The exchange puts widening off while parts arrive, and there are fewer crews |
+| Blocks held up to 112 single presences, and checking them took 17% of the samples | A voter asked others to carry its presence while it was saving a block | It now waits 5 s first |
+| Under turnover, all slices were stored 12 s before their step's block | Blocks for seats came too quickly for any leader to collect a quorum | [They wait longer](seeds-and-crew-sizes.md#blocks-for-seats) |
+
+## 1,000 peers with slow batches
+
+**`far-attacked` makes about 14 batches a second, and the aim of 20 is missed.** It ran on 64 machines of 4 cores. A batch takes 1.5 to 2.5 s. The scenario was made for 16 steps and not 30, so about five members were killed in each step and not two.
+
+| | Batches a second, from step 2 | From step 6 | Median step, s | Longest, s |
+|---|--:|--:|--:|--:|
+| The limit: 830 workers in crews of 10, at 2.5 s for a batch | 33 | | 30 | |
+| Format 6, in release 0.3.0 | 14 to 16 | | | 63 to 87 |
+| The smallest crews, 10 steps | 12.4 | 11.9 | 63 | 85 |
+| **Crews with spare members once misses are common,** 11 steps | **14.3** | **15.4** | 59 | 108 |
+
+| Seconds until an honest member..., from step 6 of the second run | Half | 90% | Last | Last, in the worst step |
+|---|--:|--:|--:|--:|
+| Has computed its update | 41.1 | 48.2 | 56.4 | 62.5 |
+| Hears the plan | 56.3 | 56.4 | 56.8 | 72.0 |
+| Has all slices | 60.1 | 60.7 | 62.4 | 78.4 |
+| Hears that the step is committed | 62.1 | 62.3 | 63.1 | 78.8 |
+
+A member computed for 56% of the time, waited for slower members and the plan for 34%, and for the exchange and the step for 9%. The machines were half idle. The slowest fifth of the members were 92% of the last tenth to compute.
+
+**The copies stand in the way.** With the smallest crews, 12 to 46% of the crews failed in each attacked step. Every step then waited for its deadline, about 20 s after nine tenths had finished. With spare members only one of seven steps did, but a crew then has 17 members or more, and computes 20 to 24 batches. No size between was tried.
+
+Two single steps are slow. The first takes 115 s, because the few crews of the hashed ring get 40 batches each. And when 28 of 51 crews held trials, the others got 40 too, which made the step of 108 s.
+
+Both runs had no fork and no honest conviction.
+
+## The first runs never got a ring
+
+This is how things stood with drawers. [Seeds and crew sizes](seeds-and-crew-sizes.md) has what replaced them.
+
+**They hardly stepped, because they never got a shuffled ring.** We ran the case `collective`, with 4M floats and emulated home links, on 80 machines of 4 cores. Their links are tunnels that use the same cores, and their processors can differ by a factor of two. Attacks and turnover were to begin at step 6, so both runs were calm.
 
 | | Step | Batches a second |
 |---|--:|--:|
 | The limit | 5.4 s | 330 |
 | cec6717e, stopped after 330 s | 231 s, then 81 s, with 40 batches each | 0.25 |
 | 6ff59954, stopped after 340 s | none | 0 |
-
-The limit adds three parts. Nine copies of one batch for each member take 1.8 s. Two vectors of 4 MB take 1.0 s on the mean uplink of 61 Mbit/s. Seventeen one-way trips take 2.6 s.
 
 The second run spent all its time on blocks, so its table shows the phases of a block. The times are medians over blocks 3 to 26, counted from the first news of the block before. Only the last row is read directly from the machines' clocks. The others add a member's own marks to the time when it committed the block before.
 
@@ -44,19 +151,17 @@ The second run spent all its time on blocks, so its table shows the phases of a 
 
 **The last ones are on busy machines.** The busiest fifth of the machines held 54% of the last tenth to commit. NAT, thin uplinks and long delays were no more common among those than among all. This tail takes 3.7 s, but no block waits for it.
 
-### What stands in the way
+### What stood in the way
 
-| Cause | How we know | State |
-|---|---|---|
-| The first seed needs all of f + 1 = 271 drawers | No call of either run succeeded. Four of them got 230, 258, 261 and 247 draws | **Open.** The rule must tolerate missing drawers, or the draws must arrive |
-| A block takes 222 announcements, and most do not make a member ready | After 16 blocks with 1,957 announcements, 619 members were ready | Open |
-| The first round fails | The table above | Open |
-| Without a shuffled ring, one crew has hundreds of members | It had 296 and then 485, and its members' draws slowed to a few in each block | 99367f3b cuts no such crew during the first four calls |
-| A leader proposed at once in a closing, before any entry could reach it | Those blocks had about 1 kB | 99367f3b has it wait a round trip. The first round began to fail after that change, but others came with it |
+| Cause | How we knew |
+|---|---|
+| The first seed needed all of f + 1 = 271 drawers | No call of either run succeeded. Four of them got 230, 258, 261 and 247 draws |
+| A block took 222 announcements, and most did not make a member ready | After 16 blocks with 1,957 announcements, 619 members were ready |
+| The first round failed | The table above |
 
-We had guessed that processors would be the limit. Even the busiest machine was idle for 16% of the time, although one leader may still fill its core. A simulation of 600 members got its ring at block 3, so the simulator does not show these faults at that size.
+We had guessed that processors would be the limit. Even the busiest machine was idle for 16% of the time. A simulation of 600 members got its ring at block 3, so the simulator does not show these faults at that size.
 
-### Why those three faults happen
+### Why those three faults happened
 
 **Shown by the run's marks: the first round's leader is buried.** It proposes about 1 s into the height. If it gets its own prevote certificate at all, that is after 4 to 11 s, and it often commits last, up to 10 s after the median member. Its wait is a quarter of the patience, so the others must give up at about 4 s. That patience hardly grows, since it is learned only from the proposal to the commit of the round that succeeds.
 
@@ -80,23 +185,6 @@ Members that are not ready now draw lots for each block, if there are more of th
 - Silent drawers, and the silent members of a failed try, must announce themselves again.
 
 The run's blocks would decide between these, but they were not kept.
-
-### A proposal for the first seed
-
-This is not built, and nobody has reviewed it.
-
-Tolerating missing drawers costs too much. If any 271 of 281 draws made a seed, there would be 2^59 seeds to choose from, and 2^168 with 40 to spare. Taking only the lowest draws fails too, since a joiner can choose its key to win at a given height.
-
-**So the first ring should need no drawers.** Shuffle it by the hash of its list of members and the run's id, and let it pay for 2^128 seeds. Each seed that anybody looks at costs a hash, and an attacker who could afford so many could also forge signatures. In `odds.expected_stretches` that is one factor. This ring takes the place of the plain ring wherever its crews are smaller. Its first crew draws the next seed by today's rule.
-
-| Members of the ring, 270 of them hostile | 541 | 900 | 1,200 | 1,800 |
-|---|--:|--:|--:|--:|
-| Signers that a plain ring needs | 271 | 271 | 271 | 271 |
-| With 2^128 seeds paid for | 124 | 80 | 67 | 54 |
-| With 2^80 | 90 | 57 | 47 | 38 |
-| With one drawn seed | 23 | 14 | 12 | 9 |
-
-Training then starts without any call, and a failed call only delays smaller crews. The price is that the run's odds rest on a bound for the attackers' work, as its signatures do. A call still needs all of about 54 drawers, so a leader should also wait for as long as draws keep coming, within the round's patience.
 
 ## 100 peers on home links, under attack
 
