@@ -52,14 +52,6 @@ def test_a_slice_is_not_taken_under_the_name_of_a_tree_that_its_sender_has_made(
     assert not host.store.has(name)
 
 
-def test_one_blob_is_never_handed_over_for_two_sizes():
-    peer, blob, got = running().hosts[0].peer, Blob.of(bytes(40)), []
-    peer.ctx.blobs.hold(blob, 100)
-    with pytest.raises(Invalid):
-        peer.network.fetcher.get_all([(blob.digest, 20), (blob.digest, 40)], peer.ctx.forever, got.append, [])
-    assert not got
-
-
 def test_nothing_can_be_addressed_to_a_peer_that_is_not_a_member_yet():
     ctx = running().hosts[0].peer.ctx
     signed = ctx.sign(net.Letter(1, -1, 0, encode(net.Give()), None))

@@ -41,7 +41,7 @@ class Replays(DropsParcels):
         return [send] * (3 if isinstance(send.message, Parcel) else 1)
 
 
-def swarm(attack=None, seed=0):
+def swarm(attack=None, seed=0, floats=10_000):
     profiles = [
         Profile(dialable=n in OPEN or n in HOSTILE, punch_odds=0.9 * (n in ABLE), delay_seconds=0.02)
         for n in range(PEERS)
@@ -49,7 +49,7 @@ def swarm(attack=None, seed=0):
     for number in HOSTILE if attack else ():
         name = f"{__name__}:{attack.__name__}"
         profiles[number].parts = parts_for(name, first_step=1, settings={}, allies=HOSTILE)
-    simulation = Simulation(profiles, seed, steps=10_000, floats=10_000)
+    simulation = Simulation(profiles, seed, steps=10_000, floats=floats)
     return simulation, Checker(simulation, frozenset(HOSTILE))
 
 
@@ -88,6 +88,12 @@ def test_a_peer_that_is_linked_to_no_mate_still_counts(seed):
     works = advance(simulation, checker, 100)
     assert checker.view.membership.offering == {1, 2, 3, 4} and set(simulation.hosts[5].links) == {0}
     assert sum(5 in work for work in works) > 0.9 * len(works)
+
+
+def test_no_crew_waits_for_a_large_vector_to_pass_through_relays():
+    simulation, checker = swarm(floats=4_000_000)
+    assert advance(simulation, checker, 8)[-1] == set(range(PEERS)).difference(STRICT)
+    assert all(simulation.step_of(simulation.hosts[peer]) >= 7 for peer in STRICT)
 
 
 def test_a_peer_whose_router_stops_letting_punches_through_withdraws_its_offer():

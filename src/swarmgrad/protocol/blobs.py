@@ -21,10 +21,6 @@ class BlobCache:
         for digest in digests:
             self._blobs.pop(digest, None)
 
-    def put_off(self) -> None:
-        """Call for a block that is to age no blob."""
-        self._blobs = {name: (blob, until + 1) for name, (blob, until) in self._blobs.items()}
-
     def sweep(self, height: int, is_due: Callable[[bytes], bool]) -> None:
         """A blob outlives its height for as long as it `is_due`."""
         self._blobs = {name: held for name, held in self._blobs.items() if held[1] >= height or is_due(name)}

@@ -15,16 +15,6 @@ class Pace:
         self._samples.setdefault(name, deque(maxlen=9)).append(seconds)
         self._medians.pop(name, None)
 
-    def forget(self, name: str) -> None:
-        self._samples.pop(name, None)
-
-    def keep_latest(self, *, except_for: str) -> None:
-        """The earlier samples no longer hold."""
-        for name in self._samples.keys() - {except_for}:
-            latest = self.last(name)
-            self.forget(name)
-            self.record(name, latest)
-
     def last(self, name: str) -> float:
         return self._samples.get(name, (0.0,))[-1]
 

@@ -31,10 +31,10 @@ SETBACKS_TO_CALL = 2
 """After so many a new ring is called for even without a gain. After more, one without a seed takes over."""
 CREW_MS, FEW_CREWS = 160, 24
 """Each crew costs every member about so long for its messages in a step. That matters only above a few."""
-LEEWAY = 2
+LEEWAY, FIRST_LEEWAY = Fraction(6, 5), 2
 """A member keeps its place until it states so many times the longest time with which the ring began.
 
-Times under load are longer than the first ones. A member that holds up the others is dropped by a new ring.
+A run's first rings allow more, since their times were taken before the machines were under load.
 """
 GATHERED_SHARE = Fraction(4, 5)
 """The first ring waits until so many of the voters are free, since the first few would be one huge crew."""
@@ -103,7 +103,7 @@ def _best_ring(draft: Draft, free: dict[PeerId, int], least: int, hostile: int) 
         members=tuple(pool),
         hostile=hostile,
         allowance=allowance if shuffle_pays else 0,
-        pace_ms=pace_ms * LEEWAY,
+        pace_ms=int(pace_ms * (LEEWAY if state.training.step >= OLD_STEPS else FIRST_LEEWAY)),
         longest_ms=pace.longest(free.values(), hostile, state.training.setbacks),
         step=state.training.step,
         clock=state.clock,

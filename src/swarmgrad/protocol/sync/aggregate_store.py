@@ -72,10 +72,6 @@ class AggregateStore:
 
         return fetch([]) if hint else deposit.scope.run(ReadBlobs(list(columns)), fetch)
 
-    def abandon_rivals(self, step: int, work: StepRecord) -> None:
-        """Stop fetching for this step's other proposals. One that comes again is fetched again."""
-        self.forget(lambda *key: key[0] == step and key[1] != work.digests and not self._deposits[key].saved)
-
     def forget(self, unwanted: Callable[[int, tuple[bytes, ...]], bool]) -> None:
         for key in [key for key in self._deposits if unwanted(*key)]:
             self._deposits.pop(key).scope.close()
