@@ -75,7 +75,9 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
             where = f"step {step} was applied when only {sorted(peers)} had computed batches {job.batches}"
             trained.expect(peers - history.attackers if has_rounds else peers, where)
             audited.expect(len(peers) >= due and peers - history.attackers, where)
-    published = [] if has_rounds else [only_published(notes.all, set(notes.hashes.values()), history)]
+    # An attacker may compute on any parameters, as `backdoor` does.
+    honest = [note for note in notes.all if note["peer"] not in history.attackers]
+    published = [] if has_rounds else [only_published(honest, set(notes.hashes.values()), history)]
     return [trained, audited, *published]
 
 
