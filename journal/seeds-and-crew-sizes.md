@@ -43,7 +43,7 @@ A block checks only the sum of its tallies' signatures, and a leader could move 
 
 The first ring now waits for four fifths of the voters, for at most about f seconds. Before, `home-attacked` began with a ring of the first 28 of its 100 members.
 
-A member that stated 401 ms in a ring with a pace of 375 ms was left out until the next ring, which can take an hour. A ring now allows a fifth more than its pace.
+A member that stated 401 ms in a ring with a pace of 375 ms was left out until the next ring, which can take an hour. A ring now allows a fifth more than its pace. Only a run's first rings allow twice as much. In the ledger of 1,800 real peers, a new ring would have looked 1.3 to 1.9 times better after each step if all rings did, so every try would have called for one.
 
 ## Fewer and larger crews
 

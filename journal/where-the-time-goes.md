@@ -4,10 +4,11 @@
 
 ## Questions for many machines
 
-One machine holds about 400 small peers. So we wrote down two questions that only many machines can answer.
+One machine holds about 400 small peers. So we wrote down the questions that only many machines can answer.
 
 1. Do 1,800 real peers behind NAT, with 270 attackers, keep stepping through turnover, a power cut, a lost site and an amendment? Where does a leader's time go?
 2. What does `far-attacked` make, with 1,000 peers of 10M floats?
+3. Do the 1,800 stay safe through a day of ten minutes, in which a third of the honest sleep at once and keep coming back? No run has had sleepers return.
 
 The machines' links are tunnels that use their own cores, and their processors can differ by a factor of two. Each figure is from one run. Format 6 was not run again beside them, so its figures are from other machines.
 

@@ -4,7 +4,7 @@ A stretch is a run of neighbours in the ring, and its gaps are those of them who
 enough if they stand so close together in some stretch that they are almost never all hostile.
 """
 
-from collections.abc import Collection, Container, Iterator
+from collections.abc import Collection, Container
 from functools import cached_property
 from operator import sub
 
@@ -56,21 +56,16 @@ class Ring(Struct, frozen=True, dict=True):
                 return True
         return False
 
-    def tight_crews(self, workers: Container[PeerId], least: int, slack: int = 0) -> Iterator[Crew]:
+    def cut(self, workers: Container[PeerId], least: int, slack: int = 0) -> list[Crew]:
         """The smallest crews of neighbouring workers that are still enough when `slack` of them fail."""
-        crew: list[PeerId] = []
+        crews, rest = list[Crew](), list[PeerId]()
         for place, member in enumerate(self.members):
             if member in workers:
-                crew.append(member)
-                skipped = place - self.places[crew[0]] + 1 - len(crew)
-                if len(crew) >= max(self.crew_size, slack + max(least, self.need(skipped + slack))):
-                    yield tuple(crew)
-                    crew = []
-
-    def cut(self, workers: Container[PeerId], least: int, slack: int = 0) -> list[Crew]:
-        """The crews of a try. Workers that are left over join the last crew, or are the only one."""
-        crews = list(self.tight_crews(workers, least, slack))
-        rest = tuple(member for member in self.members if member in workers)[sum(map(len, crews)) :]
+                rest.append(member)
+                skipped = place - self.places[rest[0]] + 1 - len(rest)
+                if len(rest) >= max(self.crew_size, slack + max(least, self.need(skipped + slack))):
+                    crews.append(tuple(rest))
+                    rest = []
         if crews:
-            return [*crews[:-1], crews[-1] + rest]
-        return [rest] if self.is_enough(rest, least) else []
+            return [*crews[:-1], (*crews[-1], *rest)]
+        return [tuple(rest)] if self.is_enough(rest, least) else []
