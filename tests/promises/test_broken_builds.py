@@ -52,7 +52,7 @@ FORCED_JUMP = [
         "if not self._holds(step)",
         f"if not self._holds(step) and (self._ctx.me, step) != (1, {MISSED})",
     ),
-    Edit(REPLICA, "if (far and", f"if (ctx.me == 1 and self._held < {MISSED}) or (far and"),
+    Edit(REPLICA, "if (is_hopeless", f"if (ctx.me == 1 and self._held < {MISSED}) or (is_hopeless"),
 ]
 """The absent archive gets past that step only by a checkpoint, however its ledger and its disk are timed."""
 GRADIENT = "self.gradient(parameters, order.seeds(self.run, job), updates.scheduled_step(self.run, job))"
