@@ -2,6 +2,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.node.compute.versions import Versions
@@ -65,3 +66,12 @@ def test_steps_leave_alone_what_a_waiting_task_reads(model_at, mapped_bytes, tmp
             assert apply(versions, step)
     assert read and all(version.is_intact() for version in read)
     assert apply(versions, 7) and versions.current.state_hash == model_at(7).state_hash()
+
+
+def test_a_step_that_was_prepared_before_an_amendment_is_applied_at_the_new_rate(model_at):
+    versions, work, expected = versions_of(model_at(1)), SimpleNamespace(number=2), model_at(1)
+    versions.prepare(work, ())
+    expected.spec = replace(expected.spec, learning_rate=0.5)
+    expected.take_step(CODEC, slices_of(2))
+    versions._history.tune = lambda model, _: setattr(model, "spec", expected.spec) or CODEC
+    assert versions.apply(work, ()) and versions.current.state_hash == expected.state_hash()

@@ -70,8 +70,11 @@ class Versions:
 
     def apply(self, work: StepRecord, held: Sequence[Blob | None]) -> bool:
         """False if a slice is neither `held` nor intact on disk."""
+        # A failed try may have prepared the same slices, before an amendment changed the rates.
+        rates = self.model.spec
+        self._history.tune(self.model, work)
         # A task that waits in the middle of a call may have written to the parameters that it was given.
-        is_ready = self._next and self._next.work == work and not self._is_lent
+        is_ready = self._next and self._next.work == work and self.model.spec == rates and not self._is_lent
         if (prepared := self._next if is_ready else self.prepare(work, held)) is None:
             return False
         self.model.finish_step(prepared.step)
