@@ -38,7 +38,7 @@ The bench allowed 17 vetoes in 640 steps, and that makes 0.0005 a step. So six b
 
 ## The choice
 
-- New runs of the built-in tasks send 6 bits in single steps.
+- New runs of `text` and `synthetic` send 6 bits in single steps. `hf` keeps 8, since it was not measured.
 - Muon keeps 8. Its mean passes, but one seed came close to the limit, and it lengthens the faintest directions of a gradient, of which a larger matrix has more.
 - A user's own task keeps 8, as it does in rounds, and so do running statistics and tiny models. Some of those [lost 2% to 5% at 4 bits](parity.md), and we did not measure them at 6.
 - A migrated run gets 8, as before.
