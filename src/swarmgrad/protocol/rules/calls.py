@@ -36,6 +36,8 @@ LEEWAY, FIRST_LEEWAY = Fraction(6, 5), 2
 
 A run's first rings allow more, since their times were taken before the machines were under load.
 """
+LEADERS_DOUBLINGS = 4
+"""Only two certificates are this cheap. The leaders' order cannot pay for a wider choice, as a ring does."""
 GATHERED_SHARE = Fraction(4, 5)
 """The first ring waits until so many of the voters are free, since the first few would be one huge crew."""
 
@@ -178,4 +180,6 @@ def conclude(state: State) -> None:
     """A call ends with its try."""
     rings, call, state.rings.call = state.rings, state.rings.call, None
     if call and call.seed:
-        rings.ring, rings.seed = _shuffled(call.ring, call.seed), call.seed
+        rings.ring = _shuffled(call.ring, call.seed)
+        if call.ring.doublings <= LEADERS_DOUBLINGS:
+            rings.seed = call.seed
