@@ -89,7 +89,7 @@ def test_the_pretraining_example_fits_a_gaming_pc(collective, monkeypatch):
     assert capacity.memory_needed(replace(run, rules=rules), settings) >= 8 * floats
 
 
-def test_a_successor_stays_within_the_disk_of_the_run_before(collective):
+def test_a_successor_stays_within_the_disk_of_the_run_before(collective, capsys):
     folder, task = collective.folder, {"name": "synthetic", "floats": 500_000, "local_steps": 2}
     collective.found(steps=14, task=task, min_peers=2, checkpoint_steps=4)
     home = Home(folder / "small")
@@ -105,6 +105,7 @@ def test_a_successor_stays_within_the_disk_of_the_run_before(collective):
     told = collective.succeed("init", folder / "more.toml", "--from", folder / "organizer")
     link = re.search(r"swarmgrad join (swarmgrad1-\S+)", told)[1]
     follow(home, Home(folder / "organizer").run_file.read_bytes(), print)
+    (excess,) = re.findall(r"can exceed its disk limit by (\d+) MB", capsys.readouterr().out)
     assert history() <= limit
     collective.succeed("switch", home.run().origin.run_id.hex(), "--home", home.path)
     assert "No fault found" in collective.succeed("verify", home.path)
@@ -118,6 +119,7 @@ def test_a_successor_stays_within_the_disk_of_the_run_before(collective):
     # The earlier run's last checkpoint stays too, and nothing else may exceed the limit.
     assert len(list(home.path.glob("earlier/*/packs/checkpoint.*.pack"))) == 1
     assert history() - file_bytes(home.path, "earlier/*/packs/checkpoint.*.pack") <= limit
+    assert history() <= limit + int(excess) * 1e6
     assert not all(file_bytes(home.packs, f"checkpoint.{n}.*") for n in (14, 18))
     assert "No fault found" in collective.succeed("verify", home.path)
     again = collective.join("small", "--stay")

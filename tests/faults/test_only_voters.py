@@ -174,16 +174,19 @@ def test_old_voters_do_not_resume_behind_an_heir_that_went_on_and_then_lost_its_
     assert len(swarm.noted("resumed")) == resumed
 
 
-def with_an_heir_that_lost_its_block(peers):
-    """The gradient is long enough for all the notices to enter one block, so that there is one handover."""
-    swarm = WatchedSwarm(peers, gradient=1)
+HANDOVERS = pytest.mark.parametrize(("peers", "pace"), [(2, {}), (4, {}), (4, {"gradient": 1})])
+"""With a long gradient all notices enter one block. Otherwise the first leavers may leave to the others."""
+
+
+def with_an_heir_that_lost_its_block(peers, pace):
+    swarm = WatchedSwarm(peers, **pace)
     swarm.advance(2, swarm.hosts)
-    *leavers, heir = swarm.hosts
+    (*leavers, heir), last_voters = swarm.hosts, set()
 
     def lose_the_block(host, effect):
         job = getattr(effect, "job", None)
         if host is heir and isinstance(job, SaveCommits) and job.view.voters == {heir.number}:
-            assert heir.store.full or heir.life > 1 or len(job.view.state.last_voters) == peers
+            last_voters.update(job.view.state.last_voters)
             heir.store.full = heir.life == 1
 
     swarm.observers.append(lose_the_block)
@@ -193,19 +196,21 @@ def with_an_heir_that_lost_its_block(peers):
     swarm.wait(1)
     swarm.crash(heir)
     swarm.wait(10)
-    assert not swarm.noted("departed")
-    return swarm, leavers, heir
+    last = [host for host in leavers if host.number in last_voters]
+    assert last and (last == leavers or not pace)
+    assert not any(swarm.noted("departed", host) for host in last)
+    return swarm, leavers, last[0], heir
 
 
-@pytest.mark.parametrize("peers", [2, 4])
-def test_a_leave_for_good_fails_if_the_heir_never_saves_the_block_that_seats_it(peers):
-    swarm, (leaver, *_), _ = with_an_heir_that_lost_its_block(peers)
+@HANDOVERS
+def test_a_leave_for_good_fails_if_the_heir_never_saves_the_block_that_seats_it(peers, pace):
+    swarm, _, leaver, _ = with_an_heir_that_lost_its_block(peers, pace)
     assert swarm.run_until(lambda: leaver.stop, 100) and "has not finished leaving" in explain(leaver.stop)
 
 
-@pytest.mark.parametrize("peers", [2, 4])
-def test_leavers_stay_until_their_heir_has_saved_the_block_that_seats_it(peers):
-    swarm, leavers, heir = with_an_heir_that_lost_its_block(peers)
+@HANDOVERS
+def test_leavers_stay_until_their_heir_has_saved_the_block_that_seats_it(peers, pace):
+    swarm, leavers, _, heir = with_an_heir_that_lost_its_block(peers, pace)
     heir.store.full = False
     swarm.start(heir)
     swarm.expect(lambda: len(swarm.noted("departed")) == len(leavers), 10)

@@ -121,8 +121,9 @@ def test_a_voter_that_comes_back_without_its_disk_is_not_rationed():
 
 
 @pytest.mark.parametrize("seconds", [15, missed(10)])
-def test_two_dead_leaders_are_replaced_while_the_gradients_are_made(seconds):
-    swarm = WatchedSwarm(21, delay=0.05, gradient=30)
+@pytest.mark.parametrize("mesh_peers", [100, 4])
+def test_two_dead_leaders_are_replaced_while_the_gradients_are_made(seconds, mesh_peers):
+    swarm = WatchedSwarm(21, delay=0.05, gradient=30, rules={"mesh_peers": mesh_peers})
     swarm.advance(3, seconds=1000)
     view = swarm.view
     for round in range(2):
