@@ -108,3 +108,42 @@ Nor did we let slack follow the misses. Crews that do not count on a member neve
 
 - A guessed job was kept after it had been signed. If the try failed and the job was dealt again, the member signed the same result again, so two flaky machines never agreed. A guess now serves one try.
 - At first every member that cannot punch left the crews, even beside a model of 10,000 floats, where relays cost nothing. Tests of NAT caught that. The longer time now applies only to vectors over 1 MB.
+- Two certificates for one job, which takes a faulty chip beside attackers, gave two plans the same name in the messages. A second reader found that. A slice's share and certificate now carry its job's name.
+
+### On real peers
+
+This is one run of 20 steps on the idle machine, with all the changes above. It made 13.9 batches a second. Its steps took 6.6, 10.7, 12.9, 10.6, 11.5, 9.8 and 6.8 s, and then 4.6 s each.
+
+| Seconds until an honest member, in steps 7 to 20... | Half | 90% | Last |
+|---|--:|--:|--:|
+| Has applied the last step | 0.2 | 0.4 | 0.9 |
+| Has its update | 0.2 | 0.4 | 0.5 |
+| Knows the plan | 0.7 | 1.3 | 1.4 |
+| Has its column's inputs | 1.4 | 1.7 | 1.9 |
+| Has all slices | 2.7 | 3.1 | 3.9 |
+| Has stored them | 2.8 | 3.2 | 4.1 |
+| Hears that the step is committed | 4.8 | 4.9 | 5.0 |
+
+A member trained for 28% of the time, nearly all of it during the votes, and wrote to its disk for 2%. Its uplink was 38% busy, with 15 MB in a step. It waited for other crews for 16% of the time, for inputs for 11%, and for slices for 26%.
+The last tenth to get the slices were mostly those who cannot punch (84%, against 12% of all), but they are in no crew and the quorum does not need them.
+
+**The cores are now as much the limit as the links.** A step took 1.2 s of each honest member's processor, which is over 3.2 s of the 32 cores. The votes took 1.6 s in place of 0.7, since the next updates filled the cores meanwhile.
+
+**The first seven steps cost most of the difference to the aim.** The attack spoils two tries, but five were slow. The simulator showed why once its batches took longer under load than at the start, as they do here. Half of the members stated a time beyond the first ring's pace, so the crews changed in every step. That gave each of them a miss, and such a common miss is forgiven to all, the attackers included. A run's first rings now keep members until they state twice the pace. In two simulated seeds, that raised the rate over nine steps from 8.6 and 9.4 to 13.6 and 11.5.
+
+### Turnover
+
+Each row is one run of 100 real peers with 10M floats, from before that last change.
+
+| | Result |
+|---|---|
+| 15% lurk, and 2% of the honest go each minute, half of them without notice | The 27 steps after the attack's first two took 6.3 s on average. A step without turnover takes 4.6 s, so they kept 73%. The longest took 13.0 s, which is under three such steps |
+| A quarter freeze, and nobody attacks | The longest step after that took 11.7 s |
+
+Nobody came back within the first run, and its yardstick is an attacked swarm, whose steady steps are as quick as a calm one's.
+
+### What still stands in the way
+
+- **Two spoilt tries when an attack begins.** Each lasts 8 to 13 s and counts a third of its batches. Most of that is the deadline, which is about three times the job, since it adds margins to the longest stated time. We did not shorten it, because that would give slow honest members misses. A member is benched only at its second miss, so that a power cut benches nobody.
+- **Attackers that sign at the last moment.** In one simulated run they made every step 11.7 s, and members sent 28 MB, since every column was widened to three crews. They never get a miss. Widening by a few members, and not by whole crews, was not tried.
+- **One pace for all crews.** Quick machines wait for it.
