@@ -20,8 +20,11 @@ from swarmgrad.protocol.types.jobs import Plan
 if TYPE_CHECKING:
     from swarmgrad.protocol.training.stage import Stage
 
-LONGEST_JOB_BLOCKS = 10
-"""The step is applied only after the job, and a longer job would gain little from the time of one block."""
+LONGEST_JOB_BLOCKS, LONGEST_BATCH_BLOCKS = 10, 3
+"""The step is applied only after the job, and a longer job would gain little from the time of one block.
+
+A wrong guess is given up only between two batches, so a longer batch could cost more than it gains.
+"""
 
 
 @dataclass
@@ -63,12 +66,10 @@ class Ahead:
 
     def _is_worth_guessing(self, stage: "Stage", plan: Plan, work: Work) -> bool:
         """A failed job changes the crews and returns its batches. A lone voter waits for no votes."""
-        view, is_full = stage.view, len(plan.updates) == len(stage.attempt.works)
+        view, timing, is_full = stage.view, stage.timing, len(plan.updates) == len(stage.attempt.works)
         is_last = view.step + 1 == view.run.last_step(self._ctx.options.stop_at)
-        seconds = len(work.job.batches) * stage.timing.batch_ms / 1000
-        is_short = len(view.voters) > 1 and seconds < LONGEST_JOB_BLOCKS * stage.timing.pace.typical(
-            "votes", 0
-        )
+        blocks = min(LONGEST_JOB_BLOCKS / len(work.job.batches), LONGEST_BATCH_BLOCKS)
+        is_short = len(view.voters) > 1 and timing.batch_ms < 1000 * blocks * timing.pace.typical("votes", 0)
         is_steady = not (view.state.amendments.pending or stage.computes_twice)
         return self.guesses_jobs and is_full and is_short and is_steady and not is_last
 

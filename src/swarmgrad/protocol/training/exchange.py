@@ -21,7 +21,7 @@ from swarmgrad.protocol.types.entries import Shares, Slice
 from swarmgrad.protocol.types.jobs import Plan, Update
 from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import Ask, Input, Part, Proof, SliceShare, UpdateProof
+from swarmgrad.protocol.types.training_messages import SLICE, Ask, Input, Part, Proof, SliceShare, UpdateProof
 
 EARLY_MESSAGES = 16
 """So many of each member's messages are kept until I have the plan that they are about."""
@@ -192,9 +192,10 @@ class Exchange:
             for part in self.columns.slices:
                 stage.held.pop(part, None)
                 self._unconfirmed.pop(part, None)
+        is_first = self.columns is None
         planned = self.columns = Columns(stage, plan, partial(self._on_slice, stage.ctx.me), self._confirm)
         self.stored, self._slices, self._planned_at = None, 0, stage.ctx.now
-        if planned.tag != Part(0).work:
+        if planned.tag != SLICE or not is_first:
             self._offer_inputs()
             self.intake.ask_ahead([*planned.slices, *self._inputs_wanted(planned)])
         early, self._early = self._early, {}
