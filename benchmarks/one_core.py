@@ -85,9 +85,11 @@ class Loop:
             for own in (True, False)
         )
         rate, momentum, decay = recipe.rate, recipe.momentum, recipe.weight_decay
-        self._optimizers: list[torch.optim.Optimizer] = [
-            torch.optim.AdamW(others, rate, (momentum, 0.99), weight_decay=decay, fused=True)
-        ]
+        self._optimizers: list[torch.optim.Optimizer] = []
+        if others:
+            self._optimizers.append(
+                torch.optim.AdamW(others, rate, (momentum, 0.99), 1e-8, decay, fused=True)
+            )
         if muon:
             kind = torch.optim.Muon if kernels.bfloat16 else Float32Muon
             rate *= recipe.muon_gain
@@ -131,8 +133,9 @@ def _has_bfloat16() -> bool:
 
 def quickest(task: Any, recipe: Recipe) -> tuple[float, Kernels]:
     """The median seconds of a step, with the kernels that make them least."""
-    choices = (Kernels(*choice) for choice in product({False, _has_bfloat16()}, (False, True)))
-    kernels = min(choices, key=lambda each: min(Loop(task, recipe._replace(batches=2), each).steps(2)))
+    choices = [Kernels(*choice) for choice in product({False, _has_bfloat16()}, (False, True))]
+    # Each is tried twice, in turns, so that a busy moment cannot rule out the best.
+    kernels = min(2 * choices, key=lambda each: min(Loop(task, recipe._replace(batches=1), each).steps(3)))
     return median(Loop(task, recipe, kernels).steps(TIMED_STEPS)), kernels
 
 

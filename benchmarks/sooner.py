@@ -6,7 +6,8 @@ Each run is one of `RACES`, or MODEL:PEERS and perhaps :ATTACKERS. The peers hav
 whatever `init` would choose for their links. They read PyTorch's Python sources.
 The rival is `one_core.py`. It trains each of the model's recipes for a few lengths.
 Its time to the swarm's loss is the least that lies between two such runs.
-Its losses are kept in `--losses` and used again, but its steps are timed anew, on the idle machine.
+Its losses are kept in `--losses` and used again, but its steps are timed before and after each race.
+The quicker time counts.
 
 *Training* counts from when the peers are up. The *whole* adds the data's preparation and the imports on both
 sides, and the swarm's founding.
@@ -60,20 +61,23 @@ MODELS = {
     ),
     "llama": Model(
         "hf", {"batch": 8, "config": LLAMA | {"model_type": "llama"}}, 1000, (1800, 2400, 3600),
-        (Recipe("muon", 0.035, 2, 0.9, 0.03, 0.11), Recipe("muon", 0.04, 4, 0.9, 0.03, 0.13)),
+        (Recipe("muon", 0.04, 4, 0.9, 0.03, 0.13),),
     ),
     "lora": Model(
-        "hf", {"batch": 2, "model": "distilbert/distilgpt2", "lora": {}}, 120, (100, 200, 400),
-        tuple(Recipe("adamw", rate, batches, 0.9, 0.01) for rate in (0.002, 0.005) for batches in (1, 2)),
+        "hf", {"batch": 2, "model": "distilbert/distilgpt2", "lora": {}}, 60, (100, 200, 400),
+        (Recipe("adamw", 0.004, 1, 0.9, 0.01), Recipe("muon", 0.005, 1, 0.9, 0.01)),
         mbit=(1000, 1000), delay_ms=(1, 1),
     ),
 }  # fmt: skip
 """The recipes are the best of the wider searches in journal/one-core.jsonl."""
+LORA_RATE = "optimizer.learning_rate = 0.004"
+"""The rival's rate is tuned too, and `init` has only a cautious one for any adapter."""
 RACES = {
     "calm": ("llama:16",),
     "attacked": ("llama:28:4",),
     "friends": ("llama:4", "rules.least_signers = 1"),
-    "lora": ("lora:8",),
+    "lora": ("lora:8", LORA_RATE),
+    "lora-quick": ("lora:8", LORA_RATE, "rules.step_batches = 4", 'task.products = "quick"'),
 }
 """Each is a run, and any lines for its scenario."""
 
@@ -126,10 +130,19 @@ class Rival:
         with ProcessPoolExecutor(1, get_context("spawn")) as pool:
             self._spec = pool.submit(prepared, folder, name).result()
             self.startup_seconds = time.monotonic() - began
-        self._data, task = self._spec.dataset.root.hex()[:12], loaded(self._shards, self._spec)
-        self._timed = cache(
-            lambda optimizer, batches: quickest(task, Recipe(optimizer, 1e-3, batches, 0.9, 0.1))
-        )
+        self._data, self._task = self._spec.dataset.root.hex()[:12], loaded(self._shards, self._spec)
+        self._times: dict[tuple[str, int], tuple[float, Kernels]] = {}
+        """The least time of a step, by its optimizer and its batches."""
+        self.time_steps()
+
+    def time_steps(self) -> None:
+        recipes = *MODELS[self._name].recipes, *(trial.recipe for trial in self._known())
+        for key in {(recipe.optimizer, recipe.batches) for recipe in recipes}:
+            found = quickest(self._task, Recipe(key[0], 1e-3, key[1], 0.9, 0.1))
+            self._times[key] = min(found, self._times.get(key, found))
+
+    def _timed(self, optimizer: str, batches: int) -> tuple[float, Kernels]:
+        return self._times[optimizer, batches]
 
     def _known(self) -> dict[Trial, float]:
         rows = map(json.loads, self._losses.read_text().splitlines() if self._losses.exists() else ())
@@ -218,6 +231,7 @@ def race(given: argparse.Namespace, run: str, lines: list[str], rival: Rival) ->
     report, events, founded = report_of(folder), events_of(home_of(folder, 0)), home_of(folder, 0).run()
     up = next(event["time"] for event in events if event["event"] == "resumed")
     end = max(event["time"] for event in events if event["event"] == "applied")
+    rival.time_steps()
     alone = rival.seconds_to(report["last_loss"])
     figures = {
         "loss": report["last_loss"],

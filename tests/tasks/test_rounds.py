@@ -411,7 +411,7 @@ def test_a_successor_has_tuned_rounds_only_if_its_run_had_them(tmp_path, tuned):
     stored = default_optimizer(run.task, run.steps, tuned=tuned)
     earlier = replace(run, task=replace(run.task, local_optimizer=stored))
     assert RunFile(tmp_path / "run.toml").charter(tmp_path / "shards", earlier=earlier).optimizer == stored
-    assert (stored.tuned_rounds, stored.final_rate_share) == (tuned, 0.1 * tuned)
+    assert stored.tuned_rounds == tuned
 
 
 def test_a_stored_run_that_names_no_products_keeps_the_fine_ones(tmp_path):

@@ -142,7 +142,7 @@ class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
     tuned_rounds: bool = False
     """In rounds, whether the rate rises within each, and each token's rows move by how common that token is.
 
-    It saves a new run of Muon from scratch a third of its tokens, so founding sets it there. Stored runs lack
+    It saves Muon from scratch a tenth to a quarter of its tokens, so founding sets it there. Stored runs lack
     it, and it was not measured on a fine-tune (journal/better-rounds.md).
     """
     brakes: bool = False

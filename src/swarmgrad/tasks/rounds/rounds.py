@@ -27,16 +27,15 @@ OUTER = OptimizerSpec(
 """The swarm's step along the mean of the rounds. They have followed the schedule already."""
 SCRATCH_MOMENTS = {"momentum": 0.8, "beta2": 0.999}
 """For Muon's rounds from scratch. At its default rate a fine-tune loses (journal/round-settings.md)."""
-FINAL_RATE_SHARE, MOST_DECAY = 0.1, 0.02
-"""Of tuned rounds, whose mean is far less noisy than any one of them."""
+MOST_DECAY = 0.02
+"""Of tuned rounds, whose rates are several times those of single steps."""
 TRIAL_STEPS = 2
 """Enough to use every operation of a round."""
 SCHEDULE_SAMPLES = 256
 
 
 def with_tuned_rounds(local: OptimizerSpec) -> OptimizerSpec:
-    decay = min(local.weight_decay, MOST_DECAY)
-    return replace(local, tuned_rounds=True, weight_decay=decay, final_rate_share=FINAL_RATE_SHARE)
+    return replace(local, tuned_rounds=True, weight_decay=min(local.weight_decay, MOST_DECAY))
 
 
 def default_outer(local: OptimizerSpec, local_steps: int, steps: int, *, script: bool) -> OptimizerSpec:
