@@ -105,6 +105,7 @@ Each bug has a file in [bugs/](bugs/README.md), whose index lists the open ones.
 | [Robustness, measured](robustness-figures.md) | How far did liars move a slice and the model, and how many lies got through? | review or measurement |
 | [Hostile peers](hostile-peers.md) | What did the attackers find? | review or measurement |
 | [Protocol review](protocol-review.md) | What did a second reading find? | review or measurement |
+| [Review of the quick rules](review-of-the-quick-rules.md) | What did working ahead, the new seeds and six bits break? | review or measurement |
 | [Second protocol review](second-protocol-review.md) | What did the later mechanisms break? | review or measurement |
 | [Third protocol review](third-protocol-review.md) | Can a false claim stall agreement or recovery? | review or measurement |
 | [Review of lost disks](review-of-lost-disks.md) | Can a lost disk still fork or halt a run? | review or measurement |

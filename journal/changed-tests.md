@@ -830,3 +830,27 @@ These were accepted, with the gaps that are named.
 - `test_invited_blocks.py` changed only its set-up.
 - In `tests/promises`, `two-thirds` and the audits of slices are stricter. `churn` has no limit on a wait but that on a stall. No broken build makes `batches-once` fail, since `verify` refuses such a ledger first. The `text` design of `machines.py` has lost its audit of the archives.
 - No test with whole peers checks that hostile leaders cannot choose their successors. No test compares format 6's reader with that format's own rules, but only with stored folders.
+
+## After the switch to format 7
+
+Another reader compared the tests with b2faf387. "Run" means that the old form was run on the new product.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_only_voters.py`, an heir that lost its block | A longer gradient, so that there is one handover | Run. The old test was wrong, since two leavers rightly leave to a voter who stays. But the new one dropped that case. **It is back,** and demands that the last voters stay |
+| `test_attacks.py`, spoilt calls | 3 steps in place of 25, which was not listed | **The 25 steps are back,** and pass |
+| `test_round_changes.py`, two dead leaders | The port lost the case with relays | **It is back.** It too meets 15 s and misses the old 10 s |
+| `test_small_machines.py`, a successor's disk | The earlier run's checkpoint was exempt | Run. The folder exceeds its share for history by 0.8 MB, after a warning of 2 MB that the manual describes. That is weaker than before, and the test **now also holds the folder to the warning** |
+| `test_restarts.py`, memory under churn | 400 steps, and means in place of the largest span | Run. The old form fails, but there is no leak: over 800 steps the count levels off by step 360. The new form allows the same growth |
+| `test_snapshots.py`, `test_rival_ledgers.py` | Another base; a wait for the liar's ledger | Run. The old forms fail before they reach the fault that they test. The assertions are unchanged |
+| `test_engine.py`, full memory | Three members in place of two | Run. A pair stops, which is [a known limit](bugs/pair-pauses-while-one-is-away.md). The test is weaker because the product is |
+| `only-published`, `test_five_promises.py` | Work may begin before its block | Weaker by design. What is signed is still checked, and only a plan that was given up excuses a gradient |
+| `test_amendments.py`, `test_roll.py`, `test_simulator.py`, `test_broken_builds.py`, `bench.py` | Set-up, and moved edits | As strict |
+| `test_collectors.py` | Two tests went with the drawers. A leaver is awaited within the same 90 s. A block holds at most 16 announcements, not exactly 16 | As strict on each limit |
+| `test_adversary.py`, `test_evidence.py`, `test_calls.py`, `test_ring.py`, `test_last_evaluation.py` | They follow the new rules | As strict or stricter. Later rings need up to two more signers |
+| `test_absences.py`, `test_closed_ports.py`, `test_catching_up.py`, `test_comings_and_goings.py` | Expected failures pass, and laxer cases went | Stricter |
+| `test_others_bytes.py` | One test went with a method that nothing called | Accepted |
+| `test_fixed_hashes.py`, `test_slices.py` | New pinned bytes in 7845f15c, which was not listed | Format 7 was not released yet. The values were not derived again |
+| `scripts/test-stages` | The guard against hangs is 1,200 s, not 300 s | Accepted from its description. It is no limit of the product |
+| `test_earlier_runs.py`, `test_new_runs.py`, `test_verify.py` at the switch | Format 7's names, and a third member where a pair would pause | As strict. A wrong sum is computed again only by a direct call, and no longer through `verify` |
+| `test_floods.py`, `test_society.py`, `test_round_changes.py` as ported | Smaller heirs | The limits that remain are the old ones. [What they lack](fault-tests-of-format-7.md) is listed, but for one test: that a false certificate counts against its signer and not its relay. `test_ledger.py` was compared by its tests' names only |

@@ -30,7 +30,7 @@ A certificate is already a unique signature with an honest signer, which nobody 
 
 That table uses the old allowance. Calls no longer fail often, so each now takes twice the share, and the first rings are as before. **Later rings got slightly worse:** the hundredth needs 10 signers among 100, where it needed 9, and the ten-thousandth one or two more.
 
-A block checks only the sum of its tallies' signatures, and a leader could move a point from one to another. So a tally that would become the seed is also checked by itself.
+A block checks only the sum of its tallies' signatures, and a leader could move a point from one to another. So a tally that would become the seed is also checked by itself. The order of leaders cannot pay for a choice of seeds, so it [takes only the cheapest](bugs/leader-picks-its-successors.md).
 
 ## Getting ready
 

@@ -34,7 +34,8 @@ On `steep` they were 0.9 points worse, where one seed differs from the next by 8
 | | off | 0.0042 ± 0.0007 | 0.0162 ± 0.0009 |
 
 The bold figure is within the bound, but its error is as large as the bound. The row below it is sharper: 601 vetoes moved the sum by 10.3, which is 0.017 for each.
-The bench allowed 17 vetoes in 640 steps, and that makes 0.0005 a step. So six bits give attackers four times what eight do, and half of the bound. Four bits give 0.12 for each veto, which would be three times the bound.
+The bench allowed 17 vetoes in 640 steps, and that makes 0.0005 a step. Four bits give 0.12 for each veto, which would be three times the bound.
+That sum for six bits was too low, since attackers with few vetoes save them for their best chances. [A second measurement](review-of-the-quick-rules.md#six-bits) gave 0.0009 to 0.0010, which is just within the bound.
 
 ## The choice
 
