@@ -61,13 +61,17 @@ def test_a_download_that_outlasts_many_checkpoints_wastes_no_piece_and_no_disk(m
             return swarm.at(35 * step_seconds, lambda: feed(host, event))
         return feed(host, event)
 
+    def listed(download, digests, want=Download.want):
+        wanted.setdefault(download.step, []).extend(digests)
+        want(download, digests)
+
     def lossy(download, blob, store=Download._store):
-        """The sources of its first three checkpoints fall silent after a few pieces."""
-        given.append(download.step)
-        if len(set(given)) > 3 or given.count(download.step) <= 6:
+        """The sources of its first three checkpoints give only the first few pieces that it asks for."""
+        if len(wanted) > 3 or blob.digest in wanted[download.step][:6]:
             store(download, blob)
 
-    given = []
+    wanted = {}
+    monkeypatch.setattr(Download, "want", listed)
     monkeypatch.setattr(Download, "_store", lossy)
     swarm.feed = slow_pieces
     assert swarm.run_until(lambda: swarm.step_of(newcomer) > 0, 300)
