@@ -46,6 +46,7 @@ def test_progress_rises_from_nothing_to_all(founder):
 
 def test_a_second_process_that_started_early_repeats_the_gradient(founder, story, monkeypatch):
     pytest.importorskip("torch")
+    start_early("text")  # An earlier founding has failed, and left its process in another zone.
     monkeypatch.setattr("swarmgrad.tasks.twin.zone_with_another_date", lambda: "FAR+12:00")
     start_early("text")
     spec = founder.prepare("text", story, width=32, layers=1, arithmetic="exact")

@@ -41,8 +41,9 @@ _EARLY: list[tuple[dict[str, str], subprocess.Popen[bytes]]] = []
 
 def start_early(task_name: str) -> None:
     """Let the process of the next `Twin.repeat` import its libraries while the founder reads the data."""
-    if task_name in _LIBRARIES and not _EARLY:
-        variables = OLD_PROCESSOR | {"TZ": zone_with_another_date()}
+    variables = OLD_PROCESSOR | {"TZ": zone_with_another_date()}
+    if task_name in _LIBRARIES and not (_EARLY and _EARLY[0][0] == variables):
+        _end_early()
         _EARLY.append((variables, _start(variables, None, _LIBRARIES[task_name])))
 
 
