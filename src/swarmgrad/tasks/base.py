@@ -193,12 +193,16 @@ class Task(ABC):
     def test_accuracy(self, parameters: Vector) -> None:  # noqa: B027
         """Raise Inexact if the run's arithmetic is too far from PyTorch's own at these parameters."""
 
-    def ordinary_gradients(self, parameters: Vector, seed: bytes) -> Sequence[Callable[[], None]]:
+    def timed_share(self, seed: bytes) -> float:
+        """A share of this batch whose gradient takes that share of the whole one's time."""
+        return 1.0
+
+    def ordinary_gradients(self, parameters: Vector, seed: bytes, share: float) -> list[Callable[[], None]]:
         """The ways in which a lone machine might compute a gradient, if they are not this task's own.
 
         They are only for timing, and may spoil the task's caches.
         """
-        return ()
+        return []
 
     def inaccuracy(self, parameters: Vector, seeds: Sequence[bytes]) -> str | None:
         """How the run's arithmetic has come to differ from PyTorch's own at these parameters, if it has."""

@@ -30,6 +30,8 @@ from swarmgrad.terminal import inert
 TEMPERATURE = 0.6
 SCORES_AT_ONCE = 1 << 20
 """So many stay in a processor's cache while their losses are worked out."""
+TIMED_TOKENS, TIMED_PRODUCTS = 1024, 1e11
+"""A part of a batch is timed for the whole if it has so many tokens, and so many tokens times weights."""
 
 
 class Sizes(Protocol):
@@ -69,6 +71,14 @@ class LanguageModelTask(TorchTask[Model]):
         tokens = np.where(windows < 0, ~windows, windows).ravel()
         tables = (row for row in self._with_role("trained") if row.name in names and len(row.shape) == 2)
         return {row.name: np.bincount(tokens, minlength=row.shape[0])[: row.shape[0]] for row in tables}
+
+    def timed_share(self, seed: bytes) -> float:
+        windows = self._corpus.batch(seed, self._sizes.batch)
+        tokens = max(TIMED_TOKENS, TIMED_PRODUCTS / sum(tensor.size for tensor in self.table()))
+        rows = math.ceil(tokens / (windows.shape[1] - 1))
+        if rows >= len(windows) or (windows < 0).any():  # Conversations differ in length.
+            return 1.0
+        return math.nextafter(rows / len(windows), 0)  # A share's rows are rounded up.
 
     def window_loss(self, model: Model, windows: Tensor) -> Tensor:
         """The mean loss on predicting each row of `windows` from its second token on."""

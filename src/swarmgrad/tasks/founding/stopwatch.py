@@ -30,11 +30,18 @@ class Stopwatch:
             threads = torch.get_num_threads()
             torch.set_num_threads(1)
         inner, steps = (task.inner, TRIAL_STEPS) if isinstance(task, Rounds) else (task, 1)
-        self.seconds = _least(partial(task.gradient, parameters, batch, 1.0) for batch in batches) / steps
-        shares = []
-        for way in zip(*(inner.ordinary_gradients(parameters, batch) for batch in batches), strict=True):
+        part = inner.timed_share(batches[0])
+
+        def timed(task: Task) -> float:
+            return _least(partial(task.gradient, parameters, batch, part) for batch in batches)
+
+        self.seconds = timed(task) / steps
+        if part < 1:  # The rest of the batch takes longer in proportion, but the optimizer's step does not.
+            self.seconds += (self.seconds if task is inner else timed(inner)) * (1 / part - 1)
+        shares, ways = [], (inner.ordinary_gradients(parameters, batch, part) for batch in batches)
+        for way in zip(*ways, strict=True):
             with suppress(Exception):  # A model need not work in an arithmetic that the run does not use.
-                shares.append(_least(way) / self.seconds)
+                shares.append(_least(way) / part / self.seconds)
         self.plain_share = min(shares, default=None)
         if torch:
             torch.set_num_threads(threads)

@@ -256,11 +256,11 @@ class TorchTask(Task, Generic[Model]):
             self._output.copy_(total)
         return self._output.cpu().numpy()
 
-    def ordinary_gradients(self, parameters: Vector, seed: bytes) -> Sequence[Callable[[], None]]:
+    def ordinary_gradients(self, parameters: Vector, seed: bytes, share: float) -> list[Callable[[], None]]:
         def compute(*, bfloat16: bool) -> None:
             out = list(self._views(self._output.zero_()).values())
             arithmetic = torch.autocast(self.device.type, torch.bfloat16, bfloat16)
-            self._add_passes(self._on_device(parameters), seed, 1.0, out, arithmetic)
+            self._add_passes(self._on_device(parameters), seed, share, out, arithmetic)
 
         # Without its own instructions bfloat16 can take fifty times as long.
         native = torch.cpu._is_avx512_bf16_supported()

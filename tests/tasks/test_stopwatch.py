@@ -1,0 +1,34 @@
+"""How the founder times a gradient."""
+
+import time
+
+import pytest
+
+from swarmgrad.tasks.founding.stopwatch import Stopwatch
+from swarmgrad.tasks.rounds.local_optimizer import LocalOptimizer
+
+pytest.importorskip("torch")
+
+
+@pytest.mark.parametrize(("local_steps", "seconds"), [(1, 25), (8, 25 + 3)])
+def test_a_part_of_a_large_batch_is_timed_for_the_whole(founder, story, monkeypatch, local_steps, seconds):
+    """On this clock a row takes a second, or half in plain PyTorch, and the optimizer's step takes three."""
+    from swarmgrad.tasks.builtin import language_model
+    from swarmgrad.tasks.exact import is_exact
+
+    options = {"width": 32, "layers": 1, "context": 16, "batch": 25, "arithmetic": "exact"}
+    task, spent = founder.task("text", story, local_steps=local_steps, **options), []
+    initial, loss = task.initial(), language_model.LanguageModelTask.window_loss
+
+    def timed(task, model, windows):
+        spent.append(len(windows) * (1 if is_exact() else 0.5))
+        return loss(task, model, windows)
+
+    monkeypatch.setattr(language_model.LanguageModelTask, "window_loss", timed)
+    monkeypatch.setattr(LocalOptimizer, "step", lambda *_: spent.append(3))
+    monkeypatch.setattr(time, "process_time", lambda: sum(spent))
+    monkeypatch.setattr(language_model, "TIMED_TOKENS", 7 * 16)
+    monkeypatch.setattr(language_model, "TIMED_PRODUCTS", 0)
+    (stopwatch := Stopwatch()).time(task, initial, 0)
+    assert max(spent) == 7
+    assert (stopwatch.seconds, stopwatch.plain_share) == pytest.approx((seconds, 12.5 / seconds))
