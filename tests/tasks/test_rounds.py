@@ -406,7 +406,8 @@ def test_rounds_of_hf_from_scratch_have_their_own_rates_unless_the_file_gives_on
 
 @pytest.mark.parametrize("tuned", [True, False])
 def test_a_successor_has_tuned_rounds_only_if_its_run_had_them(tmp_path, tuned):
-    run = found_run(tmp_path, f"{TINY_TEXT}local_steps = 2")
+    assert not found_run(tmp_path, f"{TINY_TEXT}local_steps = 2").task.local_optimizer.tuned_rounds
+    run = found_run(tmp_path, f"{TINY_TEXT}local_steps = 2", "[expect]\npeers = 16")
     assert run.task.local_optimizer.tuned_rounds and run.precision.input_bits >= 4
     stored = default_optimizer(run.task, run.steps, tuned=tuned)
     earlier = replace(run, task=replace(run.task, local_optimizer=stored))

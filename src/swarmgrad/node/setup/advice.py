@@ -21,7 +21,8 @@ def remedies(forecast: Forecast, steps: int, precision: Precision) -> list[tuple
     found = [(changed.worth(length, steps, precision), name) for changed, name in _changes(forecast)]
     unsized = replace(forecast, step_batches=0, job_batches=0)
     if length == 1 and is_from_scratch(forecast.task) and (rounds := best_rounds(unsized, steps)):
-        found.append((rounds.worth, "with rounds: remove local_steps, step_batches and the optimizer's name"))
+        change = f"with local_steps = {rounds.length} under [task], and any `steps` divided by that"
+        found.append((rounds.worth, change))
     least = LEAST_GAIN * forecast.worth(length, steps, precision)
     return sorted((each for each in found if each[0] >= least), reverse=True)
 

@@ -27,6 +27,8 @@ OUTER = OptimizerSpec(
 """The swarm's step along the mean of the rounds. They have followed the schedule already."""
 SCRATCH_MOMENTS = {"momentum": 0.8, "beta2": 0.999}
 """For Muon's rounds from scratch. At its default rate a fine-tune loses (journal/round-settings.md)."""
+FEWEST_TUNED = 3
+"""Of the rounds in a step. Tuned rounds are noisier, and a lone one learnt less than a plain one."""
 MOST_DECAY = 0.02
 """Of tuned rounds, whose rates are several times those of single steps."""
 TRIAL_STEPS = 2
