@@ -67,6 +67,7 @@ Each bug has a file in [bugs/](bugs/README.md), whose index lists the open ones.
 | [Local steps](local-steps.md) | How few bytes do rounds of Muon steps need, and what must a round remember? | changed in part |
 | [What a swarm is worth](worth.md) | How much sooner than one machine does it reach a loss, and what should `init` choose? | current |
 | [Settings of rounds](round-settings.md) | Do the tuned momenta of rounds hold on other models? | current |
+| [Teaching more with each round](better-rounds.md) | What does a round lose by having no past, and how much of it comes back for free? | current |
 | [Sketches](sketches.md) | Do single steps that send a low-rank sketch beat rounds? | review or measurement |
 | [Fine-tuning](fine-tuning.md) | Why did rounds lose on pretrained models? | current |
 | [Mechanisms](mechanisms.md) | What does each optional one gain, and how far has the protocol grown? | changed in part |

@@ -6,7 +6,7 @@ from dataclasses import replace
 from swarmgrad.node.setup.choice import best_rounds
 from swarmgrad.node.setup.forecast import PLAIN_SHARES, Expectation, Forecast
 from swarmgrad.node.setup.learning import ADAMW_EXCESS, TUNED_KNEE, excess_of_rounds, taught
-from swarmgrad.numeric.specs import ROUND_BITS, SINGLE_STEP_BITS, Precision, TensorSpec
+from swarmgrad.numeric.specs import ROUND_BITS, Precision, TensorSpec
 from swarmgrad.protocol.types.run import Rules, TaskSpec
 
 GOAL, TOKENS, DAY, PUBLISHED_KNEE = 26e9, 32_768, 86_400, 35
@@ -23,8 +23,7 @@ def steps_to_goal(batches, length, knee=None):
 
 
 def single_steps(swarm, batches):
-    bits = Precision(SINGLE_STEP_BITS, SINGLE_STEP_BITS)
-    return steps_to_goal(batches, 1) * replace(swarm, step_batches=batches).step_seconds(1, bits)
+    return steps_to_goal(batches, 1) * replace(swarm, step_batches=batches).step_seconds(1, Precision(8, 8))
 
 
 for peers, mbit in (7, 20), (16, 20), (40, 20), (100, 20), (1800, 20), (1800, 100), (1800, 1000):
