@@ -18,7 +18,7 @@ from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.lab.simulator.simulation import ENDLESS
 from swarmgrad.node.setup import workload
 from swarmgrad.node.setup.founding import precision_for
-from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.core_jobs import SaveCommits
 from swarmgrad.protocol.effects import Effect, Leave, Note, Perform
 from swarmgrad.protocol.types.run import Calibration, TaskSpec
@@ -33,8 +33,7 @@ def task_of(plan: Plan) -> TaskSpec:
 
 def precision_of(plan: Plan) -> Precision:
     calibration = Calibration(plan.floats, plan.floats, bytes(32), 1.0, 0.1, 10.0)
-    optimizer = OptimizerSpec(plan.scenario.optimizer.get("name", "adamw"))
-    return precision_for(plan.scenario.precision, task_of(plan), calibration, optimizer)
+    return precision_for(plan.scenario.precision, task_of(plan), calibration)
 
 
 def simulate(plan: Plan) -> tuple[Report, Simulation]:

@@ -39,10 +39,10 @@ That sum for six bits was too low, since attackers with few vetoes save them for
 
 ## The choice
 
-- New runs of `text` and `synthetic` send 6 bits in single steps. `hf` keeps 8, since it was not measured.
-- Muon keeps 8. Its mean passes, but one seed came close to the limit, and it lengthens the faintest directions of a gradient, of which a larger matrix has more.
-- A user's own task keeps 8, as it does in rounds, and so do running statistics and tiny models. Some of those [lost 2% to 5% at 4 bits](parity.md), and we did not measure them at 6.
-- A migrated run gets 8, as before.
-- Four bits fail on both counts.
+**Single steps keep 8 bits.** A run file can ask for 6.
 
-No `hf` model was measured at 6 bits, neither from scratch nor as a fine-tune. The benchmarks' `synthetic` task is built in, so their figures are at 6 bits. Format 6 sent its inputs at 4 bits where all members trained, and its tiles and slices at 8.
+We first made 6 the default for the built-in tasks, on the strength of the sum above. The second measurement undid that. Attackers who used all their vetoes would reach about 0.0011, which is over the bound, and nothing above 40 peers was measured. The loss is shown only for small models, where one seed in four was over 0.5%, and no `hf` model was tried. 0d63d827 is a commit with that default.
+
+Muon would have kept 8 anyway. Its mean passes, but one seed came close to the limit, and it lengthens the faintest directions of a gradient, of which a larger matrix has more. Four bits fail on both counts.
+
+Format 6 sent its inputs at 4 bits where all members trained, and its tiles and slices at 8.

@@ -17,10 +17,10 @@ Role = Literal["trained", "averaged", "fixed", "scratch"]
 
 MOST_EXPERTS = 4096
 FINEST_BITS = 8
-"""For running statistics, which differ wildly in size. Also for a user's own model and for Muon in single
-steps, since those have lost 2% and more at 4 bits (journal/parity.md, journal/six-bits.md)."""
-SINGLE_STEP_BITS = 6
-"""With fewer, attackers would gain too much by choosing among the rounding errors."""
+"""For single steps, for running statistics, which differ wildly in size, and for a user's own model, since
+some have lost 2% at 4 bits (journal/parity.md). Six bits in single steps save a quarter of the bytes, but
+let attackers steer as much as the bound allows. They suit members who trust each other, on slow links
+(journal/six-bits.md)."""
 ROUND_BITS = 4
 FITTED_BITS = 2
 """With so few, the levels are fitted to values of like size, and far smaller values are sent as zero."""

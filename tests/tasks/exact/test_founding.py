@@ -4,7 +4,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 torch = pytest.importorskip("torch")
 
@@ -12,7 +11,7 @@ from swarmgrad.cli.main import main  # noqa: E402
 from swarmgrad.crypto.keys import Identity  # noqa: E402
 from swarmgrad.errors import Inexact, UserError  # noqa: E402
 from swarmgrad.node.compute.failures import attempt  # noqa: E402
-from swarmgrad.node.setup.founding import Charter, found, precision_for  # noqa: E402
+from swarmgrad.node.setup.founding import Charter, found  # noqa: E402
 from swarmgrad.node.setup.runfile import RunFile  # noqa: E402
 from swarmgrad.numeric.specs import OptimizerSpec, Precision  # noqa: E402
 from swarmgrad.protocol.types.signing import member_of  # noqa: E402
@@ -40,8 +39,8 @@ def make(setup):
 
 @pytest.fixture
 def found_run(founder):
-    def run(name, optimizer="adamw", **options):
-        charter = Charter("test", 1, 10, founder.prepare(name, **options), OptimizerSpec(optimizer))
+    def run(name, **options):
+        charter = Charter("test", 1, 10, founder.prepare(name, **options), OptimizerSpec())
         return found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
 
     return run
@@ -202,19 +201,7 @@ def test_a_custom_tasks_gradients_get_eight_bits_since_nobody_has_measured_what_
 ):
     install("wide.py", WIDE.replace("SCALE", "1"))
     assert found_run("wide:make").precision == Precision(8, 8)
-    assert found_run("synthetic", floats=20_000).precision == Precision(6, 6)
-
-
-def test_single_steps_under_muon_get_eight_bits_since_it_lengthens_rounding_errors(found_run):
-    options = SMALL | {"width": 64, "arithmetic": "plain"}
-    assert found_run("text", "muon", **options).precision == Precision(8, 8)
-    assert found_run("text", "adamw", **options).precision == Precision(6, 6)
-
-
-def test_so_do_those_of_hf_since_nobody_has_measured_it_at_six(found_run):
-    run = found_run("synthetic", floats=20_000)
-    spec = replace(run.task, name="hf")
-    assert precision_for(Precision(), spec, run.calibration, run.optimizer) == Precision(8, 8)
+    assert found_run("synthetic", floats=20_000).precision == Precision(8, 8)
 
 
 def test_a_custom_tasks_rounds_get_eight_bits_too(found_run, install):
