@@ -10,6 +10,7 @@ from swarmgrad.protocol.types.run import Workload
 
 from .attacks import Everything
 from .bench import true_result
+from .bench import Bench
 from .swarm import Swarm
 
 
@@ -78,3 +79,11 @@ def test_a_run_whose_task_always_fails_records_its_end():
     swarm.failing = range(10**6)
     swarm.run(steps=1, seconds=1000)
     assert (swarm.training.ending, swarm.training.step, swarm.current) == ("failed", 2, None)
+
+
+def test_crews_take_turns_if_a_step_has_too_few_batches_for_all():
+    bench = Bench(12, workload=Workload(step_batches=4, job_batches=4)).begin()
+    assert len(bench.current.crews) == 6
+    for _ in range(6):
+        bench.calm_step()
+    assert bench.state.workers.credit == dict.fromkeys(range(12), 4)
