@@ -9,8 +9,7 @@ from swarmgrad.protocol.types.entries import Result
 from swarmgrad.protocol.types.run import Workload
 
 from .attacks import Everything
-from .bench import true_result
-from .bench import Bench
+from .bench import Bench, true_result
 from .swarm import Swarm
 
 
