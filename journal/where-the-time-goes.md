@@ -10,7 +10,7 @@ One machine holds about 400 small peers. So we wrote down the questions that onl
 2. What does `far-attacked` make, with 1,000 peers of 10M floats?
 3. Do the 1,800 stay safe through a day of ten minutes, in which a third of the honest sleep at once and keep coming back? No run has had sleepers return.
 
-The machines' links are tunnels that use their own cores, and their processors can differ by a factor of two. Each figure is from one run. Format 6 was not run again beside them, so its figures are from other machines.
+The machines' links are tunnels that use their own cores, and their processors can differ by a factor of two. Each figure is from one run. Format 6 was not run again beside them, so its figures are from other machines. **The runs on 640 cores, and those of 1,000 peers, sent 6 bits for each value,** which was the default for a while. It is now 8 again.
 
 ## 1,800 peers
 
@@ -31,7 +31,7 @@ The machines' links are tunnels that use their own cores, and their processors c
 The limit adds three parts. Nine copies of one batch for each member take 1.8 s. Two vectors of 4 MB take 1.0 s on the mean uplink of 61 Mbit/s. Seventeen one-way trips take 2.6 s.
 The last run had the source of 3fd4cdc7, with the change of 3b39c412. Its first step ended after 68 s. Twice the cores, a new exchange and larger crews came together, so we cannot say what each gained. A peer still had only about a quarter of a core.
 
-Turnover sent 2% of the honest to sleep each minute, half of them without notice. The run ended after 29 such steps and before any sleeper returned. So the aim of 150 steps is not shown, and neither is the day of ten minutes.
+Turnover sent 2% of the honest to sleep each minute, half of them without notice. The run ended after 29 such steps and before any sleeper returned. So the aim of 150 steps is not shown.
 
 ### Where a step's time goes
 
@@ -84,6 +84,21 @@ A silent leader costs another 5 to 10 s. Seven of the 171 blocks needed a second
 We checked the logs of all 1,530 honest members. Their 60,718 applied steps show one state hash for each of the 42 steps. No honest member was convicted, banned or crashed, and 79 attackers were banned. No restarted peer resumed before the last step that had been committed at its start. All 1,249 honest members that had not gone to sleep were within two steps of the end. One member's ledger passed `swarmgrad verify` up to the replay of its aggregates, which we had not copied. No peer kept an archive.
 
 **One weakness remains.** A member that has vanished loses its seat after one or two ticks, but is dealt into crews for six. So members of the lost site were still in the crews of three steps that opened after they had gone.
+
+### A day of ten minutes
+
+This run, of 97ab7183 with archives on every peer, is a test of safety. Each minute a tenth of the honest went to sleep, half of them without notice, and each came back after 200 s.
+
+| Steps | Batches a second | Longest step, s |
+|---|--:|--:|
+| 5 to 12, with attackers only. The first ring came after 25 s | 113 | 18 |
+| 13 to 19, while a third fell asleep | 64 | 51 |
+| 20 to 31, while as many came back as went | 21 | 47 |
+| 32 and 33, once nobody went | 89 | 21 |
+
+It stayed safe. All 73,596 applied steps show one hash for each of the 33 steps. No honest member was convicted, banned or crashed. None of the 1,153 restarts resumed behind its own last step or the swarm's, and they took 19 s in the median and 201 s at most. `swarmgrad verify` found no fault in three archives, two of them of members that had slept.
+
+It was slow, because up to four fifths of a try's crews failed. Vanished members stay in crews for a minute, and nearly every try called for a new ring. Those rings needed 14 to 19 signers where 11 would have done, since only late and incomplete certificates gave their seeds. That used up most of the members that their crews could spare.
 
 ### What the runs between showed
 
