@@ -33,6 +33,8 @@ Each figure is one run, unless it says otherwise.
 | A block's tallies, slices and presences are checked by the sum of their signatures | Milliseconds for 200 tallies, three times | 222 | 92 |
 | A leader drops copies before it checks their signatures | Checks of one submission behind NAT, among 20 | 4 | 1 |
 | A voter that sits out a round after its start also tells the few voters to whom it has no link | Seconds for 20 steps while three newcomers behind NAT get seats, simulated | 6.6 | 4.0 |
+| A tick is proposed without a wait only in a closing, which mends a fault of sending ahead | Seconds for a calm step of ten simulated members 0.3 s apart, with six seeds | 2.46 | 2.35 |
+| A newcomer turns to a later checkpoint once nobody gives the first piece of an old one | Seconds until a distant newcomer has a seat beside a quick founder, with four seeds | 16.4 to 18.0 | 10.5 to 12.3 |
 | A voter does not ask others to carry its presence while it saves a block | Among 1,800, the single presences in one block, each a pairing for everybody | up to 58 | not measured |
 
 The first row's gain in speed is within the noise, since the exchange took most of those steps.
@@ -70,6 +72,19 @@ So the tally whose signature becomes a seed is also checked by itself, as is [on
 - **A closing's wait was not only for the network.** Without any wait, members that were a little late got misses. After two slowdowns of the whole swarm, one of ten sat out in six of eight seeds. With a wait of 0.125 s none does.
 - **We thought that nothing reads a tally's signature later.** The evidence of a ban does, as a second reader found. A leader could have swapped two signatures, and left evidence that fails by itself.
 - **Entries were not the only load on a leader.** Among 1,800 it spent 9% of its time on single presences, which voters had asked three neighbours to carry while they saved a block.
+
+## 400 peers on one machine
+
+This is `collective --peers 400 --floats 1000000 --day-seconds 0 --steps 14`, on an idle machine of 32 cores. The aim was 50 batches a second, with a p99 of 15 s. **It is missed.**
+
+| Three runs | Batches a second | Median step, s | p99, s | A peer's processor time for a step, s | Blocks with a later round |
+|---|---|---|---|---|---|
+| c710392c, 6 bits | 32.0, 30.9, 31.4 | 11.9, 12.3, 12.5 | 18.2, 15.5, 18.0 | 0.69, 0.70, 0.69 | 1, 1, 2 |
+
+The release 8c65cc67 did not finish those 14 steps within 480 s in one run, and we did not repeat it. Its earlier figure is 10.3 to 11.4 a second, and counts only the batches of honest trainers. So the two did not run in turns.
+
+**Processors set the pace.** At 0.69 s each, 400 peers need 8.7 s of all 32 cores for a step of 12 s. Uplinks are 3% busy. Fifty batches a second would need under 0.64 s even with no idle core, and about 0.45 s at this share of waiting.
+A block's proposal and prevotes took about 1.2 s there, against 0.35 s among 110 peers. We did not profile a peer at this size.
 
 ## Not built
 
