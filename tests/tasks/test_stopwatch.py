@@ -7,7 +7,7 @@ import pytest
 from swarmgrad.tasks.founding.stopwatch import Stopwatch
 from swarmgrad.tasks.rounds.local_optimizer import LocalOptimizer
 
-pytest.importorskip("torch")
+torch = pytest.importorskip("torch")
 
 
 @pytest.mark.parametrize(("local_steps", "seconds"), [(1, 25), (8, 25 + 3)])
@@ -32,3 +32,14 @@ def test_a_part_of_a_large_batch_is_timed_for_the_whole(founder, story, monkeypa
     (stopwatch := Stopwatch()).time(task, initial, 0)
     assert max(spent) == 7
     assert (stopwatch.seconds, stopwatch.plain_share) == pytest.approx((seconds, 12.5 / seconds))
+
+
+def test_plain_pytorch_is_timed_with_its_own_loss(founder, story, monkeypatch):
+    """The careful loss is slower, and would make a swarm seem worth more than it is."""
+    task, asked, own = founder.task("text", story, width=32, layers=1), [], torch.nn.functional.cross_entropy
+    initial = task.initial()
+    monkeypatch.setattr("torch.nn.functional.cross_entropy", lambda *given: asked.append(1) or own(*given))
+    for way in (ways := task.ordinary_gradients(initial, bytes(32), 1.0)):
+        way()
+    task.loss(initial)
+    assert len(asked) == len(ways) > 0

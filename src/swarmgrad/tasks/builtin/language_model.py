@@ -4,6 +4,8 @@ import math
 from abc import abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from contextvars import ContextVar, copy_context
+from functools import partial
 from typing import Protocol
 
 import numpy as np
@@ -32,6 +34,8 @@ SCORES_AT_ONCE = 1 << 20
 """So many stay in a processor's cache while their losses are worked out."""
 TIMED_TOKENS, TIMED_PRODUCTS = 1024, 1e11
 """A part of a batch is timed for the whole if it has so many tokens, and so many tokens times weights."""
+_IS_ORDINARY = ContextVar("is_ordinary", default=False)
+"""Set while plain PyTorch is timed. Its own loss is quicker than `_losses`."""
 
 
 class Sizes(Protocol):
@@ -79,6 +83,10 @@ class LanguageModelTask(TorchTask[Model]):
         if rows >= len(windows) or (windows < 0).any():  # Conversations differ in length.
             return 1.0
         return math.nextafter(rows / len(windows), 0)  # A share's rows are rounded up.
+
+    def ordinary_gradients(self, parameters: Vector, seed: bytes, share: float) -> list[Callable[[], None]]:
+        (context := copy_context()).run(_IS_ORDINARY.set, True)
+        return [partial(context.run, way) for way in super().ordinary_gradients(parameters, seed, share)]
 
     def window_loss(self, model: Model, windows: Tensor) -> Tensor:
         """The mean loss on predicting each row of `windows` from its second token on."""
@@ -167,7 +175,7 @@ def read_and_predicted(windows: Tensor) -> tuple[Tensor, Tensor]:
 
 
 def cross_entropy(scores: Tensor, targets: Tensor) -> Tensor:
-    if is_exact():
+    if is_exact() or _IS_ORDINARY.get():
         return functional.cross_entropy(scores.flatten(0, 1), targets.flatten())
     if scores.requires_grad or scores.device.type != "cpu":
         losses = _losses(scores, targets)
