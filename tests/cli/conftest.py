@@ -54,6 +54,12 @@ class Running:
         self.until(lambda: self.events("resumed"))
         return self
 
+    def finishes(self):
+        """A peer that is stopped before it has measured the last loss claims no success."""
+        self.until(lambda: self.events("finished"))
+        self.until(lambda: any(event["step"] == self.step for event in self.events("loss")))
+        return self
+
     def asks_at(self, state):
         last = f"block {state.height:,} (step {state.training.step:,})"
         return f"is past {last}, then stop this peer and join with --moved" in self.output

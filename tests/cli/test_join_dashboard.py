@@ -36,7 +36,7 @@ def test_a_run_that_has_ended_stays_finished_and_counts_every_local_step(collect
     peer = collective.join("organizer", "--dashboard", collective.address(), "--stay")
     open_page(page, peer)
     expect(page.locator("#condition")).to_have_text("finished")
-    peer.leave()
+    peer.finishes().leave()
     page.wait_for_event("requestfailed")
     page.wait_for_event("requestfailed")
     expect(page.locator("#condition")).to_have_text("finished")

@@ -96,8 +96,7 @@ def test_the_others_use_the_batches_of_a_peer_that_was_killed(collective, write_
     victim.until(lambda: victim.step >= 5)
     victim.process.kill()
     for peer in organizer, *others:
-        peer.until(lambda peer=peer: peer.events("finished"))
-        peer.process.terminate()
+        peer.finishes().process.terminate()
     assert [peer.wait() for peer in (organizer, *others)] == [0, 0, 0]
     usage, count, _ = outcome(collective)
     assert (usage["used"], count.never) == (600, set())
