@@ -47,7 +47,8 @@ The tests' own times add up to about 11,500 s in each stage, at a load of 30 to 
 | The installer compiles the package | 0.25 s of each command's 0.95 s of processor time, where `PYTHONDONTWRITEBYTECODE` is set |
 | A leaver no longer waits for a busy heir to apply steps that it holds | 60 s in one test of real peers, and in any run with long gradients |
 
-Together they brought a whole run to 17 minutes, at a load of 55 to 100 from other work: 14 for each stage, and 3.8 GB at the peak.
+Together they brought a whole run to 17 minutes at a load of 55 to 100, which other work shared, and to 14 at a load of about 60. The stages took 14 and 14 minutes, and then 12 and 11. The disk peaked at 3.8 GB.
+No run had the machine to itself, and the gains in the table were measured or reasoned one by one, not by timing whole runs without each.
 
 The priority keeps the simulations from starving peers that go by the clock. In return their guard against hangs is 20 minutes of wall time instead of 5. Their limits in simulated time are the same.
 
@@ -60,6 +61,9 @@ We looked at these and left them:
 
 Three tests passed or failed by luck. In the build that passes slices unseen, the liar was banned after two steps, and in one run of seven none of its slices had counted by then. That build now drops evidence too.
 The build in which one signer is enough could be caught by either of two complaints, and now only by the one that is meant. The test of memory under churn compared single spans whose counts move by 50, with a limit of 60. It now compares means of four.
+
+Leaving the slow tests out before a change was merged proved costly: twenty minutes of changes broke 33 tests, most of them slow ones or ones with real peers.
+Nine of those showed a real loss, as members that cannot punch had dropped out of the crews.
 
 ## Looking for luck
 
