@@ -47,7 +47,7 @@ In 20 rounds, these gained under 0.015 or lost: an outer momentum that rises or 
 
 | Model | Crews, rounds and local steps | Before | Tuned, ending at a tenth | **Tuned, ending at zero** |
 |---|---|---|---|---|
-| The Llama of 4M | 5, 40, 25 | | 2.604 | see [the races](worth.md#the-races-with-crews) |
+| The Llama of 4M | 5, 40, 25 | | 2.604 | see [the races](worth.md) |
 | GPT-2 of width 64, with 50,257 tied rows | 3, 20, 16 | 3.229 | 3.136 | |
 | `text` | 5, 20, 48 | 1.301 | 1.321 | **1.293** |
 | `text` | 1, 30, 48 | **1.392** | 1.434 | 1.416 |
