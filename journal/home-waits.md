@@ -84,6 +84,8 @@ These are simulated runs of seed 0, in which a batch takes 0.09 to 0.12 s, as it
 | 6 bits in place of 8, beside quicker blocks | 4.4 to 4.9 |
 | Slices leave their makers before they are certified | 3.9 to 5.1, with a median of 4.3 |
 
+At 6 bits and with today's blocks, the old exchange took 5.5 to 7.2 s, with a median of 6.0. So all the changes to the exchange together gain 1.7 s. Single steps have since gone back to 8 bits, since 6 left no margin to the bound on steering.
+
 **The first change lost time by itself.** It began the wait for widening a second earlier, while the slowest inputs came no sooner. Widening then tripled the inputs of most columns. That collapse also stopped 1,800 real peers, so a wait is now stretched while needed parts still arrive.
 
 The early start also overlaps a closing with the exchange. In the steps in which the attack begins, the step now follows the plan's block after about 1 s, and not after 4.3.
@@ -104,15 +106,16 @@ We did not build one block for a calm step. The plan's block now runs beside the
 
 Nor did we let slack follow the misses. Crews that do not count on a member never show that it is silent, so attackers would stay off the bench, and every step would pay for their inputs.
 
-### Two mistakes on the way
+### Mistakes on the way
 
 - A guessed job was kept after it had been signed. If the try failed and the job was dealt again, the member signed the same result again, so two flaky machines never agreed. A guess now serves one try.
 - At first every member that cannot punch left the crews, even beside a model of 10,000 floats, where relays cost nothing. Tests of NAT caught that. The longer time now applies only to vectors over 1 MB.
+- When a late job entered the plan during a closing, nobody offered its inputs again, so some members waited for a timer. A wrong guess also cost a whole batch, however long, so only short batches are guessed now.
 - Two certificates for one job, which takes a faulty chip beside attackers, gave two plans the same name in the messages. A second reader found that. A slice's share and certificate now carry its job's name.
 
 ### On real peers
 
-This is one run of 20 steps on the idle machine, with all the changes above. It made 13.9 batches a second. Its steps took 6.6, 10.7, 12.9, 10.6, 11.5, 9.8 and 6.8 s, and then 4.6 s each.
+This is one run of 20 steps on the idle machine, with all the changes above and 6 bits. It made 13.9 batches a second. Its steps took 6.6, 10.7, 12.9, 10.6, 11.5, 9.8 and 6.8 s, and then 4.6 s each.
 
 | Seconds until an honest member, in steps 7 to 20... | Half | 90% | Last |
 |---|--:|--:|--:|
@@ -133,7 +136,7 @@ The last tenth to get the slices were mostly those who cannot punch (84%, agains
 
 ### Turnover
 
-Each row is one run of 100 real peers with 10M floats, from before that last change.
+Each row is one run of 100 real peers with 10M floats at 6 bits, from before that last change.
 
 | | Result |
 |---|---|
@@ -142,8 +145,22 @@ Each row is one run of 100 real peers with 10M floats, from before that last cha
 
 Nobody came back within the first run, and its yardstick is an attacked swarm, whose steady steps are as quick as a calm one's.
 
+### Heavy tails
+
+The case `uneven` has 150 peers with 4M floats, NAT, turnover and attackers of every kind. Uplinks are log-normal around 20 Mbit/s, and a tenth are under 4.3. Batches take about 0.2 s, and a tenth of the machines need over 0.55. We did not have the settings of the swarm whose steps took 84 s in format 6, and this case is milder.
+
+| One run of 10 steps, at 8 bits | Mean step, s | Batches a second | Honest members at work |
+|---|--:|--:|--:|
+| 8c65cc67 | 18.9 | not measured: the run was stopped before its report | |
+| 9ad76fda | 18.4 | 6.8 | 58% |
+| The limit | 3.4 | 44 | |
+
+**So the aim of five times format 6 is not shown, and is surely missed.** The slowest do not set the pace, since they only vote. But seven of the nine timed steps were under attack, and only one of the nine counted all its batches. Uplinks were 10% busy.
+In the simulator the pace admits machines that take 0.34 s for a batch, and a job has 14 to 21 batches. The plan then comes after 8 s, while the median member is ready after 2. Jobs that follow each crew's speed would not help, since a random crew nearly always holds a slow member.
+
 ### What still stands in the way
 
 - **Two spoilt tries when an attack begins.** Each lasts 8 to 13 s and counts a third of its batches. Most of that is the deadline, which is about three times the job, since it adds margins to the longest stated time. We did not shorten it, because that would give slow honest members misses. A member is benched only at its second miss, so that a power cut benches nobody.
-- **Attackers that sign at the last moment.** In one simulated run they made every step 11.7 s, and members sent 28 MB, since every column was widened to three crews. They never get a miss. Widening by a few members, and not by whole crews, was not tried.
+- **Attackers that sign at the last moment.** In the simulator a step then takes about 12.5 s, as it did before these changes. Members send 28 MB in place of 22, since they begin on partial plans and columns are widened. They never get a miss. Widening by a few members, and not by whole crews, was not tried.
+- **Votes share the cores with the next update.** The branch `home-nice` lowers the priority of the training thread. It should gain about 0.3 s of a step where peers share cores, but it was never timed.
 - **One pace for all crews.** Quick machines wait for it.
