@@ -34,6 +34,20 @@ def test_the_first_peer_to_restart_finds_the_model_on_its_own_disk():
     swarm.advance(3, swarm.hosts)
 
 
+@pytest.mark.parametrize("peers", [4, 7])
+def test_updates_that_a_restart_has_lost_are_computed_again_and_the_try_goes_on(peers):
+    swarm = WatchedSwarm(peers)
+    swarm.advance(3, swarm.hosts)
+    swarm.expect(lambda: swarm.view.plan and all(host.peer.ctx.view.plan for host in swarm.hosts))
+    for host in swarm.hosts:
+        swarm.crash(host)
+    step, tries = swarm.step, swarm.view.state.training.tries
+    for host in swarm.hosts:
+        swarm.start(host)
+    swarm.expect(lambda: swarm.step > step)
+    assert swarm.view.state.training.previous.number == tries
+
+
 def test_a_peer_without_contacts_says_why_and_keeps_trying():
     swarm = WatchedSwarm(4)
     swarm.advance(3)

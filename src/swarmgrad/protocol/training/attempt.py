@@ -27,7 +27,7 @@ class Attempt:
 
     @property
     def is_working(self) -> bool:
-        return self._job is not None and self._phase == "jobs"
+        return self._job is not None and self._job.is_wanted()
 
     def on_block(self, view: View, attempt: Try) -> None:
         stage = self.stage
@@ -51,7 +51,7 @@ class Attempt:
             guess = stage.ahead.take(model.state_hash)
             lateness = max(0, stage.ctx.now - stage.marks["opened"] - (guess.seconds if guess else 0))
             stage.timing.record_lateness(lateness, stage.attempt)
-            if computes and self._job and self._phase == "jobs":
+            if computes and self._job and self._job.is_wanted():
                 self._job.start(guess)
         stage.mark("model")
         self._model = model

@@ -27,7 +27,7 @@ class CrewJob:
         self._certificate: Tally | None = None
         """It is set once it is my turn to send my crew's certificate to the leader."""
         self._awaited = {"model", "batches"}
-        if stage.attempt.phase == "jobs":
+        if self.is_wanted():
             stage.host.loader.load(self._work, self._stage.scope, lambda: self._has("batches"))
 
     @property
@@ -52,11 +52,15 @@ class CrewJob:
         self._awaited.remove(what)
         if self._awaited or stage.ctx.membership.shuns(work.job.edition):
             return
-        job = ComputeUpdate(work.job, work.name, stage.attempt.columns, stage.computes_twice, self._is_wanted)
+        job = ComputeUpdate(work.job, work.name, stage.attempt.columns, stage.computes_twice, self.is_wanted)
         stage.scope.run(job, self._computed)
 
-    def _is_wanted(self) -> bool:
-        return self._stage.scope.open and self._stage.attempt.phase == "jobs"
+    def is_wanted(self) -> bool:
+        """If the ledger has my share and I have not, I have restarted. So may all who held that update."""
+        work, stage = self._work, self._stage
+        is_lost = self._mine is None and stage.ctx.me in tallies.signers_of(work, work.certified)
+        is_planned = stage.attempt.plan and any(each.job == work.job for each in stage.attempt.plan.updates)
+        return stage.scope.open and (stage.attempt.phase == "jobs" or bool(is_lost and is_planned))
 
     def _computed(self, outcome: Outcome) -> None:
         stage, job = self._stage, self._work.job
@@ -79,7 +83,7 @@ class CrewJob:
             case Unable():
                 stage.on_trouble(outcome)
                 self._sign(Result("missing", b""))
-            case None if self._is_wanted():
+            case None if self.is_wanted():
                 self._sign(Result("missing", b""))
 
     def _record_time(self, factor: float = 1) -> None:
