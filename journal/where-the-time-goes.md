@@ -10,11 +10,11 @@ One machine holds about 400 small peers. So we wrote down the questions that onl
 2. What does `far-attacked` make, with 1,000 peers of 10M floats?
 3. Do the 1,800 stay safe through a day of ten minutes, in which a third of the honest sleep at once and keep coming back? No run has had sleepers return.
 
-The machines' links are tunnels that use their own cores, and their processors can differ by a factor of two. Each figure is from one run. Format 6 was not run again beside them, so its figures are from other machines. **The runs on 640 cores, and those of 1,000 peers, sent 6 bits for each value,** which was the default for a while. It is now 8 again.
+The machines' links are tunnels that use their own cores, and their processors can differ by a factor of two. Each figure is from one run. Format 6 was not run again beside them, so its figures are from other machines. **All runs on 640 cores but the last, and those of 1,000 peers, sent 6 bits for each value,** which was the default for a while. It is now 8 again.
 
 ## 1,800 peers
 
-**They keep stepping, at 116 batches a second under attack and 112 with turnover.** The aims were 120 with a median step of 12 s, and 70. This is the case `collective`, with 4M floats and emulated home links.
+**They keep stepping, at 100 batches a second under attack and 106 with turnover.** The aims were 120 with a median step of 12 s, and 70. This is the case `collective`, with 4M floats and emulated home links.
 
 | Run | Cores | First ring | Batches a second | Median step, s | Longest, s |
 |---|--:|--:|--:|--:|--:|
@@ -24,54 +24,56 @@ The machines' links are tunnels that use their own cores, and their processors c
 | [Seeds from certificates](seeds-and-crew-sizes.md), calm. Step 3 never ended | 320 | 42 s | 30 | 60 | |
 | With the new exchange and crews of 23, calm | 640 | 24 s | 118 | 15 | 17 |
 | The same run, with attackers and turnover | | | 57 | 33 | 35 |
-| **With crews of 27 and slower blocks for seats: attackers,** steps 5 to 13 | 640 | 50 s | **116** | **14.5** | 19.0 |
-| The same run, with turnover and an amendment, steps 14 to 23 | | | **112** | 16.3 | 18.9 |
+| With crews of 27 and slower blocks for seats: attackers, steps 5 to 13 | 640 | 50 s | 116 | 14.5 | 19.0 |
+| The same run, with turnover and an amendment, steps 14 to 23 | | | 112 | 16.3 | 18.9 |
 | The same run, also with a power cut and a lost site, steps 24 to 42 | | | 83 | 18.1 | 31.1 |
+| **2f36b78d, with 8 bits: attackers,** steps 5 to 12 | 640 | 25 s | **100** | 16.8 | 23.0 |
+| The same run, with turnover, steps 13 to 28 | | | **106** | 16.1 | 29.1 |
 
 The limit adds three parts. Nine copies of one batch for each member take 1.8 s. Two vectors of 4 MB take 1.0 s on the mean uplink of 61 Mbit/s. Seventeen one-way trips take 2.6 s.
-The last run had the source of 3fd4cdc7, with the change of 3b39c412. Its first step ended after 68 s. Twice the cores, a new exchange and larger crews came together, so we cannot say what each gained. A peer still had only about a quarter of a core.
+The last run took its first step after 38 s, and its first steps under attack were the slower ones. It had other processors than the run with faults, so the two do not show what 8 bits cost.
+The run with faults had the source of 3fd4cdc7, with the change of 3b39c412. Its first step ended after 68 s. Twice the cores, a new exchange and larger crews came together, so we cannot say what each gained. A peer still had only about a quarter of a core.
 
-Turnover sent 2% of the honest to sleep each minute, half of them without notice. The run ended after 29 such steps and before any sleeper returned. So the aim of 150 steps is not shown.
+Turnover sent 2% of the honest to sleep each minute, half of them without notice. The two runs ended after 29 and 16 such steps, before any sleeper returned. So the aim of 150 steps is not shown.
 
 ### Where a step's time goes
 
-These are the medians of steps 5 to 23 of the last run. They cover 1,339 honest members, since the power cut later took the others' logs.
+These are the medians of steps 5 to 28 of the last run, which had no fork and no honest conviction.
 
 | Seconds until an honest member... | Half | 90% | Last | Last, in the worst step |
 |---|--:|--:|--:|--:|
-| Has applied the last step | 1.9 | 3.5 | 7.9 | 14.9 |
-| Has computed its update | 4.6 | 6.6 | 9.5 | 13.4 |
-| Hears the plan | 10.0 | 10.1 | 10.6 | 15.1 |
-| Has computed its slice | 10.4 | 10.8 | 11.8 | 15.7 |
-| Has all slices | 13.0 | 13.9 | 16.6 | 19.4 |
-| Has stored them | 13.0 | 14.0 | 17.0 | 19.9 |
-| Hears that the step is committed | 16.5 | 16.6 | 18.0 | 20.3 |
+| Has applied the last step | 1.8 | 2.7 | 9.8 | 18.6 |
+| Has computed its update | 5.4 | 7.6 | 12.8 | 17.5 |
+| Hears the plan | 10.9 | 11.0 | 13.0 | 24.7 |
+| Has computed its slice | 11.2 | 11.7 | 13.5 | 25.5 |
+| Has all slices | 13.8 | 14.6 | 16.8 | 29.5 |
+| Hears that the step is committed | 16.4 | 16.5 | 19.8 | 30.6 |
 
 | Until 90% have the commit, a member... | Share of its time |
 |---|--:|
-| Hears of the try, applies the last step and computes its update | 29% |
-| Waits for other crews and for the plan's block | 32% |
+| Hears of the try, applies the last step and computes its update | 31% |
+| Waits for other crews and for the plan's block | 34% |
 | Waits for inputs | 2% |
-| Waits for slices | 17% |
+| Waits for slices | 15% |
 | Computes its slice, and writes to its disk | under 1% |
-| Waits for the others and for the step's block | 20% |
+| Waits for the others and for the step's block | 18% |
 
-A member trained for 41% of the time, partly during the votes. Its uplink was 10% busy, with 9.0 MB in a step. The machines spent 34% of their time in the peers, 12% in the kernel and 0.2% waiting for a disk. The host took 13%, and 40% was idle.
+A member trained for 44% of the time, partly during the votes. Its uplink was 12% busy, with 13.2 MB in a step. The machines spent 37% of their time in the peers, 13% in the kernel and 0.2% waiting for a disk. The host took 5%, and 45% was idle.
 
-A step took 2.0 s of the median member's processor, and 4.4 s of the busiest's. In profiles of 20 members, the event loop and its system calls had 30% of the samples, the protocol 28% and the gradients 13%. Checks of BLS signatures were 13% of all. Six leaders looked much the same, and entries, votes and the proposal took only 8% of their samples.
+A step took 2.3 s of the median member's processor, and 5.2 s of the busiest's. The run with faults has profiles of 20 members. The event loop and its system calls had 30% of their samples, the protocol 28% and the gradients 13%. Checks of BLS signatures were 13% of all. Six leaders looked much the same, and entries, votes and the proposal took only 8% of their samples.
 
-**The last ones** to compute are mostly the slow machines: the slowest 14% were half of the last tenth. Members that cannot punch a link are 12% of all, and 20% of the last tenth to have all slices. Thin uplinks made no difference. No step waits for these tails, because its crews have members to spare.
+**The last ones** to compute are mostly the slow machines: the slowest 14% were over half of the last tenth. Members that cannot punch a link are 12% of all, and 21% of the last tenth to have all slices. Thin uplinks made no difference. No step waits for the very last, because its crews have members to spare.
 
 ### What stands in the way of 12 s
 
 | Cause | Seconds of a step | What could remove it |
 |---|--:|---|
-| Crews of 27 compute about 30 batches each | 6.6 | Smaller crews compute in 2.5 s. But they need [more messages, and a closing in nearly every step](seeds-and-crew-sizes.md#fewer-and-larger-crews) |
-| From 90% of the updates to the plan | 3.5 | A block takes about 2 s, and a tick may be in its way |
-| Slices reach everybody | 3.9 | Uplinks are nearly idle, so this is trips and processor time. We did not trace it further |
-| From 90% having stored them to the commit | 2.6 | Collecting `Stored`, and a second block |
+| Crews of about 30 compute 33 batches each | 7.6 | Smaller crews compute in 2.5 s. But they need [more messages, and a closing in nearly every step](seeds-and-crew-sizes.md#fewer-and-larger-crews) |
+| From 90% of the updates to the plan | 3.4 | A block takes about 2 s, and a tick may be in its way |
+| Slices reach everybody | 3.6 | Uplinks are nearly idle, so this is trips and processor time. We did not trace it further |
+| From 90% having stored them to the commit | 1.9 | Collecting `Stored`, and a second block |
 
-A silent leader costs another 5 to 10 s. Seven of the 171 blocks needed a second round.
+A silent leader costs another 5 to 10 s. In the run with faults, seven of 171 blocks needed a second round.
 
 ### Faults
 
