@@ -71,7 +71,9 @@ def test_each_other_reason_not_to_train_has_its_words():
     assert "it is new" in idleness(swarm, 8)
 
     (swarm := WatchedSwarm(8, rules={"workload": Workload(step_batches=2)})).advance(3)
-    spare, workers, tries = swarm.view.crews[-1][0], swarm.view.state.workers, swarm.view.state.training.tries
+    workers, tries = swarm.view.state.workers, swarm.view.state.training.tries
+    busy = [work.crew for work in swarm.view.state.training.current.works]
+    spare = next(crew[0] for crew in swarm.view.crews if crew not in busy)
     assert idleness(swarm, spare) == "this step has fewer batches than there are crews"
     workers.scores[spare] = 2
     assert "has missed several deadlines" in idleness(swarm, spare)
