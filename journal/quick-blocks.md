@@ -79,9 +79,9 @@ This is `collective --peers 400 --floats 1000000 --day-seconds 0 --steps 14`, on
 
 | Three runs | Batches a second | Median step, s | p99, s | A peer's processor time for a step, s | Blocks with a later round |
 |---|---|---|---|---|---|
-| c710392c, 6 bits | 32.0, 30.9, 31.4 | 11.9, 12.3, 12.5 | 18.2, 15.5, 18.0 | 0.69, 0.70, 0.69 | 1, 1, 2 |
+| Just before ff00b95d, at 6 bits | 32.0, 30.9, 31.4 | 11.9, 12.3, 12.5 | 18.2, 15.5, 18.0 | 0.69, 0.70, 0.69 | 1, 1, 2 |
 
-The release 8c65cc67 did not finish those 14 steps within 480 s in one run, and we did not repeat it. Its earlier figure is 10.3 to 11.4 a second, and counts only the batches of honest trainers. So the two did not run in turns.
+The release 8c65cc67 did not finish those 14 steps within 480 s in one run, and we did not repeat it. Its earlier figure is 10.3 to 11.4 a second, and counts only the batches of honest trainers. So the two did not run in turns. The default has since gone back to 8 bits, which we did not time here.
 
 **Processors set the pace.** At 0.69 s each, 400 peers need 8.7 s of all 32 cores for a step of 12 s. Uplinks are 3% busy. Fifty batches a second would need under 0.64 s even with no idle core, and about 0.45 s at this share of waiting.
 A block's proposal and prevotes took about 1.2 s there, against 0.35 s among 110 peers. We did not profile a peer at this size.
@@ -96,4 +96,6 @@ A block's proposal and prevotes took about 1.2 s there, against 0.35 s among 110
 
 - In one step among 1,800, the busiest peer used 14.3 s of processor time and the median 6.0 s. That is within three times only because the median is far too high. It uploaded 73 MB, against 14 MB.
 - Votes wait in one queue with the exchange's messages. On full machines a block therefore takes as long as the exchange's backlog.
+- Among 1,800, a leader that went silent before it had a miss still cost its block 8 to 12 s, twice in 66 blocks.
+- Of 655 usual fault schedules, two still do not heal, both after the run has ended. In seed 173 a member with an empty disk never gets its checkpoint. In seed 571 a finished member's model is corrupted in memory, and it does not notice. We traced neither.
 - Three leaders of ticks in that run proposed no announcement, although some were probably due. We did not find why.
