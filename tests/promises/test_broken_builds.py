@@ -137,7 +137,9 @@ MUTANTS = {
                 "protocol/rules/tallies.py",
                 "    draft.check_bls(signers,",
                 "    is_wrong or draft.check_bls(signers,",
-            )
+            ),
+            # Otherwise all may be suspended before anybody is framed twice, and then no try opens for a ban.
+            Edit("protocol/rules/evidence.py", "banned = workers.", "banned = member in (3, 4) or workers."),
         ],
         trials.forged_evidence,
         {"no-honest-ban", "no-suspension", "ban-evidence", "verify"},
