@@ -148,6 +148,7 @@ Each bug has a file in [bugs/](bugs/README.md), whose index lists the open ones.
 | [The loop test](loop-test.md) | How can `init` know that a script trains in a swarm as it does alone? | current |
 | [Ordinary scripts](ordinary-scripts.md) | How do Adam's decay, a list of batches and a fixed batch size reach a swarm? | current |
 | [Quick founding](quick-founding.md) | Where does the time of `init` go? | current |
+| [A newcomer's hour](a-newcomers-hour.md) | Does the manual alone lead from one's own data to a model that loads? | review or measurement |
 | [Recipes](recipes.md) | How does somebody else's optimizer, data folder or chat template get into a run? | changed in part |
 | [Hidden state](hidden-state.md) | What else does a task remember or draw on, and how would we know? | changed in part |
 | [Divergence](divergence.md) | When has a run failed, and which step is still good? | current |

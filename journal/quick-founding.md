@@ -26,13 +26,53 @@ A rule that multiplied the weights by a batch's tokens gave LoRA on a 135M model
 240 tokens, so the threads mostly waited, and `init` took 189 s as the machine grew busy. With four threads it took 94 s.
 The rule now gives a thread to each 256 tokens of a batch, or to each 16 shards of weights.
 
+## A Llama of 135M, with 100 MB of text
+
+Its batches have 4,096 tokens. An earlier reading was 393 s on a full machine. This profile is of one `init` with `--threads 3`,
+at loads of 35 to 47, and took 313 s.
+
+| Stage | Seconds |
+|---|--:|
+| Imports, the tokenizer and the data | 21 |
+| Building the model, with its trials, three times | 7 |
+| Finding which tensors change | 9 |
+| Six gradients and the smallest batch | 97 |
+| The held-out loss | 37 |
+| The second process | 15 |
+| The test of accuracy | 19 |
+| Timing a gradient for the forecast | 106 |
+
+The last stage was the largest, and more cores cannot shorten it. It runs on one thread, as a volunteer would, and computes a whole
+batch three times: exactly, in float32 and in bfloat16. Now it takes a part of the batch, of at least 1,024 tokens, and scales the time up.
+
+| Timed | Processor time, s | A gradient is said to take, s | Plain PyTorch's multiple of that |
+|---|---|---|---|
+| The whole batch | 92.9, 92.3, 92.7 | 22.2, 20.9, 20.3 | 1.58, 1.65, 1.76 |
+| A quarter | 25.0, 23.3, 23.1 | 23.0, 21.3, 20.0 | 1.61, 1.68, 1.80 |
+
+The whole `init` then took 224 s with three threads, at loads of 67 to 104, and 554 s of processor time.
+
+Small models are still timed whole, since a gradient's fixed costs would be scaled up too. So are conversations, whose lengths differ.
+In a run of rounds the optimizer's step is counted once.
+
+## Tried without enough gain
+
+These are single readings of processor time in the main process, for the Llama of 2.5M on one thread. It took 18.2 s without a change.
+
+| Idea | Result |
+|---|---|
+| Building the model fewer times | A wrong guess. A further build of 135M takes 1.2 to 2 s, and each is a check that peers or loaders get the founder's model |
+| Collecting garbage less often | It saves 0.6 s, nearly all during imports. That is too little for a setting of the whole process |
+| `gc.freeze` at exit | nanobind then prints warnings of leaks |
+| Keeping freed memory, as peers do | No gain, since the large tensors are mapped anyway |
+| Never mapping memory | 14.9 s against 17.5, but the peak rises from 1.56 to 1.92 GB |
+| Torch's huge pages | 18.7 s against 17.5 |
+
 ## Left open
 
-- A 135M Llama with 100 MB of text and batches of 4,096 tokens took 241 s before these changes, while the machine filled
-  up. Building it and finding its roles fell from 76 s to 16 s. The later run had few idle cores, took 20 s for a gradient
-  where the first took 7, and took 393 s in all. The aim of 3 minutes on 32 idle cores is not shown.
-- `init` still builds the model up to five times. Only the first build draws random weights.
-- The forecast times a gradient by the processor's clock, which also counts threads that spin. It gave 42 s for that LoRA
-  gradient with many threads, and 8 s with four.
-- `export` of that adapter spends 6 s on imports, 4 s on the model and, on one thread, 9 s on the held-out loss. It now
-  takes as many threads as founding, but on a busy machine that left it at 21 s. It refuses an existing folder in 2 s.
+- The aim of 3 minutes for 135M on 32 idle cores is still not shown, since no idle machine was free. Nobody has timed 1.3B.
+- A small `init` misses its 10 s. It took 18 s on a busy machine. Importing torch and transformers alone takes 4.8 s of processor time, and the
+  tokenizer and the data take 2 to 4.5 s.
+- `export` of a 2 MB adapter takes 11 s on a busy machine. About 4.5 s are imports, 2 s the model and 4 s the held-out loss. That loss
+  keeps a diverged model from being exported, so it stays. An existing folder is refused in 0.5 to 1 s.
+- The second process could compute while the founder does, which would save up to its 15 s. Both would then hold a batch's activations at once. That was not tried.

@@ -10,3 +10,11 @@ That gave 1.37 for a Llama's 1.34, but 1.48 for the 0.96 of `text` (Z15). There 
 **Cost.** It says so of the Llama too, whose swarm won. The factor comes from these same races, and no new one has checked it.
 
 **Test.** The `text` case of `test_the_worth_is_within_30_percent_of_a_real_race`.
+
+## Plain PyTorch was timed with a slower loss
+
+**Found by** [a newcomer's trial](../a-newcomers-hour.md), in which timing a gradient tripled the forecast's worth.
+
+**Cause.** Outside exact arithmetic, a language model adds up its loss in a careful way, on which processors agree. The timing of plain PyTorch used that loss too, although a lone machine would use torch's quicker one. For a Llama of 3.3M with 50,257 tokens, the plain gradient seemed to take 1.82 to 1.91 times as long as the exact one. With torch's loss it takes 1.13 to 1.29 times as long. For 135M the difference was within the noise. The races have always used torch's loss.
+
+**Fix.** `ordinary_gradients` uses torch's own loss. `test_plain_pytorch_is_timed_with_its_own_loss` failed before.

@@ -1,0 +1,46 @@
+# A newcomer's hour
+
+Can somebody get from their own data to a model that loads, with the README, [Organizing](../docs/organizing.md) and the pages
+that it links? The tester wrote every run file from those pages and opened no source to get past a problem. The test was not
+blind, though, since the tester had just profiled `init` and `export`.
+
+Each run had two real peers with one thread each, on one machine. The second came by an invitation and had no address.
+**The machine was busy,** at loads of 20 to 72 on 32 cores, and each time is a single reading in seconds.
+
+| Run | Steps | `init` | `join`, to the end | `export` | Held-out loss |
+|---|--:|--:|--:|--:|---|
+| A Llama of 3.3M from a folder of 79 text files | 30 | 18 | 40 | 9 | 10.72 to 6.72 |
+| LoRA on all linear layers of SmolLM2-135M-Instruct, from `messages` with content parts | 12 | 56 | 83 | 14, or 20 merged | 6.60 to 0.008 |
+| LoRA on its `q_proj` and `v_proj`, from a ShareGPT array | 12 | 54 | 62 | 11, or 14 merged | 5.76 to 0.27 |
+| A script in the usual MNIST style, with BatchNorm, dropout, Adam with decay and `StepLR` | 90 | 27 | 22 | 5 | 2.30 to 1.24 |
+
+No file needed converting, and no run file needed `field`. Both peers of each run ended with the same loss. No command gave a
+traceback or lost anything.
+
+## The exports
+
+- The pretrained Llama loads with transformers' `pipeline`, and writes text.
+- Both adapters load with `AutoPeftModelForCausalLM` and `AutoModelForCausalLM`, and both merged models with the latter and `pipeline`.
+  All four ways give the same answer and stop at the end of the turn. The first model answers in its data's form. The second, with a
+  fifth as many trained weights, still writes `=7` for `-7`.
+- The script's own `load_state_dict` takes its export with every key matched, and its own code then measures the loss that the
+  peers reported. Plain PyTorch ended between 1.06 and 1.55 with six seeds, so the swarm's 1.24 is an ordinary result.
+
+The port took two imports, the decorator, `setup.folder` in two paths and the `yield`. `init` then refused it twice, and each
+message named the cure. It named Adam and a rate in place of Adadelta after 4 s, and asked for `schedule_by_epoch=True` after 19 s.
+
+## Faults
+
+| Fault | State |
+|---|---|
+| The forecast [overstated the worth](bugs/worth-is-too-hopeful.md) of the small Llama by half | fixed |
+| Without `PYTHONPATH`, `init` tells the organizer to get the script from the run's organizer. The manual showed that variable only for `local` | The manual now says it. The message is unchanged |
+| The two forecasts of one `init` can lie far apart. The small Llama was worth 0.28 in the first and 0.87 in the second, which the fix above should lower to about 0.55 | open |
+| A script that forgets `setup.folder` is founded. `init` only says that volunteers need the data's files beside the code, although the run carries them | open |
+| The forecast's advice for the script was a model or batch that takes four times as long. It did not mention [sharing a step among crews](../docs/scripts.md#sharing-a-step-among-crews) | open |
+| All three language runs showed the loss of step 0 until they ended, since peers measure it only in spare time. The example file does not mention `validation_steps` | open |
+| With one crew, a step has "about 0 MB of upload", which reads like a mistake | open |
+| In the model card, members without a name have an empty cell, and each of the two is credited with all 60 batches, without a word on crews | open |
+
+The tester's own call of `snapshot_download` met [the time-out that overflows](bugs/hub-time-out-overflows.md). No command of
+swarmgrad did. Uploading to the hub, a GPU and peers on several machines were not tried.
