@@ -39,7 +39,7 @@ Each bug has a file in [bugs/](bugs/README.md), whose index lists the open ones.
 | [Offers](offers.md) | How do inputs and slices travel among crews, and what does a member state of its speed? | current |
 | [Waits on home links](home-waits.md) | What do members behind NAT wait for in a step, and which waits could be removed? | current |
 | [Collectors without hubs](hubs.md) | How do votes and letters travel among thousands, when most relays may be hostile? | current |
-| [The size of a step](step-size.md) | How many batches does a step get, and when does a run end? | current |
+| [The size of a step](step-size.md) | How many batches does a step get, and when does a run end? | changed in part |
 | [Slices and radii](slices.md) | How little can format 7 cut from true gradients, and still bound a forged step? | current |
 | [A peer's processor time](arithmetic-of-a-step.md) | Where does a step of format 7 spend it, from 10M floats to 1.3B? | current |
 | [Six bits](six-bits.md) | May single steps send fewer than eight bits? | current |

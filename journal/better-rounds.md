@@ -47,12 +47,12 @@ In 20 rounds, these gained under 0.015 or lost: an outer momentum that rises or 
 
 | Model | Crews, rounds and local steps | Before | Tuned, ending at a tenth | **Tuned, ending at zero** |
 |---|---|---|---|---|
-| The Llama of 4M | 5, 40, 25 | | 2.604 | see [the races](worth.md) |
+| The Llama of 4M | 5, 40, 25 | | 2.604 | 2.652 in [a race](worth.md#the-races-with-crews) of 32 rounds of 32 |
 | GPT-2 of width 64, with 50,257 tied rows | 3, 20, 16 | 3.229 | 3.136 | |
 | `text` | 5, 20, 48 | 1.301 | 1.321 | **1.293** |
 | `text` | 1, 30, 48 | **1.392** | 1.434 | 1.416 |
 
-- One machine needs 3,100 batches for the Llama's 2.604. **So five crews teach what 3.1 machines would, where format 6's race had 2.4.** That race had other held-out text, and we did not repeat it. A rate of 0.02 for the tables gave 2.602.
+- One machine needs 3,100 batches for the Llama's 2.604. That is 3.1 machines for five crews. **The race, with the final settings, had 2.7, where format 6's had 2.4** on other held-out text. The race's rounds were longer, ended at zero and lacked four of 160, and we have not told those causes apart. A rate of 0.02 for the tables gave 2.602.
 - **Ending the schedule at a tenth was a wrong guess,** which we landed before we had tried `text`. It gains the stand-in 2% of its tokens, and costs `text` a third.
 - On `text`, 0.065 is twice the tokens, so tuning gains it only a tenth. Without the longer last step it reached 1.296, and without the counts 1.308.
 - A lone crew loses, since nothing averages its noise. So a run gets tuned rounds only with three or more in a step. Two were not measured.

@@ -2,6 +2,8 @@
 
 The code is `node/setup/workload.py`, `forecast.py` and `runfile.py`.
 
+**Changed in part.** A step of rounds now has [one for every crew](worth.md#the-races-with-crews), a script's step has [one batch](bugs/script-loses-its-steps.md), and the forecast has been fitted again.
+
 ## The problem
 
 In format 6 a step had one batch for each member that came. In format 7 it has B batches, and its sum is divided by B however many counted. So founding must choose B before anybody has joined. A B that is too large leaves steps partly empty, which shrinks them under SGD. One that is too small leaves crews idle.

@@ -3,6 +3,35 @@
 Four real peers on home links took 379 s to a loss that one core reached in 25 s. `benchmarks/sooner.py` now measures that race, and [Results](results-of-format-6.md#sooner-than-one-core) has its figures.
 Everything below is one seed. The machine was busy, so times are the processor's and good to about 20%. Losses are held out, on PyTorch's Python sources, and a batch has 1,024 tokens.
 
+## The races with crews
+
+This section is current, and those below it describe format 6. [Results](../docs/results.md#sooner-than-one-core) has the races, from a02ceaec. They ran side by side on an AMD EPYC without VNNI, so up to 27 of its 32 processors were busy.
+
+| Factor | `calm` | `friends` | `lora` | Format 6's calm race | Aim |
+|---|---|---|---|---|---|
+| One machine's batches for each of a crew's | 2.7 | 2.4 | 1.8 | 2.4 | 3 |
+| Plain PyTorch's time for a batch, over a busy peer's | 0.62 | 0.66 | 0.41 | 0.66 | 1 |
+| The share of a step that is computing | 0.88 | 0.83 | 0.80 | 0.88 | 0.92 |
+| Times sooner | **1.48** | **1.30** | **0.60** | 1.34 | 2 to 2.5 |
+
+- **The speed of a local step stands in the way.** Alone it took 0.47 s, and among busy peers about 0.6 s, against the rival's 0.39 s. The rival runs Muon once for four batches. On a busy Xeon with VNNI we timed 0.25 s against 0.30 s. At that ratio `calm` would reach about 2.5, but no race has run on such a processor.
+- **LoRA loses twice.** Its eight batches are too large a step for so short a run, and its fine products take 1.9 s alone and 3 s among busy peers. With four batches in a step, an earlier race taught 3.0 batches for each of a crew's. Quick products then reached 2.549 in a replay, against that race's 2.546. `lora-quick` has both changes, and has not been raced. We did not make them defaults, since the first halves the data that a file's `steps` read, and the second was tried on one model.
+- **`attacked` was not run,** for lack of time on an idle machine.
+- The held-out text has changed since format 6, so the rival ran its best recipe again at three lengths. Its wider search was not repeated.
+
+| Change to `init` | What it gains by itself |
+|---|---|
+| [Tuned rounds](better-rounds.md), at 4 bits | 1.6 times fewer tokens on the stand-in, and 1.1 on `text` |
+| A round for every crew, and not only for those that the honest could form | five in place of four among 16 members, which was 1.12 times on the stand-in. Attackers then leave steps short, which was not measured |
+| No cap of 32 rounds | 72 among 1,800 members at 1.3B. This is only modelled |
+
+**The forecast.** R tuned rounds need 1 + (R - 1)/14 times the tokens, and plain ones 1 + (R - 1)/5. The stand-in gave 12 with five crews and 9 with 16, and an earlier study about 30 with 32. One machine now pays for its own fewest steps too. A busy processor counts as 1.2 times slower in the step's time, and not only in the worth. A gradient is timed on one thread, since the clock counted those that spin.
+All of that was fixed before the races. It foretold the two Llamas' times 2% too short and their worth 7 and 9% too high. **It missed LoRA,** by 26% in time and 87% in worth. Besides the slowdown there, we suspect that it overrates large batches in short runs.
+
+Simulated single steps, on which the constants were partly fitted, now take 1.4 s for a forecast of 1.75 among 4 members, and 4.9 s for 6.4 among 100. Where bytes dominate and uplinks differ fivefold, they take 17.2 s for 12.9.
+
+**A flaw remains in the choice.** It compares rounds and single steps on the file's number of steps, and so at different losses. For 1,800 members on 100 Mbit/s it takes single steps, although `projection.py` has rounds reach a given loss sooner.
+
 ## The bound
 
 Five of 16 members train, since each round needs two checkers. The gain over one core is the product of three factors, here for the default `text` model:
