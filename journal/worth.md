@@ -21,7 +21,7 @@ This section is current, and those below it describe format 6. [Results](../docs
 
 | Change to `init` | What it gains by itself |
 |---|---|
-| [Tuned rounds](better-rounds.md), at 4 bits | 1.6 times fewer tokens on the stand-in, and 1.1 on `text` |
+| [Tuned rounds](better-rounds.md), at 4 bits | 1.6 times fewer tokens on the stand-in, unrounded and in rounds half as long. 1.1 times on `text` |
 | A round for every crew, and not only for those that the honest could form | five in place of four among 16 members, which was 1.12 times on the stand-in. Attackers then leave steps short, which was not measured |
 | No cap of 32 rounds | 72 among 1,800 members at 1.3B. This is only modelled |
 
