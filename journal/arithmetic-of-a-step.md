@@ -59,7 +59,7 @@ The first two rows change the last bits of the radii and of a projection's facto
 
 **The synthetic task adding up its own batches.** It can add each chunk to the mean while that is in the cache. Every batch still takes its whole pass over the parameters, but the mean then moves no memory of its own.
 On one core ten batches took 169 and 173 ms in place of about 235, which is what they take without any mean. That would halve the largest row above, and we estimate a quarter more batches a second.
-But no real task would gain, since a real gradient takes hundreds of times as long as adding it, and tests that replace the task's `gradient` would no longer be heard. It would improve only the benchmark, so it is not in the product.
+But no real task would gain, since a real gradient takes hundreds of times as long as adding it, and tests that replace the task's `gradient` would no longer be heard. It would improve only the benchmark, so it is not in the product. Commit 2559373b has it.
 
 ### What we looked at and left
 

@@ -94,8 +94,8 @@ The early start also overlaps a closing with the exchange. In the steps in which
 
 | Idea | Steady steps, s | Against | Why |
 |---|---|---|---|
-| Keep the old offers, but offer the same room three times, and refuse what does not fit (branch `home-overbooked-offers`) | 6.7 to 12.6 | 5.0 to 12.0 | A refusal cost two more round trips, and the last parts were refused most |
-| Two columns for each crew, so that inputs and slices overlap (branch `home-waves`) | 4.5 to 5.2 | 4.4 to 4.9 | A step waits for the last update, whose inputs are all late together. It also takes 70% more offers |
+| Keep the old offers, but offer the same room three times, and refuse what does not fit (commit d2b3307c) | 6.7 to 12.6 | 5.0 to 12.0 | A refusal cost two more round trips, and the last parts were refused most |
+| Two columns for each crew, so that inputs and slices overlap (commit a0391057) | 4.5 to 5.2 | 4.4 to 4.9 | A step waits for the last update, whose inputs are all late together. It also takes 70% more offers |
 | Slack 1 | 5.2 to 6.0 | 4.4 to 4.9 | There are fewer crews, so jobs are longer. It had won a tenth only while thin paths made the tail |
 | Serve benched members only once the sender has all slices | 4.2 to 5.3 | 4.4 to 4.9 | They already come last in each queue |
 | Send one's own slice before those that one passes on | 4.3 to 4.9 | 4.4 to 4.9 | No clear gain |
@@ -162,5 +162,5 @@ In the simulator the pace admits machines that take 0.34 s for a batch, and a jo
 
 - **Two spoilt tries when an attack begins.** Each lasts 8 to 13 s and counts a third of its batches. Most of that is the deadline, which is about three times the job, since it adds margins to the longest stated time. We did not shorten it, because that would give slow honest members misses. A member is benched only at its second miss, so that a power cut benches nobody.
 - **Attackers that sign at the last moment.** In the simulator a step then takes about 12.5 s, as it did before these changes. Members send 28 MB in place of 22, since they begin on partial plans and columns are widened. They never get a miss. Widening by a few members, and not by whole crews, was not tried.
-- **Votes share the cores with the next update.** The branch `home-nice` lowers the priority of the training thread. It should gain about 0.3 s of a step where peers share cores, but it was never timed.
+- **Votes share the cores with the next update.** Commit 7a354189 lowers the priority of the training thread. It should gain about 0.3 s of a step where peers share cores, but it was never timed.
 - **One pace for all crews.** Quick machines wait for it.
