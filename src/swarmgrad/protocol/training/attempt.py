@@ -21,7 +21,7 @@ class Attempt:
         self.stage, self._exchange = stage, Exchange(stage)
         places = (at for at, work in enumerate(stage.attempt.works) if stage.ctx.me in work.crew)
         place = next(places, None)
-        self._job = None if place is None else CrewJob(stage, place, self._exchange.on_computed)
+        self._job = None if place is None else CrewJob(stage, place, self._exchange)
         self._model: Model | None = None
         self._phase, self._phase_began, self._overdue_phase = "", stage.ctx.now, ""
 
@@ -73,26 +73,23 @@ class Attempt:
         elif has_stepped:
             stage.timing.pace.record("exchange", stage.ctx.now - self._phase_began)
 
-    def is_early(self, message: wire.Message) -> bool:
-        """Whether its sender has seen the plan, and I have not."""
-        names_slice = isinstance(message, wire.Offer) and any(part.is_slice for part in message.parts)
-        return self._phase == "jobs" and (names_slice or isinstance(message, wire.SliceShare | wire.Proof))
-
     def on_message(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
         exchange = self._exchange
         match message:
             case wire.UpdateShare() if self._job:
                 self._job.on_share(sender, message)
-            case wire.SliceShare() if exchange.columns:
-                exchange.columns.on_share(sender, message)
-            case wire.Proof():
-                exchange.on_proof(sender, message, blob)
+            case wire.UpdateProof():
+                exchange.on_update_proof(message)
+            case wire.SliceShare() | wire.Proof():
+                exchange.on_slice_news(sender, message, blob)
             case wire.Input() if blob:
                 exchange.on_input(sender, message, blob)
             case wire.Offer():
                 exchange.intake.on_offer(sender, message)
             case wire.Take():
                 exchange.offers.on_take(sender, message)
+            case wire.Busy():
+                exchange.intake.on_busy(sender, message)
             case wire.Got():
                 exchange.offers.on_got(sender, message)
             case wire.Ask():
@@ -115,7 +112,7 @@ class Attempt:
     def petitions(self) -> Iterator[Petition]:
         stage, attempt = self.stage, self.stage.attempt
         # While my disk is full, a write may have gone only to memory.
-        if self._exchange.stored and self._model and stage.ctx.held_after is None:
+        if self._exchange.stored and attempt.plan and self._model and stage.ctx.held_after is None:
             yield Step(attempt.number, self._exchange.stored, self._model, UNSIGNED)
         if self._overdue_phase == attempt.phase and not attempt.closing:
             yield TimeUp("jobs" if attempt.phase == "jobs" else "exchange", attempt.number, UNSIGNED)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from swarmgrad.protocol.detector import TIMEOUT_POINTS
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Got, Offer, Part, Take
+from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Busy, Got, Offer, Part, Take
 
 EXTRA_SUPPLIERS = 32
 """Most members that can be dialled may be hostile, so many are asked."""
@@ -26,7 +26,6 @@ class Intake:
         self._stage, self._needs, self._makers = stage, needs, makers
         self._part_bytes = stage.view.codec(stage.attempt.columns).size("input")
         self._orders: dict[Part, _Order] = {}
-        self._offered_by: dict[Part, set[PeerId]] = {}
         self._taken_from: dict[Part, set[PeerId]] = {}
         self._delivered: set[tuple[Part, PeerId]] = set()
         self._asked: dict[PeerId, set[Part]] = {}
@@ -37,34 +36,44 @@ class Intake:
         """Ask members that I do have links to for offers of these parts, whenever they get them."""
         stage = self._stage
         self._extra = set(stage.ctx.some_links(EXTRA_SUPPLIERS)) - stage.neighbours
-        stage.send(sorted(self._extra), Ask(stage.number, tuple(parts[:MAX_PARTS])))
+        stage.send(sorted(self._extra | stage.neighbours & stage.ctx.links), Ask(stage.number, tuple(parts[:MAX_PARTS])))
+        for peer in sorted(stage.neighbours - stage.ctx.links):
+            if inputs := [part for part in parts if not part.is_slice and peer in self._makers(part)]:
+                self._ask(peer, inputs)
 
     def on_offer(self, sender: PeerId, offer: Offer) -> None:
         stage, ctx = self._stage, self._stage.ctx
         asked, is_supplier = self._asked.get(sender, ()), sender in stage.neighbours or sender in self._extra
         # Honest members offer a stranger only what it has asked for.
-        needed = [p for p in dict.fromkeys(offer.parts) if (is_supplier or p in asked) and self._needs(p)]
-        news = [part for part in needed if sender not in self._offered_by.get(part, ())]
-        for part in news:
-            self._offered_by.setdefault(part, set()).add(sender)
+        parts = [p for p in dict.fromkeys(offer.parts) if (is_supplier or p in asked) and stage.can_exist(p)]
+        needed = list(filter(self._needs, parts))
+        news = [part for part in needed if sender not in stage.offered_by.get(part, ())]
+        for part in parts:
+            stage.offered_by.setdefault(part, set()).add(sender)
         # A member that has failed to deliver is my last resort. One that was late only once is not.
         is_trusted = ctx.detector.silence(sender, "part") < TIMEOUT_POINTS
-        # Relays are few, and a relayed part is uploaded twice.
-        is_welcome = is_trusted and (sender in ctx.links or not stage.is_well_linked)
         free = [
             p
             for p in needed
-            if (is_welcome or p in asked)
+            if (is_trusted or p in asked)
             and p not in self._orders
             and sender not in self._taken_from.get(p, ())
         ]
         ctx.random.shuffle(free)
-        free.sort(key=lambda part: part.is_slice)
+        free.sort(key=stage.rank)
         for part in free[: offer.room]:
             self._order(part, sender)
         stage.send([sender], Take(stage.number, tuple(free[: offer.room]), tuple(free[offer.room :])))
         if not is_trusted:
             self.ask_for(news)
+
+    def on_busy(self, sender: PeerId, busy: Busy) -> None:
+        lost = [part for part in busy.parts if (order := self._orders.get(part)) and order.source == sender]
+        for part in dict.fromkeys(lost):
+            del self._orders[part]
+            self._taken_from[part].discard(sender)
+            self._stage.offered_by[part].discard(sender)
+        self.ask_offerers(lost)
 
     def _order(self, part: Part, source: PeerId) -> None:
         stage, sources = self._stage, self._taken_from.setdefault(part, set())
@@ -116,13 +125,16 @@ class Intake:
             self._taken_from[part].discard(peer)
         self.ask_for(lost)
 
+    def ask_offerers(self, parts: Iterable[Part]) -> None:
+        self.ask_for(part for part in parts if self._stage.offered_by.get(part))
+
     def ask_for(self, parts: Iterable[Part]) -> None:
         """Ask for each part that I need and have not taken, of one who has offered it or has made it."""
         stage, ctx, asks = self._stage, self._stage.ctx, dict[PeerId, list[Part]]()
         for part in parts:
             if self._needs(part) and part not in self._orders:
                 used = self._taken_from.get(part, set()) | {ctx.me}
-                offerers = self._offered_by.get(part, set())
+                offerers = stage.offered_by.get(part, set())
                 sources = offerers.union(self._makers(part)) - used
                 shuffled = ctx.random.sample(sorted(sources), len(sources))
                 if shuffled:
@@ -131,5 +143,8 @@ class Intake:
                     offerers.discard(source)
                     asks.setdefault(source, []).append(part)
         for source, wanted in asks.items():
-            self._asked.setdefault(source, set()).update(wanted)
-            stage.send([source], Ask(stage.number, tuple(wanted[:MAX_PARTS])))
+            self._ask(source, wanted)
+
+    def _ask(self, source: PeerId, parts: Sequence[Part]) -> None:
+        self._asked.setdefault(source, set()).update(parts)
+        self._stage.send([source], Ask(self._stage.number, tuple(parts[:MAX_PARTS])))

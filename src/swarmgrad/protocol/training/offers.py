@@ -10,10 +10,13 @@ from typing import NamedTuple
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.training.uplink import BACKLOG_SECONDS
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Got, Offer, Part, Take
+from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Busy, Got, Offer, Part, Take
 
 SHARERS = 4
 """One offer is for at most this fraction of the uplink's room, so that a slow receiver cannot fill it."""
+OVERBOOKING = 3
+"""Most offers are declined, so I offer my room so many times over."""
+NEEDY = 1
 REST_WAITS = 1 / 8
 """In a large swarm, a member that has declined an offer gets no other for so long."""
 
@@ -31,15 +34,18 @@ class Offers:
         """What I have yet to offer to each member. Those who have waited longest come first."""
         self._unanswered: dict[PeerId, _Sent] = {}
         self._given: dict[PeerId, set[Part]] = {}
-        self._awaited: dict[PeerId, frozenset[Part]] = {}
-        """The parts of each member's first request. I also offer those that I get later."""
+        self._awaited: dict[PeerId, set[Part]] = {}
+        """The parts that each member has asked for. I also offer those that I get later."""
         self._sated: set[PeerId] = set()
         """Those who have just declined an offer."""
         self._uplink.clear()
 
     def announce(self, parts: Sequence[Part], peers: Iterable[PeerId]) -> None:
-        """Offer these parts to some members, and to those who have asked for them."""
-        self._line_up(parts, peers)
+        """Offer these parts to some members, and to those who have asked for them.
+
+        Relays are few, and a relayed part is uploaded twice. So only a request brings an offer through one.
+        """
+        self._line_up(parts, filter(self._stage.ctx.links.__contains__, peers))
         for peer, awaited in self._awaited.items():
             if wanted := [part for part in parts if part in awaited]:
                 self._line_up(wanted, [peer])
@@ -55,14 +61,21 @@ class Offers:
     def on_ask(self, sender: PeerId, ask: Ask) -> None:
         self._unanswered.pop(sender, None)
         self._sated.discard(sender)
-        self._awaited.setdefault(sender, frozenset(ask.parts))
+        self._awaited.setdefault(sender, set()).update(filter(self._stage.can_exist, ask.parts))
+        for part in ask.parts:
+            self._stage.offered_by.get(part, set()).discard(sender)
         self._line_up(ask.parts, [sender])
+
+    def has_asked(self, peer: PeerId, part: Part) -> bool:
+        return part in self._awaited.get(peer, ())
 
     def on_link(self, peer: PeerId) -> None:
         """Whatever was under way may be lost, and the member may have started afresh."""
         self._unanswered.pop(peer, None)
         self._given.pop(peer, None)
-        if peer in self._stage.neighbours:
+        for offerers in self._stage.offered_by.values():
+            offerers.discard(peer)
+        if peer in self._stage.neighbours and peer in self._stage.ctx.links:
             self._line_up(list(self._stage.held), [peer])
 
     def _pump(self) -> None:
@@ -74,17 +87,18 @@ class Offers:
             if (peer := min(waiting, key=self._precedence, default=None)) is None:
                 return
             parts = [part for part in self._news.pop(peer) if part in stage.held and self._is_for(peer, part)]
-            parts.sort(key=lambda part: part.is_slice)
+            parts = sorted((p for p in parts if peer not in stage.offered_by.get(p, ())), key=stage.rank)
             if rest := parts[MAX_PARTS:]:
                 self._news[peer] = dict.fromkeys(rest)
             if parts:
                 self._offer(peer, parts[:MAX_PARTS], room)
 
-    def _precedence(self, peer: PeerId) -> tuple[bool, bool, bool]:
-        """Everybody waits for the inputs, so they go first. Any member can ask, so strangers come last."""
-        stage = self._stage
-        only_slices = all(part.is_slice for part in self._news[peer])
-        return peer not in stage.neighbours, only_slices, peer not in stage.crew_of
+    def _precedence(self, peer: PeerId) -> tuple[bool, bool, bool, tuple[bool, int]]:
+        """Any member can ask, so strangers come last. But those who cannot punch have only the dialable."""
+        stage, view = self._stage, self._stage.view
+        is_needy = NEEDY and stage.ctx.me in view.dialable and peer not in view.willing
+        rank = min(map(stage.rank, self._news[peer]))
+        return not is_needy and peer not in stage.neighbours, peer not in stage.crew_of, rank[0], not is_needy, rank
 
     def _offer(self, peer: PeerId, parts: list[Part], room: float) -> None:
         stage, ctx = self._stage, self._stage.ctx
@@ -94,7 +108,7 @@ class Offers:
         stage.send([peer], offer)
         # No room is kept for a member that has let its last offer go unanswered.
         if not ctx.detector.silence(peer, "offer"):
-            self._occupy(peer, offer.room * size, BACKLOG_SECONDS + 2 * stage.timing.round_trip)
+            self._occupy(peer, offer.room * size // OVERBOOKING, BACKLOG_SECONDS + 2 * stage.timing.round_trip)
         stage.scope.after(stage.timing.for_bytes(0), lambda: self._note_silence(peer, offer))
 
     def _note_silence(self, peer: PeerId, offer: Offer) -> None:
@@ -121,18 +135,23 @@ class Offers:
         stage.timing.pace.record("round trip", stage.ctx.now - sent.at)
         stage.ctx.detector.answered(sender, "offer", late=False)
         given, offered = self._given.setdefault(sender, set()), set(sent.offer.parts)
+        refused = []
         for part in take.now[: sent.offer.room]:
-            if part in offered and part in stage.held and part not in given:
+            if self._uplink.room(stage.timing.round_trip, with_offers=False) <= 0:
+                refused.append(part)
+            elif part in offered and part in stage.held and part not in given:
                 given.add(part)
                 message, blob = stage.held[part]
                 stage.send([sender], message, blob)
                 flight = BACKLOG_SECONDS + 2 * stage.timing.round_trip + blob.size / self._uplink.rate
                 self._occupy((sender, part), blob.size, 2 * flight)
+        if refused:
+            stage.send([sender], Busy(stage.number, tuple(refused)))
         if stage.is_large and not take.now:
             self._sated.add(sender)
             stage.scope.after(REST_WAITS * stage.timing.wait, lambda: self._offer_again(sender))
         # A member that takes nothing gets no second offer, or it could keep me busy with offers alone.
-        self._line_up(filter(offered.__contains__, take.later if take.now else ()), [sender])
+        self._line_up(filter(offered.__contains__, (*refused, *take.later) if take.now else ()), [sender])
 
     def _offer_again(self, peer: PeerId) -> None:
         self._sated.discard(peer)

@@ -140,7 +140,7 @@ class Trainer:
         attempt, state = self._attempt, self._view.state
         if not 0 <= sender < len(state.roll.members):
             return
-        if attempt and message.try_number == attempt.stage.number and not attempt.is_early(message):
+        if attempt and message.try_number == attempt.stage.number:
             attempt.on_message(sender, message, blob)
         elif message.try_number >= state.training.tries:
             self._early.setdefault(sender, deque(maxlen=EARLY_MESSAGES)).append(message)

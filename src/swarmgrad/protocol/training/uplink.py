@@ -39,9 +39,10 @@ class Uplink:
         """Whether most blobs of this try are still unconfirmed. Attackers are too few to cause that."""
         return sum(isinstance(name, tuple) for name in self._flights) > self._delivered
 
-    def room(self, round_trip: float) -> float:
+    def room(self, round_trip: float, *, with_offers: bool = True) -> float:
         """It is above zero while nothing is under way, however slow the uplink is."""
-        under_way = sum(flight.size for flight in self._flights.values() if not flight.is_expired)
+        flights = (flight for name, flight in self._flights.items() if with_offers or isinstance(name, tuple))
+        under_way = sum(flight.size for flight in flights if not flight.is_expired)
         return self.rate * (BACKLOG_SECONDS + 2 * round_trip) - under_way
 
     def occupy(self, name: Hashable, size: int, now: float) -> Flight:

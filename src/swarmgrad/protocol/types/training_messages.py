@@ -5,7 +5,7 @@ from typing import Annotated, NamedTuple
 from msgspec import Meta
 
 from swarmgrad.numeric import pieces
-from swarmgrad.protocol.types.entries import Result, Slice
+from swarmgrad.protocol.types.entries import Result, Shares, Slice
 from swarmgrad.protocol.types.records import DIGEST_BYTES, BlsSignature, Count, Digest, Record
 
 SLICE = -1
@@ -17,12 +17,15 @@ class Part(NamedTuple):
     """One column of an update, which is an input, or one column of the aggregate, which is a slice."""
 
     column: Count
-    work: Annotated[int, Meta(ge=SLICE, le=1 << 20)] = SLICE
-    """For an input, the place of its job in the try."""
+    work: Annotated[int, Meta(ge=-1 << 20, le=1 << 20)] = SLICE
+    """For an input, the place of its job in the try. For a slice, `SLICE` less the jobs that its plan lacks.
+
+    Members begin on a plan before the ledger has fixed it. A try's plans only grow, so that number names one.
+    """
 
     @property
     def is_slice(self) -> bool:
-        return self.work == SLICE
+        return self.work <= SLICE
 
 
 Parts = Annotated[tuple[Part, ...], Meta(max_length=MAX_PARTS)]
@@ -39,8 +42,16 @@ class UpdateShare(OfTry, tag="update share", frozen=True):
     signature: BlsSignature
 
 
+class UpdateProof(OfTry, tag="update proof", frozen=True):
+    """The certificate of an update, so that its receiver need not wait for the ledger."""
+
+    work: Count
+    root: Digest
+    signed: Shares
+
+
 class SliceShare(OfTry, tag="slice share", frozen=True):
-    column: Count
+    part: Part
     root: Digest
     signature: BlsSignature
 
@@ -48,7 +59,7 @@ class SliceShare(OfTry, tag="slice share", frozen=True):
 class Proof(OfTry, tag="proof", frozen=True):
     """A slice's certificate. If a blob comes with it, that is the slice."""
 
-    column: Count
+    part: Part
     slice: Slice
 
 
@@ -58,6 +69,8 @@ class Input(OfTry, tag="input", frozen=True):
     part: Part
     root: Digest
     path: Annotated[bytes, Meta(max_length=2 * DIGEST_BYTES * pieces.MOST.bit_length())]
+    signed: Shares | None = None
+    """The root's certificate, if the sender has it."""
 
 
 class Offer(OfTry, tag="offer", frozen=True):
@@ -74,6 +87,12 @@ class Take(OfTry, tag="take", frozen=True):
     later: Parts
 
 
+class Busy(OfTry, tag="busy", frozen=True):
+    """Others have taken the room that I offered. I will offer you these parts again."""
+
+    parts: Parts
+
+
 class Got(OfTry, tag="got", frozen=True):
     part: Part
 
@@ -84,4 +103,4 @@ class Ask(OfTry, tag="ask", frozen=True):
     parts: Parts
 
 
-Message = UpdateShare | SliceShare | Proof | Input | Offer | Take | Got | Ask
+Message = UpdateShare | UpdateProof | SliceShare | Proof | Input | Offer | Take | Busy | Got | Ask
