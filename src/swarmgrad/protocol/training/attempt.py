@@ -66,6 +66,7 @@ class Attempt:
         stage = self.stage
         stage.scope.close()
         stage.mark("committed")
+        stage.timing.record_links(are_few=not stage.is_well_linked)
         if self._model is None:
             stage.timing.record_lateness(stage.ctx.now - stage.marks["opened"], stage.attempt)
         if self._phase == "jobs" and self._job:

@@ -138,7 +138,7 @@ class Intake:
                 sources = offerers.union(self._makers(part)) - used
                 shuffled = ctx.random.sample(sorted(sources), len(sources))
                 if shuffled:
-                    shuffled.sort(key=lambda p: (p not in offerers, stage.is_large and p not in ctx.links))
+                    shuffled.sort(key=lambda p: (p not in ctx.links, p not in offerers))
                     source = min(shuffled, key=lambda peer: ctx.detector.silence(peer, "part"))
                     offerers.discard(source)
                     asks.setdefault(source, []).append(part)
