@@ -47,7 +47,9 @@ class Attempt:
         """My model is at the try's step. A peer that `computes` nothing still vouches for what it stores."""
         stage = self.stage
         if self._model is None:
-            stage.timing.record_lateness(stage.ctx.now - stage.marks["opened"], stage.attempt)
+            # A job that I began ahead of time has held up my model.
+            lateness = max(0, stage.ctx.now - stage.marks["opened"] - stage.ahead.seconds)
+            stage.timing.record_lateness(lateness, stage.attempt)
             if computes and self._job and self._phase == "jobs":
                 self._job.start()
         stage.mark("model")

@@ -43,6 +43,10 @@ class CrewJob:
         self._awaited.remove(what)
         if self._awaited or stage.ctx.membership.shuns(work.job.edition):
             return
+        if found := stage.ahead.take():
+            self._began = stage.ctx.now - found[1]
+            self._computed(found[0])
+            return
         job = ComputeUpdate(work.job, work.name, stage.attempt.columns, stage.computes_twice, self._is_wanted)
         stage.scope.run(job, self._computed)
 

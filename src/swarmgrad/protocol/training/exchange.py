@@ -38,7 +38,7 @@ class Exchange:
         self._unconfirmed: dict[Part, PeerId] = {}
         """The inputs that I hold although I know of no certified root, each with its source."""
         self._early: dict[PeerId, deque[SliceShare | Proof]] = {}
-        self._has_model = False
+        self._has_model = self._is_ahead = False
         self._slices = 0
         self._planned_at: float | None = None
         """It is None again once I have timed the arrival of my inputs."""
@@ -212,11 +212,15 @@ class Exchange:
         self._compute()
 
     def _compute(self) -> None:
-        if (planned := self.columns) is None:
+        stage, planned = self._stage, self.columns
+        if planned is None:
             return
         self._time_inputs(planned)
         for column in planned.duties() if self._has_model else ():
             planned.compute(column)
+        if self._has_model and self._slices == planned.plan.columns and stage.attempt.plan and not self._is_ahead:
+            self._is_ahead = True
+            stage.ahead.begin(stage, planned.plan, [stage.held[part][1] for part in planned.slices])
 
     def _time_inputs(self, planned: Columns) -> None:
         """Attackers can delay their own inputs at will, so the last third is not timed."""
@@ -268,3 +272,4 @@ class Exchange:
                 stage.host.changed()
 
             planned.scope.run(SaveBlobs("aggregate", stage.view.step + 1, blobs), saved)
+            self._compute()

@@ -11,6 +11,7 @@ from swarmgrad.protocol.effects import expiry
 from swarmgrad.protocol.rules import workers
 from swarmgrad.protocol.rules.state import Try, Work
 from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.training.ahead import Ahead
 from swarmgrad.protocol.training.jobs import Unable, Unsteady
 from swarmgrad.protocol.training.timing import Timing
 from swarmgrad.protocol.types.entries import Result, Shares
@@ -28,6 +29,8 @@ class Batches(Protocol):
     """Where a job's data comes from. `data.loader.Loader` explains the methods."""
 
     def load(self, work: Work, scope: Scope, then: Callable[[], None]) -> None: ...
+
+    def gather(self, work: Work, scope: Scope, then: Callable[[], None]) -> None: ...
 
     def missing(self, scope: Scope) -> Sequence[int]: ...
 
@@ -56,6 +59,7 @@ class Stage:
     ctx: Core
     host: TrainingHost
     timing: Timing
+    ahead: Ahead
     scope: Scope
     """It is closed when the try ends."""
     view: View
