@@ -125,7 +125,8 @@ class Columns:
         if certificate and column not in self.proofs:
             proof = self.proofs[column] = Proof(stage.number, share.part, Slice(share.root, certificate.signed))
             # The signers hold the slice, and can offer it only with its certificate.
-            stage.send(sorted(set(certificate.signed.signers) - {stage.ctx.me}), proof)
+            stage.send(sorted(set(certificate.signed.signers) - stage.linked - {stage.ctx.me}), proof)
+            stage.send(sorted(stage.linked), proof)
             self._hand_on(column)
 
     def on_proof(self, proof: Proof) -> None:
@@ -134,6 +135,8 @@ class Columns:
         if column not in self.proofs:
             self._stage.check_certificate(self.names[column], proof.slice.root, proof.slice.signed)
             self.proofs[column] = proof
+            if self._stage.ctx.me in proof.slice.signed.signers:
+                self._stage.send(sorted(self._stage.linked), proof)
             self._hand_on(column)
 
     def _hand_on(self, column: int) -> None:

@@ -90,12 +90,7 @@ class Exchange:
         self._compute()
 
     def on_certified(self, work: int, root: bytes, signed: Shares) -> None:
-        """My own crew has. In a large swarm the block is quicker than checking each certificate alone."""
-        stage = self._stage
-        proof = UpdateProof(stage.number, work, root, signed)
-        if not stage.is_large:
-            stage.send(sorted(stage.neighbours & stage.ctx.links), proof)
-        self.on_update_proof(proof)
+        self.on_update_proof(UpdateProof(self._stage.number, work, root, signed))
 
     def on_update_proof(self, proof: UpdateProof) -> None:
         stage, works = self._stage, self._stage.attempt.works
@@ -103,7 +98,16 @@ class Exchange:
         if not (stage.attempt.plan or works[proof.work].certified or proof.work in stage.proofs):
             stage.check_certificate(works[proof.work].name, proof.root, proof.signed)
             stage.proofs[proof.work] = proof
+            self._pass_on(proof)
             self.on_block()
+
+    def _pass_on(self, proof: UpdateProof) -> None:
+        """In a large swarm, waiting for the block is quicker than checking each certificate alone."""
+        stage = self._stage
+        if (at := stage.crew_of.get(stage.ctx.me)) is not None and not stage.is_large:
+            mates = sorted(stage.linked.intersection(stage.attempt.crews[at]))
+            is_mine = stage.ctx.me in stage.attempt.works[proof.work].crew
+            stage.send(sorted(stage.linked) if is_mine else stage.ctx.random.sample(mates, min(2, len(mates))), proof)
 
     def on_input(self, sender: PeerId, given: Input, blob: Blob) -> None:
         stage, part = self._stage, given.part
@@ -181,7 +185,7 @@ class Exchange:
                 stage.host.receive(sender, message, None)
         self.intake.ask_offerers([*planned.slices, *self._inputs_wanted(planned)])
         stage.after(lambda: stage.timing.wait / 2, lambda: self._ask(planned))
-        stage.after(lambda: stage.timing.wait, lambda: self._widen(planned))
+        self._widen_later(planned)
 
     def _inputs_wanted(self, planned: Columns) -> list[Part]:
         return [part for column in planned.duties() for part in planned.inputs_of(column)]
@@ -193,13 +197,26 @@ class Exchange:
             self.intake.ask_for([*self._inputs_wanted(planned), *(planned.slices if planned.waits else ())])
             stage.after(lambda: stage.timing.wait / 2, lambda: self._ask(planned))
 
+    def _widen_later(self, planned: Columns) -> None:
+        """While parts keep coming, more work would only hold them up. Attackers could abuse that, so it ends."""
+        stage, began = self._stage, self._stage.ctx.now
+
+        def review() -> None:
+            quiet_at = min(self.intake.served_at + stage.timing.for_bytes(0), began + 3 * stage.timing.wait)
+            if stage.ctx.now < quiet_at:
+                stage.scope.at(quiet_at, review)
+            else:
+                self._widen(planned)
+
+        stage.after(lambda: stage.timing.wait, review)
+
     def _widen(self, planned: Columns) -> None:
         stage = self._stage
         if planned is self.columns and self.stored is None:
             planned.widen()
             self._offer_inputs()
             self._compute()
-            stage.after(lambda: stage.timing.wait, lambda: self._widen(planned))
+            self._widen_later(planned)
 
     def _offer_inputs(self) -> None:
         self.offers.announce([part for part in self._stage.held if not part.is_slice], self._stage.wide)

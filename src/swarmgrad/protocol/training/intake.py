@@ -29,6 +29,8 @@ class Intake:
         self._taken_from: dict[Part, set[PeerId]] = {}
         self._delivered: set[tuple[Part, PeerId]] = set()
         self._asked: dict[PeerId, set[Part]] = {}
+        self.served_at = stage.ctx.now
+        """When I last got a part that I needed."""
         self._extra: set[PeerId] = set()
         """The members that supply me although they are not my neighbours."""
 
@@ -115,6 +117,7 @@ class Intake:
 
     def on_good(self, sender: PeerId, part: Part) -> None:
         self._stage.ctx.detector.answered(sender, "part", late=False)
+        self.served_at = self._stage.ctx.now
         self._orders.pop(part, None)
 
     def on_link(self, peer: PeerId) -> None:

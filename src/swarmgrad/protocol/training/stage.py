@@ -110,7 +110,11 @@ class Stage:
     @property
     def is_well_linked(self) -> bool:
         """Whether I have links to most of my neighbours. They can then bring me each part without a relay."""
-        return 2 * len(self.neighbours & self.ctx.links) >= len(self.neighbours)
+        return 2 * len(self.linked) >= len(self.neighbours)
+
+    @property
+    def linked(self) -> frozenset[PeerId]:
+        return self.neighbours & self.ctx.links
 
     @cached_property
     def near(self) -> list[PeerId]:
