@@ -68,6 +68,10 @@ class Member:
         if not self._lacking:
             then()
 
+    def gather(self, work, scope, then):
+        if set(work.job.batches).isdisjoint(self.swarm.missing):
+            then()
+
     def missing(self, scope):
         return self._lacking
 
@@ -141,6 +145,8 @@ class Member:
                     else self.update(job, true_root(job.name))
                 )
                 return len(job.job.batches) * self.batch_seconds * (1 + job.twice), result
+            case jobs.PrepareStep():
+                return 0.05, None
             case jobs.OpenInput():
                 return 0.001, job.blob.digest == derive("input", job.root, job.column)
             case jobs.ComputeSlice():

@@ -26,7 +26,7 @@ class Renege(Unprovable):
 
     def on_height(self) -> None:
         if self.attempt:
-            self.send(self.victims, Offer(self.attempt.number, all_parts(self.attempt), MAX_PARTS))
+            self.send(self.victims, Offer(self.attempt.number, all_parts(self.attempt), 0, 0))
 
     def sends(self, send: Send) -> Iterable[Send]:
         return [] if send.blob else [send]
@@ -64,7 +64,7 @@ class Hog(Unprovable):
 
     def hears(self, received: Received) -> bool:
         if isinstance(offer := received.message, Offer):
-            self.send([received.sender], Take(offer.try_number, offer.parts, offer.parts))
+            self.send([received.sender], Take(offer.try_number, offer.parts))
         return True
 
     def sends(self, send: Send) -> Iterable[Send]:

@@ -24,7 +24,7 @@ from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.messages import Submission
 from swarmgrad.protocol.types.records import Statement
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import SliceShare, UpdateShare
+from swarmgrad.protocol.types.training_messages import SLICE, Part, SliceShare, UpdateShare
 from swarmgrad.tasks.base import Vector
 
 REPLAYED = 16
@@ -47,10 +47,11 @@ class BadSlice(Attack):
         if not (isinstance(job, ComputeSlice) and isinstance(result, Blob) and attempt and self.dares()):
             return result
         forged = _longest_slice(result.size)
+        tag = SLICE - sum(not work.is_trial for work in attempt.works) + len(job.plan.updates)
         for column, name in enumerate(job.plan.slice_names(self.ctx.view.domain.run_id)):
             signed = self.sign_result(attempt.number, name, Result("root", forged.digest)).signed
-            share = SliceShare(attempt.number, column, forged.digest, signed.signature)
-            self.send(sorted(self.allies.union(attempt.crews[column])), share)
+            share = SliceShare(attempt.number, Part(column, tag), forged.digest, signed.signature)
+            self.send(sorted(self.allies.union(attempt.crews[column % len(attempt.crews)])), share)
         return forged
 
 

@@ -54,6 +54,8 @@ class HostilePeer(Peer):
             turn=lambda which, *rest, **named: None if which in REJECTIONS else turn(which, *rest, **named),
         )
         attendance._batch_ms = lambda: self.attack.stated_ms(batch_ms())
+        # The hooks go by the try that is open.
+        self.trainer.ahead.guesses_jobs = False
         self._honest = _Honest()
         for each in attack, self._honest:
             each.enlist(ctx, allies, self._emit)

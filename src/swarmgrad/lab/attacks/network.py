@@ -120,7 +120,7 @@ class Flood(_Persistent):
         for _ in range(self.size):
             subject = ctx.random.randbytes(32)
             self.send(victims, training.UpdateShare(number, Result("root", subject), signature))
-            self.send(victims, training.SliceShare(number, 0, subject, signature))
+            self.send(victims, training.SliceShare(number, training.Part(0), subject, signature))
             vote = ctx.sign(Vote(view.height, 0, Phase.PRECOMMIT, subject, signature))
             vote = structs.replace(vote, signer=ctx.random.choice(sorted(view.voters)))
             self.send(victims, net.Routed(view.leader(0), vote))

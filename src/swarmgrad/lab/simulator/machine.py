@@ -48,6 +48,10 @@ def run_of(
     )
 
 
+def _after(model: ModelState, work: StepRecord) -> bytes:
+    return derive("step", model.state_hash, *work.roots, work.batches, work.divisor, work.progress)
+
+
 class Machine:
     """It prunes nothing, and only a real engine can be made to compute wrongly."""
 
@@ -56,7 +60,7 @@ class Machine:
         self._librarian = Librarian(Overflow(store), History(store, self.run, lambda: None))
         self.model: ModelState | None = None
         self._hashes: dict[int, bytes] = {}
-        """By step: the model's, and for trials the one before it."""
+        """By step: the model's, and the one before it or after it."""
 
     def perform(self, job: core_jobs.Job[Any]) -> Any:
         match job:
@@ -65,6 +69,10 @@ class Machine:
                 return self._arrive(job.step, bytes(blob.data)) if blob else [job.manifest]
             case core_jobs.Apply():
                 return self._apply(job.work)
+            case training.PrepareStep():
+                if self.model and self.model.step + 1 == job.work.number:
+                    self._hashes = {self.model.step: self.model.state_hash, job.work.number: _after(self.model, job.work)}
+                return None
             case training.ComputeUpdate():
                 if (state_hash := self._hashes.get(job.job.step)) is None:
                     return None
@@ -90,8 +98,7 @@ class Machine:
     def _apply(self, work: StepRecord) -> ModelState | None:
         if not self.model or self.model.step + 1 != work.number or not all(map(self._store.has, work.roots)):
             return None
-        weights = work.batches, work.divisor, work.progress
-        return self._arrive(work.number, derive("step", self.model.state_hash, *work.roots, *weights))
+        return self._arrive(work.number, _after(self.model, work))
 
     def _arrive(self, step: int, state_hash: bytes) -> ModelState:
         checkpoint = Blob.of(state_hash) if steps.checkpoint_is_due(self._genesis.run, step) else None

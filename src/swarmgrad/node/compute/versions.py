@@ -1,4 +1,4 @@
-"""The parameters that a peer holds in memory: the model's, and those of the step before for a trial."""
+"""The parameters that a peer holds in memory: the model's, and those of the step before or after."""
 
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -8,7 +8,7 @@ import numpy as np
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.node.compute.history import History
-from swarmgrad.numeric.bounded import BoundedModel
+from swarmgrad.numeric.bounded import BoundedModel, NextStep
 from swarmgrad.numeric.codec import Floats
 from swarmgrad.numeric.model import Hasher, checksum_of
 from swarmgrad.numeric.radii import Radii
@@ -27,6 +27,12 @@ class Version(NamedTuple):
         return checksum_of(self.parameters) == self.checksum
 
 
+class _Prepared(NamedTuple):
+    work: StepRecord
+    step: NextStep
+    version: Version
+
+
 class Versions:
     """Each step is written over the parameters of two steps before, so keeping the last takes no copy."""
 
@@ -35,6 +41,8 @@ class Versions:
         hasher = Hasher.of(model.parameters)
         self.current = Version(model.step, hasher.state_hash, model.parameters, hasher.checksum, model.radii)
         self._previous: Version | None = None
+        self._next: _Prepared | None = None
+        """It takes the place of the previous version, whose trials are over by then."""
         self._is_lent = False
 
     @contextmanager
@@ -47,21 +55,32 @@ class Versions:
             self._is_lent = False
 
     def held(self, step: int) -> Version | None:
-        return next((each for each in (self.current, self._previous) if each and each.step == step), None)
+        versions = self.current, self._previous, self._next.version if self._next else None
+        return next((each for each in versions if each and each.step == step), None)
+
+    def prepare(self, work: StepRecord, held: Sequence[Blob | None]) -> _Prepared | None:
+        """Compute the next version and leave the model as it is. None if a slice is not `held` or on disk."""
+        if (slices := self._history.slices_of(work, held)) is None:
+            return None
+        step = self.model.prepare_step(self._history.tune(self.model, work), slices, self._free_buffer())
+        made = step.preview
+        version = Version(work.number, made.state_hash, made.parameters, made.checksum, step.radii)
+        self._next = _Prepared(work, step, version)
+        return self._next
 
     def apply(self, work: StepRecord, held: Sequence[Blob | None]) -> bool:
         """False if a slice is neither `held` nor intact on disk."""
-        model, last = self.model, self.current
-        if (slices := self._history.slices_of(work, held)) is None:
+        # A task that waits in the middle of a call may have written to the parameters that it was given.
+        is_ready = self._next and self._next.work == work and not self._is_lent
+        if (prepared := self._next if is_ready else self.prepare(work, held)) is None:
             return False
-        prepared = model.prepare_step(self._history.tune(model, work), slices, self._free_buffer())
-        model.finish_step(prepared)
-        state_hash, self._previous = prepared.preview.state_hash, last
-        self.current = Version(model.step, state_hash, model.parameters, model.checksum, model.radii)
+        self.model.finish_step(prepared.step)
+        self._previous, self.current, self._next = self.current, prepared.version, None
         return True
 
     def _free_buffer(self) -> Floats:
-        previous, self._previous = self._previous, None
-        if previous and not self._is_lent:
-            return previous.parameters
+        spare = self._next.version if self._next else self._previous
+        self._previous = self._next = None
+        if spare and not self._is_lent:
+            return spare.parameters
         return self._mapper.zeros(len(self.model.parameters), np.float32)

@@ -144,12 +144,12 @@ class Loader:
             then()
             if following and was_foreseen and view.run is ctx.view.run:
                 pace_ms = view.state.training.current.pace_ms if view.state.training.current else 0
-                self._load(following, self._ahead, lambda: None, len(work.job.batches) * pace_ms / 2000)
+                self.gather(following, self._ahead, lambda: None, len(work.job.batches) * pace_ms / 2000)
 
-        self._load(work, scope, loaded)
+        self.gather(work, scope, loaded)
         ahead.close()
 
-    def _load(self, work: Work, scope: Scope, then: Callable[[], None], spare_seconds: float = 0) -> None:
+    def gather(self, work: Work, scope: Scope, then: Callable[[], None], spare_seconds: float = 0) -> None:
         """With time to spare, one mate gets each batch from its holders, and the others ask that mate."""
         ctx, crew = self._ctx, work.crew
         if not (names := demand.batches_of(ctx.view.run, work.job)):

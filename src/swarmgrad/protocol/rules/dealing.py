@@ -6,7 +6,9 @@ from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.ring import Crew
 from swarmgrad.protocol.rules.state import State, Try, Work
 from swarmgrad.protocol.types.jobs import UpdateJob
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import PeerId, Run
+
+MOST_WAVES, LEAST_COLUMN_BYTES = 1, 300_000
 
 
 def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
@@ -35,9 +37,16 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
         least=least,
         pace_ms=min(max(working.values()), ring.longest_ms),
         crews=tuple(crews),
-        columns=min(len(crews), Shape.of(draft.run.calibration.floats, 1).pieces),
+        columns=_columns(draft.run, len(crews)),
         works=works + trials,
     )
+
+
+def _columns(run: Run, crews: int) -> int:
+    """Each crew gets several columns of a large vector, so the first slices travel beside the last inputs."""
+    floats = run.calibration.floats
+    waves = min(MOST_WAVES, floats * run.precision.input_bits // (8 * crews * LEAST_COLUMN_BYTES))
+    return min(crews * max(1, waves), Shape.of(floats, 1).pieces)
 
 
 def foresee(draft: Draft, tries: int) -> list[Work]:

@@ -21,7 +21,7 @@ class Attempt:
         self.stage, self._exchange = stage, Exchange(stage)
         places = (at for at, work in enumerate(stage.attempt.works) if stage.ctx.me in work.crew)
         place = next(places, None)
-        self._job = None if place is None else CrewJob(stage, place, self._exchange.on_computed)
+        self._job = None if place is None else CrewJob(stage, place, self._exchange)
         self._model: Model | None = None
         self._phase, self._phase_began, self._overdue_phase = "", stage.ctx.now, ""
 
@@ -47,7 +47,9 @@ class Attempt:
         """My model is at the try's step. A peer that `computes` nothing still vouches for what it stores."""
         stage = self.stage
         if self._model is None:
-            stage.timing.record_lateness(stage.ctx.now - stage.marks["opened"], stage.attempt)
+            # A job that I began ahead of time has held up my model.
+            lateness = max(0, stage.ctx.now - stage.marks["opened"] - stage.ahead.seconds)
+            stage.timing.record_lateness(lateness, stage.attempt)
             if computes and self._job and self._phase == "jobs":
                 self._job.start()
         stage.mark("model")
@@ -66,6 +68,7 @@ class Attempt:
         stage = self.stage
         stage.scope.close()
         stage.mark("committed")
+        stage.timing.record_links(are_few=stage.ctx.me not in stage.view.willing)
         if self._model is None:
             stage.timing.record_lateness(stage.ctx.now - stage.marks["opened"], stage.attempt)
         if self._phase == "jobs" and self._job:
@@ -73,30 +76,29 @@ class Attempt:
         elif has_stepped:
             stage.timing.pace.record("exchange", stage.ctx.now - self._phase_began)
 
-    def is_early(self, message: wire.Message) -> bool:
-        """Whether its sender has seen the plan, and I have not."""
-        names_slice = isinstance(message, wire.Offer) and any(part.is_slice for part in message.parts)
-        return self._phase == "jobs" and (names_slice or isinstance(message, wire.SliceShare | wire.Proof))
-
     def on_message(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
         exchange = self._exchange
         match message:
             case wire.UpdateShare() if self._job:
                 self._job.on_share(sender, message)
-            case wire.SliceShare() if exchange.columns:
-                exchange.columns.on_share(sender, message)
-            case wire.Proof():
-                exchange.on_proof(sender, message, blob)
+            case wire.UpdateProof():
+                exchange.on_update_proof(message)
+            case wire.SliceShare() | wire.Proof():
+                exchange.on_slice_news(sender, message, blob)
             case wire.Input() if blob:
                 exchange.on_input(sender, message, blob)
             case wire.Offer():
                 exchange.intake.on_offer(sender, message)
             case wire.Take():
-                exchange.offers.on_take(sender, message)
+                exchange.offers.on_take(sender, message.parts)
+            case wire.Queued():
+                exchange.intake.on_queued(sender, message)
+            case wire.Drop():
+                exchange.offers.on_drop(sender, message.parts)
             case wire.Got():
-                exchange.offers.on_got(sender, message)
+                exchange.offers.on_got(sender, message.part)
             case wire.Ask():
-                exchange.offers.on_ask(sender, message)
+                exchange.offers.on_ask(sender, message.parts)
 
     def on_link(self, peer: PeerId) -> None:
         if self._job:
@@ -115,7 +117,7 @@ class Attempt:
     def petitions(self) -> Iterator[Petition]:
         stage, attempt = self.stage, self.stage.attempt
         # While my disk is full, a write may have gone only to memory.
-        if self._exchange.stored and self._model and stage.ctx.held_after is None:
+        if self._exchange.stored and attempt.plan and self._model and stage.ctx.held_after is None:
             yield Step(attempt.number, self._exchange.stored, self._model, UNSIGNED)
         if self._overdue_phase == attempt.phase and not attempt.closing:
             yield TimeUp("jobs" if attempt.phase == "jobs" else "exchange", attempt.number, UNSIGNED)

@@ -1,13 +1,15 @@
 """Adding up columns, and gathering the certificates of all slices.
 
-Each of the first crews adds up one column. If a column has no certificate after a wait, the crews on both
-sides add it up too. After each further wait about three times as many do, until all of them do.
-The first wait is skipped for a crew that has just failed at its job.
+The columns are dealt to the crews in turn, and those of crews that have failed at their jobs go to others.
+If a column has no certificate after a wait, the crews on both sides add it up too. After each further wait
+about three times as many do, until all of them do.
 """
 
 from collections.abc import Callable
+from itertools import cycle
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.rules.ring import Crew
 from swarmgrad.protocol.training.jobs import ComputeSlice, Unsteady
 from swarmgrad.protocol.training.shares import ShareCollector
 from swarmgrad.protocol.training.stage import Stage
@@ -15,34 +17,55 @@ from swarmgrad.protocol.types.entries import Result, Slice
 from swarmgrad.protocol.types.jobs import Plan
 from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import Part, Proof, SliceShare
-
-
-def is_within_reach(stage: Stage, member: PeerId, column: int, waits: int) -> bool:
-    """Whether a member is to add up a column that still has no certificate after so many waits."""
-    crew, crews = stage.crew_of.get(member), len(stage.attempt.crews)
-    if crew is None:
-        return False
-    distance = min((crew - column) % crews, (column - crew) % crews)
-    return bool(2 * distance < 3 ** min(waits + (column in stage.failed_crews), crews))
+from swarmgrad.protocol.types.training_messages import SLICE, Part, Proof, SliceShare
 
 
 class Columns:
+    """The work on one plan, which the ledger may not have fixed yet."""
+
     def __init__(self, stage: Stage, plan: Plan, on_slice: Callable[[Proof, Blob], None]) -> None:
-        self._stage, self._plan, self._on_slice = stage, plan, on_slice
+        self._stage, self.plan, self._on_slice = stage, plan, on_slice
+        self.scope = stage.scope.child()
         self.names = plan.slice_names(stage.view.domain.run_id)
         jobs = {update.job for update in plan.updates}
         self.works = [at for at, w in enumerate(stage.attempt.works) if w.job in jobs and not w.is_trial]
         """The places of the plan's jobs in the try."""
+        self.tag = SLICE - sum(not work.is_trial for work in stage.attempt.works) + len(self.works)
+        """What names this plan in the `Part` of a slice."""
+        self._owners = self._deal()
         self.waits = 0
         self.proofs: dict[int, Proof] = {}
         self.shares: dict[int, ShareCollector] = {}
         self._started: set[int] = set()
         self._mine: dict[int, tuple[SliceShare, Blob]] = {}
 
+    def _deal(self) -> list[int]:
+        """The crew of each column. It follows from the plan alone, so all members agree on it."""
+        stage, works = self._stage, self._stage.attempt.works
+        crews = [stage.crew_of[work.crew[0]] for work in works]
+        failed = {crew for at, crew in enumerate(crews) if at not in self.works and not works[at].is_trial}
+        heirs = cycle(crews[at] for at in self.works)
+        owners = (column % len(stage.attempt.crews) for column in range(self.plan.columns))
+        return [next(heirs) if owner in failed else owner for owner in owners]
+
+    def is_within_reach(self, member: PeerId, column: int, extra_waits: int = 0) -> bool:
+        """Whether a member is to add up a column if that still has no certificate."""
+        crew, crews = self._stage.crew_of.get(member), len(self._stage.attempt.crews)
+        if crew is None:
+            return False
+        distance = min((crew - self._owners[column]) % crews, (self._owners[column] - crew) % crews)
+        return bool(2 * distance < 3 ** min(self.waits + extra_waits, crews))
+
+    def crew(self, column: int) -> Crew:
+        return self._stage.attempt.crews[self._owners[column]]
+
+    @property
+    def slices(self) -> list[Part]:
+        return [Part(column, self.tag) for column in range(self.plan.columns)]
+
     def duties(self) -> list[int]:
-        stage, open_columns = self._stage, (c for c in range(self._plan.columns) if c not in self.proofs)
-        return [c for c in open_columns if is_within_reach(stage, stage.ctx.me, c, self.waits)]
+        open_columns = (column for column in range(self.plan.columns) if column not in self.proofs)
+        return [column for column in open_columns if self.is_within_reach(self._stage.ctx.me, column)]
 
     def inputs_of(self, column: int) -> list[Part]:
         return [Part(column, work) for work in self.works]
@@ -63,12 +86,13 @@ class Columns:
                 stage.mark("slice")
                 stage.timing.pace.record("slice", stage.ctx.now - began)
                 signature = self._collector(column).sign(Result("root", outcome.digest))
-                self._mine[column] = SliceShare(stage.number, column, outcome.digest, signature), outcome
+                share = SliceShare(stage.number, Part(column, self.tag), outcome.digest, signature)
+                self._mine[column] = share, outcome
                 self._send_share(column)
                 self._hand_on(column)
 
-        stage.scope.run(
-            ComputeSlice(self._plan, self.names[column], column, inputs, stage.computes_twice), computed
+        self.scope.run(
+            ComputeSlice(self.plan, self.names[column], column, inputs, stage.computes_twice), computed
         )
 
     def widen(self) -> None:
@@ -81,8 +105,8 @@ class Columns:
         """The column's own crew collects the shares. After a wait others do too, in case it is silent."""
         stage = self._stage
         if column not in self.proofs:
-            collectors = set(stage.attempt.crews[column])
-            if self.waits or column in stage.failed_crews:
+            collectors = set(self.crew(column))
+            if self.waits:
                 collectors.update(stage.attempt.crews[stage.crew_of[stage.ctx.me]], [stage.host.leader])
             stage.send(sorted(collectors), self._mine[column][0])
 
@@ -95,27 +119,24 @@ class Columns:
         return self.shares[column]
 
     def on_share(self, sender: PeerId, share: SliceShare) -> None:
-        stage, column = self._stage, share.column
-        require(column < self._plan.columns, "a share of no column")
+        stage, column = self._stage, share.part.column
+        require(column < self.plan.columns, "a share of no column")
         certificate = self._collector(column).add(sender, Result("root", share.root), share.signature)
         if certificate and column not in self.proofs:
-            proof = self.proofs[column] = Proof(stage.number, column, Slice(share.root, certificate.signed))
+            proof = self.proofs[column] = Proof(stage.number, share.part, Slice(share.root, certificate.signed))
             # The signers hold the slice, and can offer it only with its certificate.
-            stage.send(sorted({*stage.wide, *certificate.signed.signers} - {stage.ctx.me}), proof)
+            stage.send(sorted(set(certificate.signed.signers) - stage.linked - {stage.ctx.me}), proof)
+            stage.send(sorted(stage.linked), proof)
             self._hand_on(column)
 
     def on_proof(self, proof: Proof) -> None:
-        stage, column, signed = self._stage, proof.column, proof.slice.signed
-        require(column < self._plan.columns, "a certificate of no column")
+        column = proof.part.column
+        require(column < self.plan.columns, "a certificate of no column")
         if column not in self.proofs:
-            is_known = signed.signers[-1] < len(stage.view.state.roll.members)
-            is_enough = stage.attempt.ring.is_enough(signed.signers, stage.attempt.least)
-            require(is_known and is_enough, "a slice without enough signers")
-            message = stage.view.domain.share(
-                stage.number, self.names[column], Result("root", proof.slice.root)
-            )
-            stage.view.certificates.check_bls(signed.signers, message, signed.signature)
+            self._stage.check_certificate(self.names[column], proof.slice.root, proof.slice.signed)
             self.proofs[column] = proof
+            if self._stage.ctx.me in proof.slice.signed.signers:
+                self._stage.send(sorted(self._stage.linked), proof)
             self._hand_on(column)
 
     def _hand_on(self, column: int) -> None:

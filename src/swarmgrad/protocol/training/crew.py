@@ -1,10 +1,9 @@
 """My part in my crew's job: computing it, trading shares with my mates, and getting them into the ledger."""
 
-from collections.abc import Callable
-
 from swarmgrad.protocol.effects import Milestone
 from swarmgrad.protocol.rules import tallies
 from swarmgrad.protocol.rules.state import Work
+from swarmgrad.protocol.training.exchange import Exchange
 from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate, Outcome, TaskFailed, Unable, Unsteady
 from swarmgrad.protocol.training.shares import ShareCollector
 from swarmgrad.protocol.training.stage import Stage
@@ -15,9 +14,9 @@ from swarmgrad.protocol.types.training_messages import UpdateShare
 
 
 class CrewJob:
-    def __init__(self, stage: Stage, place: int, on_computed: Callable[[int, Computed], None]) -> None:
+    def __init__(self, stage: Stage, place: int, exchange: Exchange) -> None:
         """`place` is that of my crew's job in the try."""
-        self._stage, self._place, self._on_computed = stage, place, on_computed
+        self._stage, self._place, self._exchange = stage, place, exchange
         self.shares = ShareCollector(stage.ctx, stage.view.domain, stage.attempt, self._work.name)
         self._began: float | None = None
         """When my model was ready. It is None again once I have recorded how long that took."""
@@ -44,6 +43,10 @@ class CrewJob:
         self._awaited.remove(what)
         if self._awaited or stage.ctx.membership.shuns(work.job.edition):
             return
+        if found := stage.ahead.take():
+            self._began = stage.ctx.now - found[1]
+            self._computed(found[0])
+            return
         job = ComputeUpdate(work.job, work.name, stage.attempt.columns, stage.computes_twice, self._is_wanted)
         stage.scope.run(job, self._computed)
 
@@ -59,7 +62,7 @@ class CrewJob:
             case Computed():
                 stage.mark("computed")
                 self._sign(Result("root", outcome.root))
-                self._on_computed(self._place, outcome)
+                self._exchange.on_computed(self._place, outcome)
                 stage.ctx.reach(Milestone.COMPUTED, job.step + 1, batches=len(job.batches))
             case TaskFailed():
                 batches = [job.batches[place] for place in outcome.places]
@@ -102,6 +105,8 @@ class CrewJob:
             # Mates take turns, so that the leader usually hears from only one of each crew.
             turn = (crew.index(stage.ctx.me) - stage.number) % len(crew)
             stage.scope.after(turn * 2 * stage.timing.round_trip, lambda: self._take_turn(certificate))
+            if share.result.kind == "root":
+                self._exchange.on_certified(self._place, share.result.value, certificate.signed)
 
     def _take_turn(self, certificate: Tally) -> None:
         self._certificate = certificate

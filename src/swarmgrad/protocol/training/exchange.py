@@ -1,80 +1,113 @@
-"""The exchange of one try: inputs go to the crews of their columns, and slices go to everybody."""
+"""The exchange of one try: inputs go to the crews of their columns, and slices go to everybody.
 
+Nothing here waits for a block. Crews pass their certificates around, and members begin on the plan that the
+ledger is about to fix. If it fixes another, they begin again with the inputs that they have.
+"""
+
+from collections import deque
 from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core_jobs import SaveBlobs
-from swarmgrad.protocol.training import columns
+from swarmgrad.protocol.training.columns import Columns
 from swarmgrad.protocol.training.intake import Intake
 from swarmgrad.protocol.training.jobs import Computed, OpenInput
 from swarmgrad.protocol.training.offers import Offers
 from swarmgrad.protocol.training.stage import Stage
-from swarmgrad.protocol.types.entries import Slice
-from swarmgrad.protocol.types.jobs import Plan
+from swarmgrad.protocol.types.entries import Shares, Slice
+from swarmgrad.protocol.types.jobs import Plan, Update
+from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import Input, Part, Proof
+from swarmgrad.protocol.types.training_messages import Input, Part, Proof, SliceShare, UpdateProof
+
+EARLY_MESSAGES = 16
+"""So many of each member's messages are kept until I have the plan that they are about."""
 
 
 class Exchange:
-    """Inputs travel before the ledger has certified their roots. Any that it then contradicts are dropped."""
-
     def __init__(self, stage: Stage) -> None:
         self._stage = stage
         self.offers = Offers(stage, self._is_for)
         self.intake = Intake(stage, self._needs, self._makers)
-        self.columns: columns.Columns | None = None
-        """It is None until the plan is fixed."""
+        self.columns: Columns | None = None
+        """It is None until I know of a plan."""
         self.stored: tuple[Slice, ...] | None = None
-        """The certificates of all slices, once those are on my disk."""
+        """The certificates of all its slices, once those are on my disk."""
         self._unconfirmed: dict[Part, PeerId] = {}
-        """The inputs that I hold although their root is not certified yet, each with its source."""
-        self._has_model = False
+        """The inputs that I hold although I know of no certified root, each with its source."""
+        self._early: dict[PeerId, deque[SliceShare | Proof]] = {}
+        self._has_model = self._is_ahead = False
         self._slices = 0
         self._planned_at: float | None = None
         """It is None again once I have timed the arrival of my inputs."""
-        if not stage.is_well_linked:
-            column, works = stage.crew_of.get(stage.ctx.me), range(len(stage.attempt.works))
-            inputs = [] if column is None else [Part(column, work) for work in works]
-            self.intake.ask_ahead([*map(Part, range(stage.attempt.columns)), *inputs])
+        attempt, crew = stage.attempt, stage.crew_of.get(stage.ctx.me)
+        mine = () if crew is None else range(crew, attempt.columns, len(attempt.crews))
+        inputs = (Part(column, work) for column in mine for work in range(len(attempt.works)))
+        self.intake.ask_ahead([*map(Part, range(attempt.columns)), *filter(self._needs, inputs)])
 
     def _needs(self, part: Part) -> bool:
-        stage = self._stage
+        stage, planned = self._stage, self.columns
         if part in stage.held or part.column >= stage.attempt.columns:
             return False
         if part.is_slice:
-            return self.columns is not None and not self.columns.is_making(part.column)
-        # A neighbour's clock may be a little ahead of mine.
-        return self._has_use_for(stage.ctx.me, part, extra_waits=1 if self.columns else 0)
+            return planned is not None and part.work == planned.tag and not planned.is_making(part.column)
+        return self._has_use_for(stage.ctx.me, part)
 
     def _has_use_for(self, member: PeerId, part: Part, extra_waits: int = 0) -> bool:
-        stage, planned = self._stage, self.columns
+        attempt, planned = self._stage.attempt, self.columns
         if planned is None:
-            is_job = part.work < len(stage.attempt.works) and not stage.attempt.works[part.work].is_trial
-            return is_job and stage.crew_of.get(member) == part.column
+            is_job = part.work < len(attempt.works) and not attempt.works[part.work].is_trial
+            return is_job and self._stage.crew_of.get(member) == part.column % len(attempt.crews)
         is_open = part.work in planned.works and part.column not in planned.proofs
-        return is_open and columns.is_within_reach(stage, member, part.column, planned.waits + extra_waits)
+        return is_open and planned.is_within_reach(member, part.column, extra_waits)
 
     def _is_for(self, member: PeerId, part: Part) -> bool:
         """Only its maker passes on an input whose root may still turn out to be a lie."""
+        stage, planned = self._stage, self.columns
         if part.is_slice:
-            return True
-        source = self._unconfirmed.get(part, self._stage.ctx.me)
-        is_maker = member in self._stage.attempt.works[part.work].crew and self.columns is None
-        return source == self._stage.ctx.me and not is_maker and self._has_use_for(member, part)
+            is_maker = planned and member in self._makers(part) and not self.offers.has_asked(member, part)
+            return planned is not None and part.work == planned.tag and not is_maker
+        source = self._unconfirmed.get(part, stage.ctx.me)
+        is_maker = member in stage.attempt.works[part.work].crew and not self.offers.has_asked(member, part)
+        # A member that asks may have a clock that is a little ahead of mine.
+        return source == stage.ctx.me and not is_maker and self._has_use_for(member, part, self.offers.has_asked(member, part))
 
     def _makers(self, part: Part) -> Sequence[PeerId]:
-        attempt = self._stage.attempt
-        if not part.is_slice:
-            return attempt.works[part.work].crew
-        proof = self.columns.proofs.get(part.column) if self.columns else None
-        return proof.slice.signed.signers if proof else attempt.crews[part.column]
+        if not (part.is_slice and self.columns):
+            return self._stage.attempt.works[part.work].crew
+        proof = self.columns.proofs.get(part.column)
+        return proof.slice.signed.signers if proof else self.columns.crew(part.column)
+
+    # Inputs
 
     def on_computed(self, work: int, update: Computed) -> None:
         stage = self._stage
         for column, (blob, path) in enumerate(zip(update.inputs, update.paths, strict=True)):
             self._keep(stage.ctx.me, Input(stage.number, Part(column, work), update.root, path), blob)
-        self.offers.announce([Part(column, work) for column in range(stage.attempt.columns)], stage.wide)
+        self.offers.announce([Part(column, work) for column in range(stage.attempt.columns)], stage.wide, at_once=True)
         self._compute()
+
+    def on_certified(self, work: int, root: bytes, signed: Shares) -> None:
+        self.on_update_proof(UpdateProof(self._stage.number, work, root, signed))
+
+    def on_update_proof(self, proof: UpdateProof) -> None:
+        stage, works = self._stage, self._stage.attempt.works
+        require(proof.work < len(works), "a certificate of no job")
+        if not (stage.attempt.plan or works[proof.work].certified or proof.work in stage.proofs):
+            stage.check_certificate(works[proof.work].name, proof.root, proof.signed)
+            stage.proofs[proof.work] = proof
+            self._pass_on(proof)
+            self.on_block()
+
+    def _pass_on(self, proof: UpdateProof) -> None:
+        """In a large swarm, waiting for the block is quicker than checking each certificate alone."""
+        stage = self._stage
+        if (at := stage.crew_of.get(stage.ctx.me)) is not None and not stage.is_large:
+            mates = sorted(stage.linked.intersection(stage.attempt.crews[at]))
+            is_mine = stage.ctx.me in stage.attempt.works[proof.work].crew
+            stage.send(sorted(stage.linked) if is_mine else stage.ctx.random.sample(mates, min(2, len(mates))), proof)
 
     def on_input(self, sender: PeerId, given: Input, blob: Blob) -> None:
         stage, part = self._stage, given.part
@@ -82,14 +115,15 @@ class Exchange:
         def opened(is_good: bool | None) -> None:
             if is_good and self._keep(sender, given, blob):
                 self.intake.on_good(sender, part)
-                self.offers.announce(
-                    [part], stage.wide if self.columns and self.columns.waits else stage.near
-                )
+                is_widened = self.columns and self.columns.waits
+                self.offers.announce([part], stage.wide if is_widened else stage.near)
                 self._compute()
             else:
                 self.intake.give_up(part, sender)
 
         if not part.is_slice and self.intake.accepts(sender, part):
+            if given.signed:
+                self.on_update_proof(UpdateProof(stage.number, part.work, given.root, given.signed))
             name, count = stage.attempt.works[part.work].name, stage.attempt.columns
             stage.scope.run(OpenInput(name, given.root, part.column, count, given.path, blob), opened)
 
@@ -97,57 +131,99 @@ class Exchange:
         stage, certified = self._stage, self._stage.certified_root(given.part.work)
         if certified not in (None, given.root):
             return False
-        stage.held[given.part] = given, blob
+        proof = None if stage.is_large else stage.proofs.get(given.part.work)
+        stage.held[given.part] = replace(given, signed=proof.signed if proof else None), blob
         if certified is None:
             self._unconfirmed[given.part] = source
         return True
 
+    # Plans
+
     def on_block(self) -> None:
-        """The ledger may have certified roots, or fixed the plan."""
+        """More roots may be certified, or the plan may be fixed."""
         stage, confirmed = self._stage, []
-        if stage.attempt.plan and self.columns is None:
-            self._begin(stage.attempt.plan)
         for part, source in list(self._unconfirmed.items()):
-            if root := stage.certified_root(part.work):
+            if stage.certified_root(part.work):
                 del self._unconfirmed[part]
-                if isinstance(given := stage.held[part][0], Input) and given.root == root:
-                    confirmed.append(part)
+                given, blob = stage.held.pop(part)
+                if isinstance(given, Input) and self._keep(source, given, blob):
+                    confirmed += [part] * (source != stage.ctx.me)
                 else:
-                    del stage.held[part]
                     self.intake.give_up(part, source)
+        if (plan := self._likely_plan()) and not (self.columns and self.columns.plan == plan):
+            self._begin(plan)
         self.offers.announce(confirmed, stage.near)
         self._compute()
 
-    def _begin(self, plan: Plan) -> None:
-        self._stage.mark("planned")
-        self.columns, self._planned_at = (
-            columns.Columns(self._stage, plan, self._keep_slice),
-            self._stage.ctx.now,
-        )
-        if self._stage.failed_crews:
-            self._offer_inputs()
-        self._stage.after(lambda: self._stage.timing.wait / 2, self._ask)
-        self._stage.after(lambda: self._stage.timing.wait, self._widen)
+    def _likely_plan(self) -> Plan | None:
+        """All the jobs, if each has a certified root. Once their time is up, those that the ledger shows."""
+        stage, attempt = self._stage, self._stage.attempt
+        if attempt.plan:
+            return attempt.plan
+        jobs = [(work, stage.certified_root(at)) for at, work in enumerate(attempt.works) if not work.is_trial]
+        if not all(root for _, root in jobs):
+            jobs = [(work, root) for work, root in jobs if work.certified and attempt.closing]
+        updates = tuple(Update(work.job, root) for work, root in jobs if root)
+        return Plan(updates, attempt.columns, stage.view.rules.workload.step_batches) if updates else None
 
-    def _ask(self) -> None:
+    def _begin(self, plan: Plan) -> None:
+        stage = self._stage
+        stage.mark("planned")
+        if self.columns:
+            self.columns.scope.close()
+            for part in self.columns.slices:
+                stage.held.pop(part, None)
+        planned = self.columns = Columns(stage, plan, self._keep_slice)
+        self.stored, self._slices, self._planned_at = None, 0, stage.ctx.now
+        if planned.tag != Part(0).work:
+            self._offer_inputs()
+            self.intake.ask_ahead([*planned.slices, *self._inputs_wanted(planned)])
+        early, self._early = self._early, {}
+        for sender, messages in early.items():
+            for message in messages:
+                stage.host.receive(sender, message, None)
+        self.intake.review(stage.offered_by)
+        stage.after(lambda: stage.timing.wait / 2, lambda: self._ask(planned))
+        self._widen_later(planned)
+
+    def _inputs_wanted(self, planned: Columns) -> list[Part]:
+        return [part for column in planned.duties() for part in planned.inputs_of(column)]
+
+    def _ask(self, planned: Columns) -> None:
         """Offers may have been lost, or every neighbour that holds a part may keep it from me."""
         stage = self._stage
-        if (planned := self.columns) and self.stored is None:
-            inputs = [part for column in planned.duties() for part in planned.inputs_of(column)]
-            slices = range(stage.attempt.columns) if planned.waits else ()
-            self.intake.ask_for([*inputs, *map(Part, slices)])
-            stage.after(lambda: stage.timing.wait / 2, self._ask)
+        if planned is self.columns and self.stored is None:
+            slices = [part for part in planned.slices if planned.waits or part.column in planned.proofs]
+            self.intake.review(stage.offered_by)
+            self.intake.ask_for([*self._inputs_wanted(planned), *slices])
+            stage.after(lambda: stage.timing.wait / 2, lambda: self._ask(planned))
 
-    def _widen(self) -> None:
+    def _widen_later(self, planned: Columns) -> None:
+        """While parts keep coming, more work would only hold them up. Attackers could abuse that, so it ends."""
+        stage, began = self._stage, self._stage.ctx.now
+
+        def review() -> None:
+            quiet_at = min(self.intake.served_at + stage.timing.for_answer, began + 3 * stage.timing.wait)
+            if stage.ctx.now < quiet_at:
+                stage.scope.at(quiet_at, review)
+            else:
+                self._widen(planned)
+
+        stage.after(lambda: stage.timing.wait, review)
+
+    def _widen(self, planned: Columns) -> None:
         stage = self._stage
-        if self.columns and self.stored is None:
-            self.columns.widen()
+        if planned is self.columns and self.stored is None:
+            planned.widen()
+            self.intake.review(stage.offered_by)
             self._offer_inputs()
             self._compute()
-            stage.after(lambda: stage.timing.wait, self._widen)
+            self._widen_later(planned)
 
     def _offer_inputs(self) -> None:
         self.offers.announce([part for part in self._stage.held if not part.is_slice], self._stage.wide)
+
+    # Slices
 
     def on_model(self) -> None:
         """My model is at the try's step."""
@@ -155,49 +231,65 @@ class Exchange:
         self._compute()
 
     def _compute(self) -> None:
-        if (planned := self.columns) is None:
+        stage, planned = self._stage, self.columns
+        if planned is None:
             return
         self._time_inputs(planned)
         for column in planned.duties() if self._has_model else ():
             planned.compute(column)
+        if self._has_model and self._slices == planned.plan.columns and stage.attempt.plan and not self._is_ahead:
+            self._is_ahead = True
+            stage.ahead.begin(stage, planned.plan, [stage.held[part][1] for part in planned.slices])
 
-    def _time_inputs(self, planned: columns.Columns) -> None:
+    def _time_inputs(self, planned: Columns) -> None:
         """Attackers can delay their own inputs at will, so the last third is not timed."""
-        stage, column = self._stage, self._stage.crew_of.get(self._stage.ctx.me)
-        if self._planned_at is not None and column is not None:
-            inputs = planned.inputs_of(column)
+        stage = self._stage
+        if self._planned_at is not None and stage.ctx.me in stage.crew_of:
+            mine = (c for c in range(planned.plan.columns) if stage.ctx.me in planned.crew(c))
+            inputs = [part for column in mine for part in planned.inputs_of(column)]
             if 3 * sum(part in stage.held for part in inputs) > 2 * len(inputs):
                 stage.timing.pace.record("inputs", stage.ctx.now - self._planned_at)
                 self._planned_at = None
 
-    def on_proof(self, sender: PeerId, proof: Proof, blob: Blob | None) -> None:
-        assert self.columns, "a message that needs the plan was not kept until it came"
-        self.columns.on_proof(proof)
-        part, known = Part(proof.column), self.columns.proofs[proof.column]
-        if blob and self.intake.accepts(sender, part):
-            # A slice of another size could not be applied, so I must not sign that it is stored.
-            is_whole = blob.size == self._stage.view.codec().size("slice")
-            if is_whole and blob.digest == known.slice.root:
-                self.intake.on_good(sender, part)
-                self._keep_slice(known, blob)
-            else:
-                self.intake.give_up(part, sender)
+    def on_slice_news(self, sender: PeerId, message: SliceShare | Proof, blob: Blob | None) -> None:
+        planned, part = self.columns, message.part
+        is_taken = blob is not None and part.is_slice and self.intake.accepts(sender, part)
+        if planned is None or part.work != planned.tag:
+            if not self._stage.attempt.plan:
+                self._early.setdefault(sender, deque(maxlen=EARLY_MESSAGES)).append(message)
+        elif isinstance(message, SliceShare):
+            planned.on_share(sender, message)
+        else:
+            planned.on_proof(message)
+            if blob and is_taken:
+                self._on_slice(sender, planned.proofs[part.column], blob)
+
+    def _on_slice(self, sender: PeerId, proof: Proof, blob: Blob) -> None:
+        """A slice of another size could not be applied, so I must not sign that it is stored."""
+        stage = self._stage
+        if blob.size == stage.view.codec(stage.attempt.columns).size("slice") and blob.digest == proof.slice.root:
+            self.intake.on_good(sender, proof.part)
+            self._keep_slice(proof, blob)
+        else:
+            self.intake.give_up(proof.part, sender)
 
     def _keep_slice(self, proof: Proof, blob: Blob) -> None:
-        stage, part = self._stage, Part(proof.column)
-        if part in stage.held:
+        stage, part, planned = self._stage, proof.part, self.columns
+        if part in stage.held or planned is None:
             return
         stage.held[part] = proof, blob
         stage.ctx.blobs.hold(blob, stage.view.height + 1)
-        self.offers.announce([part], stage.wide if stage.ctx.me in proof.slice.signed.signers else stage.near)
+        is_mine = stage.ctx.me in proof.slice.signed.signers
+        self.offers.announce([part], stage.wide if is_mine else stage.near, at_once=is_mine)
         self._slices += 1
-        if self._slices == stage.attempt.columns and (planned := self.columns):
+        if self._slices == stage.attempt.columns:
             stage.mark("whole")
-            blobs = [stage.held[Part(column)][1] for column in range(self._slices)]
+            blobs = [stage.held[each][1] for each in planned.slices]
 
             def saved(_: None) -> None:
                 stage.mark("stored")
                 self.stored = tuple(planned.proofs[column].slice for column in range(len(blobs)))
                 stage.host.changed()
 
-            stage.scope.run(SaveBlobs("aggregate", stage.view.step + 1, blobs), saved)
+            planned.scope.run(SaveBlobs("aggregate", stage.view.step + 1, blobs), saved)
+            self._compute()

@@ -1,22 +1,36 @@
-"""Getting parts. I take each from the first member that offers it, and from another if it is overdue."""
+"""Getting parts. I order each from whoever can deliver first, and move the order if another turns out quicker.
+
+Members state their own speeds. One that keeps breaking its word counts as slow, whatever it states.
+"""
 
 from collections.abc import Callable, Iterable, Sequence
-from typing import NamedTuple
+from dataclasses import dataclass
+from functools import partial
 
 from swarmgrad.protocol.detector import TIMEOUT_POINTS
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Got, Offer, Part, Take
+from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Drop, Got, Offer, Part, Queued, Take
 
 EXTRA_SUPPLIERS = 32
 """Most members that can be dialled may be hostile, so many are asked."""
+GAIN_ROUND_TRIPS = 2.0
+"""An order is moved only to gain so much, since the first source may send the part before it hears of that."""
 
 
-class _Order(NamedTuple):
+@dataclass
+class _Source:
+    free_at: float
+    """When its uplink will have sent what is ahead of my next order, as far as I know."""
+    part_seconds: float
+
+
+@dataclass
+class _Order:
     source: PeerId
     at: float
-    bytes_ahead: int
-    """All that I was waiting for then, this part included."""
+    due: float
+    is_answered: bool = False
 
 
 class Intake:
@@ -24,112 +38,168 @@ class Intake:
         self, stage: Stage, needs: Callable[[Part], bool], makers: Callable[[Part], Sequence[PeerId]]
     ) -> None:
         self._stage, self._needs, self._makers = stage, needs, makers
-        self._part_bytes = stage.view.codec(stage.attempt.columns).size("input")
+        self._sources: dict[PeerId, _Source] = {}
         self._orders: dict[Part, _Order] = {}
-        self._offered_by: dict[Part, set[PeerId]] = {}
         self._taken_from: dict[Part, set[PeerId]] = {}
+        """All who may still deliver each part."""
+        self._failed: dict[Part, set[PeerId]] = {}
         self._delivered: set[tuple[Part, PeerId]] = set()
         self._asked: dict[PeerId, set[Part]] = {}
-        self._extra: set[PeerId] = set()
-        """The members that supply me although they are not my neighbours."""
+        self._blamed_at: dict[PeerId, float] = {}
+        self.served_at = stage.ctx.now
+        """When I last got a part that I needed."""
 
     def ask_ahead(self, parts: Sequence[Part]) -> None:
-        """Ask members that I do have links to for offers of these parts, whenever they get them."""
-        stage = self._stage
-        self._extra = set(stage.ctx.some_links(EXTRA_SUPPLIERS)) - stage.neighbours
-        stage.send(sorted(self._extra), Ask(stage.number, tuple(parts[:MAX_PARTS])))
+        """Ask for offers of those parts that no neighbour of mine can send me directly."""
+        stage, links, asks = self._stage, self._stage.ctx.links, dict[PeerId, list[Part]]()
+        if not stage.is_well_linked:
+            asks = {peer: [*parts] for peer in {*stage.ctx.some_links(EXTRA_SUPPLIERS), *stage.linked}}
+        for part in (part for part in parts if not part.is_slice):
+            makers = self._makers(part)
+            if stage.ctx.me not in makers and stage.linked.isdisjoint(makers):
+                direct = [peer for peer in makers if peer in links and not self._penalty(peer)]
+                relayed = [] if stage.is_well_linked else sorted(stage.neighbours.intersection(makers))
+                for peer in [direct[stage.ctx.me % len(direct)]] if direct else relayed:
+                    asks.setdefault(peer, []).append(part)
+        self._ask(asks)
+
+    def ask_for(self, parts: Iterable[Part]) -> None:
+        """Ask another of its makers for an offer of each part that will not come soon."""
+        stage, ctx, asks = self._stage, self._stage.ctx, dict[PeerId, list[Part]]()
+        for part in filter(self._needs, parts):
+            order = self._orders.get(part)
+            if order is None or order.due + self._penalty(order.source) > ctx.now + stage.timing.wait / 2:
+                makers = [p for p in self._makers(part) if p != ctx.me and p not in self._failed.get(part, ())]
+                ctx.random.shuffle(makers)
+                makers.sort(key=lambda p: (part in self._asked.get(p, ()), self._penalty(p), p not in ctx.links))
+                for maker in makers[:1]:
+                    asks.setdefault(maker, []).append(part)
+        self._ask(asks)
+
+    def _ask(self, asks: dict[PeerId, list[Part]]) -> None:
+        for peer, parts in sorted(asks.items()):
+            self._asked.setdefault(peer, set()).update(parts)
+            self._stage.send([peer], Ask(self._stage.number, tuple(parts[:MAX_PARTS])))
 
     def on_offer(self, sender: PeerId, offer: Offer) -> None:
-        stage, ctx = self._stage, self._stage.ctx
-        asked, is_supplier = self._asked.get(sender, ()), sender in stage.neighbours or sender in self._extra
+        stage, asked = self._stage, self._asked.get(sender, ())
         # Honest members offer a stranger only what it has asked for.
-        needed = [p for p in dict.fromkeys(offer.parts) if (is_supplier or p in asked) and self._needs(p)]
-        news = [part for part in needed if sender not in self._offered_by.get(part, ())]
-        for part in news:
-            self._offered_by.setdefault(part, set()).add(sender)
-        # A member that has failed to deliver is my last resort. One that was late only once is not.
-        is_trusted = ctx.detector.silence(sender, "part") < TIMEOUT_POINTS
-        # Relays are few, and a relayed part is uploaded twice.
-        is_welcome = is_trusted and (sender in ctx.links or not stage.is_well_linked)
-        free = [
-            p
-            for p in needed
-            if (is_welcome or p in asked)
-            and p not in self._orders
-            and sender not in self._taken_from.get(p, ())
-        ]
-        ctx.random.shuffle(free)
-        free.sort(key=lambda part: part.is_slice)
-        for part in free[: offer.room]:
-            self._order(part, sender)
-        stage.send([sender], Take(stage.number, tuple(free[: offer.room]), tuple(free[offer.room :])))
-        if not is_trusted:
-            self.ask_for(news)
+        parts = [p for p in offer.parts if (sender in stage.neighbours or p in asked) and stage.can_exist(p)]
+        self._sources[sender] = _Source(stage.ctx.now + offer.busy_ms / 1000, offer.part_ms / 1000)
+        for part in parts:
+            stage.offered_by.setdefault(part, set()).add(sender)
+        self.review(parts)
 
-    def _order(self, part: Part, source: PeerId) -> None:
-        stage, sources = self._stage, self._taken_from.setdefault(part, set())
-        order = self._orders[part] = _Order(source, stage.ctx.now, (len(self._orders) + 1) * self._part_bytes)
-        # Each further source gets longer, since it may be my own link that is slow.
-        patience = stage.timing.for_bytes(order.bytes_ahead) * 2 ** len(sources)
-        sources.add(source)
-        self._delivered.discard((part, source))
+    def on_queued(self, sender: PeerId, queued: Queued) -> None:
+        now, mine = self._stage.ctx.now, []
+        for part, ms in queued.times:
+            if (order := self._orders.get(part)) and order.source == sender and not order.is_answered:
+                self._note_answer(order)
+                self._sources[sender].free_at, order.due = now + queued.busy_ms / 1000, now + ms / 1000
+                mine.append(part)
+        self.review(mine)
+
+    def _note_answer(self, order: _Order) -> None:
+        if not order.is_answered:
+            order.is_answered = True
+            self._stage.timing.pace.record("round trip", self._stage.ctx.now - order.at)
+
+    def _penalty(self, peer: PeerId) -> float:
+        """The seconds that I add to a member's word. One that was late only once is hardly doubted."""
+        timeouts = self._stage.ctx.detector.silence(peer, "part") / TIMEOUT_POINTS
+        return timeouts and timeouts**2 * self._stage.timing.for_answer / 3
+
+    def _due(self, peer: PeerId) -> float:
+        """When a part that I ordered now should be here. Through a relay, everything travels twice."""
+        stage, source = self._stage, self._sources[peer]
+        hops = 1 if peer in stage.ctx.links else 2
+        return max(source.free_at, stage.ctx.now + hops * stage.timing.round_trip) + hops * source.part_seconds
+
+    def review(self, parts: Iterable[Part]) -> None:
+        """Order those of these parts that I need from the best of their offers, if that gains enough."""
+        stage, takes, drops = self._stage, dict[PeerId, list[Part]](), dict[PeerId, list[Part]]()
+        gain = GAIN_ROUND_TRIPS * stage.timing.round_trip + stage.timing.for_answer / 8
+        needed = [part for part in dict.fromkeys(parts) if part in stage.offered_by and self._needs(part)]
+        stage.ctx.random.shuffle(needed)
+        for part in sorted(needed, key=stage.rank):
+            old, taken = self._orders.get(part), self._taken_from.setdefault(part, set())
+            # Only a lost order may go back to a source that I have left, or it could go to and fro.
+            offerers = stage.offered_by[part] - (taken if old else self._failed.get(part, set()))
+            due, best = min(((self._due(p) + self._penalty(p), p) for p in offerers), default=(0, None))
+            if best is None or (old and due + gain >= old.due + self._penalty(old.source)):
+                continue
+            if old and not self._penalty(old.source):
+                drops.setdefault(old.source, []).append(part)
+            takes.setdefault(best, []).append(part)
+            self._order(part, best)
+        for kind, lists in (Take, takes), (Drop, drops):
+            for peer, listed in lists.items():
+                stage.send([peer], kind(stage.number, tuple(listed[:MAX_PARTS])))
+
+    def _order(self, part: Part, peer: PeerId) -> None:
+        stage, ctx = self._stage, self._stage.ctx
+        order = self._orders[part] = _Order(peer, ctx.now, self._due(peer))
+        self._sources[peer].free_at = max(self._sources[peer].free_at, ctx.now) + self._sources[peer].part_seconds
+        self._taken_from[part].add(peer)
+        self._delivered.discard((part, peer))
+        stage.scope.after(stage.timing.for_answer, partial(self._watch, part, order))
+
+    def _watch(self, part: Part, order: _Order) -> None:
+        """Each further source gets longer, since it may be my own link that is slow."""
+        stage, ctx, timing = self._stage, self._stage.ctx, self._stage.timing
+        grace = timing.for_answer / 2 + (order.due - order.at) / 2 + 3 * timing.pace.typical("overrun", 0)
+        deadline = order.due + grace * 2 ** len(self._failed.get(part, ()))
+        awaited_bytes = len(self._orders) * stage.part_bytes
 
         def check() -> None:
-            if self._orders.get(part) is order:
-                self.give_up(part, source)
+            if self._orders.get(part) is order and self._needs(part):
+                self.give_up(part, order.source)
 
-        stage.after(lambda: max(patience, stage.ctx.sending(3 * order.bytes_ahead)), check)
+        if self._orders.get(part) is order:
+            stage.after(lambda: max(deadline - ctx.now, bool(ctx.untimed_seconds) * ctx.sending(3 * awaited_bytes)), check)
 
     def give_up(self, part: Part, source: PeerId) -> None:
-        """The source has not delivered this part in time, or another. So I give up all that it owes."""
-        self._stage.ctx.detector.timed_out(source, "part")
-        lost = [each for each, order in self._orders.items() if order.source == source]
-        for each in lost:
-            del self._orders[each]
-        self.ask_for(dict.fromkeys([part, *lost]))
+        """The source has not delivered this part in time, or has sent another."""
+        stage, now = self._stage, self._stage.ctx.now
+        if now >= self._blamed_at.get(source, -stage.timing.wait) + stage.timing.for_answer:
+            self._blamed_at[source] = now
+            stage.ctx.detector.timed_out(source, "part")
+        self._failed.setdefault(part, set()).add(source)
+        if (order := self._orders.get(part)) and order.source == source:
+            del self._orders[part]
+        self.review([part, *(each for each, order in self._orders.items() if order.source == source)])
+        self.ask_for([part])
 
     def accepts(self, sender: PeerId, part: Part) -> bool:
-        """Whether I have taken this part from the sender. A late delivery counts, and a second does not."""
-        stage = self._stage
+        """Whether I have ordered this part from the sender. A late delivery counts, and a second does not."""
+        stage, order = self._stage, self._orders.get(part)
         if sender not in self._taken_from.get(part, ()):
             return False
         stage.send([sender], Got(stage.number, part))
-        if (order := self._orders.get(part)) and order.source == sender:
-            seconds = max(0, stage.ctx.now - order.at - stage.timing.round_trip)
-            stage.timing.pace.record("byte", seconds / order.bytes_ahead)
-        if not (is_needed := self._needs(part)):
-            self._orders.pop(part, None)  # Nobody is late with a part that I no longer need.
-        if not is_needed or (part, sender) in self._delivered:
+        if order and order.source == sender:
+            self._note_answer(order)
+            stage.timing.pace.record("overrun", max(0, stage.ctx.now - order.due))
+        if (part, sender) in self._delivered:
             return False
         self._delivered.add((part, sender))
-        return True
+        is_late = sender in self._failed.get(part, ())
+        if is_late or not self._needs(part):
+            stage.ctx.detector.answered(sender, "part", late=is_late)
+        return self._needs(part)
 
     def on_good(self, sender: PeerId, part: Part) -> None:
-        self._stage.ctx.detector.answered(sender, "part", late=False)
-        self._orders.pop(part, None)
+        stage = self._stage
+        stage.ctx.detector.answered(sender, "part", late=False)
+        self.served_at = stage.ctx.now
+        if (order := self._orders.pop(part, None)) and order.source != sender:
+            stage.send([order.source], Drop(stage.number, (part,)))
 
     def on_link(self, peer: PeerId) -> None:
-        """What I had taken from it may be lost, and it will offer everything again."""
+        """What I had ordered from it may be lost, and it will offer everything again."""
         lost = [part for part, order in self._orders.items() if order.source == peer]
         for part in lost:
             del self._orders[part]
-            self._taken_from[part].discard(peer)
+        for sources in (*self._stage.offered_by.values(), *self._taken_from.values(), *self._failed.values()):
+            sources.discard(peer)
+        self.review(lost)
         self.ask_for(lost)
-
-    def ask_for(self, parts: Iterable[Part]) -> None:
-        """Ask for each part that I need and have not taken, of one who has offered it or has made it."""
-        stage, ctx, asks = self._stage, self._stage.ctx, dict[PeerId, list[Part]]()
-        for part in parts:
-            if self._needs(part) and part not in self._orders:
-                used = self._taken_from.get(part, set()) | {ctx.me}
-                offerers = self._offered_by.get(part, set())
-                sources = offerers.union(self._makers(part)) - used
-                shuffled = ctx.random.sample(sorted(sources), len(sources))
-                if shuffled:
-                    shuffled.sort(key=lambda p: (p not in offerers, stage.is_large and p not in ctx.links))
-                    source = min(shuffled, key=lambda peer: ctx.detector.silence(peer, "part"))
-                    offerers.discard(source)
-                    asks.setdefault(source, []).append(part)
-        for source, wanted in asks.items():
-            self._asked.setdefault(source, set()).update(wanted)
-            stage.send([source], Ask(stage.number, tuple(wanted[:MAX_PARTS])))

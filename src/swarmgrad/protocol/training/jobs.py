@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core_jobs import Job, Queue
+from swarmgrad.protocol.types.blocks import StepRecord
 from swarmgrad.protocol.types.jobs import Plan, UpdateJob
 
 
@@ -51,6 +52,15 @@ class ComputeUpdate(Job[Outcome]):
     columns: int
     twice: bool
     wanted: Callable[[], bool]
+
+
+@dataclass(frozen=True)
+class PrepareStep(Job[None]):
+    """Compute the parameters after a step that may be committed soon, and leave the model as it is."""
+
+    queue = Queue.MODEL
+    work: StepRecord
+    slices: Sequence[Blob]
 
 
 class TimeBatch(Job[float | Unable | None]):

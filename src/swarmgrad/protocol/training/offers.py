@@ -1,26 +1,28 @@
-"""Sending parts. A holder offers them whenever its uplink has room, and each neighbour takes what it lacks.
+"""Sending parts. I offer each part once, queue the orders that come, and tell members how long they will wait.
 
-So quick uplinks carry more and silent members carry nothing, although nobody knows another's speed.
+They move their orders to whoever can deliver first. So quick uplinks carry more and silent members nothing.
 """
 
+from bisect import insort
 from collections.abc import Callable, Iterable, Sequence
 from math import ceil
 from typing import NamedTuple
 
 from swarmgrad.protocol.training.stage import Stage
-from swarmgrad.protocol.training.uplink import BACKLOG_SECONDS
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Got, Offer, Part, Take
+from swarmgrad.protocol.types.training_messages import MAX_MS, MAX_PARTS, Offer, Part, Queued
 
-SHARERS = 4
-"""One offer is for at most this fraction of the uplink's room, so that a slow receiver cannot fill it."""
-REST_WAITS = 1 / 8
-"""In a large swarm, a member that has declined an offer gets no other for so long."""
+GATHERING_ROUND_TRIPS = 1 / 3
+"""News of the parts that I pass on waits so long, to share a message."""
+SHARERS = 3
+"""In the queue, one member's orders stand so many parts apart, to leave room for others."""
 
 
-class _Sent(NamedTuple):
-    offer: Offer
-    at: float
+class _Order(NamedTuple):
+    rank: tuple[int, ...]
+    turn: float
+    peer: PeerId
+    part: Part
 
 
 class Offers:
@@ -28,116 +30,131 @@ class Offers:
         """`is_for` says whether a member has any use for a part that I hold, and whether I may pass it on."""
         self._stage, self._uplink, self._is_for = stage, stage.timing.uplink, is_for
         self._news: dict[PeerId, dict[Part, None]] = {}
-        """What I have yet to offer to each member. Those who have waited longest come first."""
-        self._unanswered: dict[PeerId, _Sent] = {}
-        self._given: dict[PeerId, set[Part]] = {}
-        self._awaited: dict[PeerId, frozenset[Part]] = {}
-        """The parts of each member's first request. I also offer those that I get later."""
-        self._sated: set[PeerId] = set()
-        """Those who have just declined an offer."""
+        """What I have yet to offer to each member."""
+        self._offered: dict[PeerId, set[Part]] = {}
+        self._awaited: dict[PeerId, set[Part]] = {}
+        """The parts that each member has asked me to offer, now or once I get them."""
+        self._queue: list[_Order] = []
+        self._taken: dict[PeerId, set[Part]] = {}
+        """Those that are in the queue or have been sent. Nobody gets a part twice."""
+        self._turns: dict[PeerId, float] = {}
+        self._is_gathering = False
         self._uplink.clear()
 
-    def announce(self, parts: Sequence[Part], peers: Iterable[PeerId]) -> None:
-        """Offer these parts to some members, and to those who have asked for them."""
-        self._line_up(parts, peers)
+    def announce(self, parts: Sequence[Part], peers: Iterable[PeerId], *, at_once: bool = False) -> None:
+        """Offer these parts to some members, and to those who have asked for them.
+
+        Relays are few, and a relayed part is uploaded twice. So only a request brings an offer through one.
+        """
+        stage = self._stage
+        for peer in filter(stage.ctx.links.__contains__, peers if parts else ()):
+            self._news.setdefault(peer, {}).update(dict.fromkeys(parts))
         for peer, awaited in self._awaited.items():
             if wanted := [part for part in parts if part in awaited]:
-                self._line_up(wanted, [peer])
-
-    def _line_up(self, parts: Iterable[Part], peers: Iterable[PeerId]) -> None:
-        held = [part for part in parts if part in self._stage.held]
-        for peer in peers if held else ():
-            given = self._given.get(peer, ())
-            if wanted := [part for part in held if part not in given and self._is_for(peer, part)]:
                 self._news.setdefault(peer, {}).update(dict.fromkeys(wanted))
-        self._pump()
+        if at_once:
+            self._send_news()
+        elif self._news and not self._is_gathering:
+            self._is_gathering = True
+            stage.scope.after(GATHERING_ROUND_TRIPS * stage.timing.round_trip, self._send_news)
 
-    def on_ask(self, sender: PeerId, ask: Ask) -> None:
-        self._unanswered.pop(sender, None)
-        self._sated.discard(sender)
-        self._awaited.setdefault(sender, frozenset(ask.parts))
-        self._line_up(ask.parts, [sender])
+    def _send_news(self) -> None:
+        news, self._news, self._is_gathering = self._news, {}, False
+        for peer, parts in news.items():
+            offered, holders = self._offered.get(peer, ()), self._stage.offered_by
+            self._offer(peer, [p for p in parts if p not in offered and peer not in holders.get(p, ())])
+
+    def _offer(self, peer: PeerId, parts: Iterable[Part]) -> None:
+        stage = self._stage
+        if parts := [part for part in parts if part in stage.held and self._is_for(peer, part)][:MAX_PARTS]:
+            self._offered.setdefault(peer, set()).update(parts)
+            rank = min(self._rank(peer, part) for part in parts)
+            ahead = sum(order.rank <= rank for order in self._queue)
+            stage.send([peer], Offer(stage.number, tuple(parts), self._ms(ahead), _ms(self._part_seconds)))
+
+    def has_asked(self, peer: PeerId, part: Part) -> bool:
+        return part in self._awaited.get(peer, ())
+
+    def on_ask(self, sender: PeerId, parts: Sequence[Part]) -> None:
+        self._awaited.setdefault(sender, set()).update(filter(self._stage.can_exist, parts))
+        self._offer(sender, [part for part in dict.fromkeys(parts) if part not in self._taken.get(sender, ())])
 
     def on_link(self, peer: PeerId) -> None:
         """Whatever was under way may be lost, and the member may have started afresh."""
-        self._unanswered.pop(peer, None)
-        self._given.pop(peer, None)
-        if peer in self._stage.neighbours:
-            self._line_up(list(self._stage.held), [peer])
+        stage = self._stage
+        self._queue = [order for order in self._queue if order.peer != peer]
+        self._offered.pop(peer, None)
+        self._taken.pop(peer, None)
+        if peer in stage.linked:
+            self._offer(peer, stage.held)
+
+    def _rank(self, peer: PeerId, part: Part) -> tuple[int, ...]:
+        """Everybody waits for the inputs, and a member can order only those of its columns. So they go first.
+
+        Any member can order all slices, so strangers come last. But those who cannot punch have no others.
+        """
+        stage, view = self._stage, self._stage.view
+        if not part.is_slice:
+            return 0, part.column // len(stage.attempt.crews)
+        is_welcome = peer in stage.neighbours or (stage.ctx.me in view.dialable and peer not in view.willing)
+        return 1, not is_welcome, peer not in stage.crew_of
+
+    @property
+    def _part_seconds(self) -> float:
+        return self._stage.part_bytes * max(1 / self._uplink.rate, self._stage.ctx.line_speed.own)
+
+    def _ms(self, parts: int) -> int:
+        """Until so many more parts have left."""
+        return _ms(max(0, self._uplink.free_at - self._stage.ctx.now) + parts * self._part_seconds)
+
+    def on_take(self, sender: PeerId, parts: Sequence[Part]) -> None:
+        stage, taken, now = self._stage, self._taken.setdefault(sender, set()), self._stage.ctx.now
+        new = [p for p in dict.fromkeys(parts) if p in self._offered.get(sender, ()) and p not in taken]
+        for part in new:
+            turn = max(now, self._turns.get(sender, now))
+            self._turns[sender] = turn + SHARERS * self._part_seconds
+            insort(self._queue, _Order(self._rank(sender, part), turn, sender, part))
+        taken.update(new)
+        places = {order.part: at for at, order in enumerate(self._queue, 1) if order.peer == sender}
+        times = tuple((part, self._ms(places[part])) for part in new)
+        # Small parts are their own answer.
+        if any(ms > _ms(stage.timing.round_trip / 2) for _, ms in times):
+            stage.send([sender], Queued(stage.number, times, self._ms(max(places.values()))))
+        self._pump()
+
+    def on_drop(self, sender: PeerId, parts: Sequence[Part]) -> None:
+        unwanted = set(parts)
+        dropped = {order.part for order in self._queue if order.peer == sender and order.part in unwanted}
+        self._queue = [order for order in self._queue if order.peer != sender or order.part not in dropped]
+        self._taken.get(sender, set()).difference_update(dropped)
+
+    def on_got(self, sender: PeerId, part: Part) -> None:
+        self._uplink.confirm(sender, part, self._stage.ctx.now)
+        self._pump()
 
     def _pump(self) -> None:
+        """Orders stay in my queue for as long as possible, since only there can they be dropped."""
         stage = self._stage
-        while (room := self._uplink.room(stage.timing.round_trip)) > 0:
-            waiting = (
-                peer for peer in self._news if peer not in self._unanswered and peer not in self._sated
-            )
-            if (peer := min(waiting, key=self._precedence, default=None)) is None:
-                return
-            parts = [part for part in self._news.pop(peer) if part in stage.held and self._is_for(peer, part)]
-            parts.sort(key=lambda part: part.is_slice)
-            if rest := parts[MAX_PARTS:]:
-                self._news[peer] = dict.fromkeys(rest)
-            if parts:
-                self._offer(peer, parts[:MAX_PARTS], room)
+        while self._queue and self._uplink.has_room(stage.timing.round_trip):
+            _, _, peer, part = self._queue.pop(0)
+            if part in stage.held:
+                stage.send([peer], *stage.held[part])
+                self._occupy(peer, part)
 
-    def _precedence(self, peer: PeerId) -> tuple[bool, bool, bool]:
-        """Everybody waits for the inputs, so they go first. Any member can ask, so strangers come last."""
-        stage = self._stage
-        only_slices = all(part.is_slice for part in self._news[peer])
-        return peer not in stage.neighbours, only_slices, peer not in stage.crew_of
-
-    def _offer(self, peer: PeerId, parts: list[Part], room: float) -> None:
-        stage, ctx = self._stage, self._stage.ctx
-        size = stage.held[parts[0]][1].size
-        offer = Offer(stage.number, tuple(parts), min(len(parts), ceil(room / SHARERS / size)))
-        self._unanswered[peer] = _Sent(offer, ctx.now)
-        stage.send([peer], offer)
-        # No room is kept for a member that has let its last offer go unanswered.
-        if not ctx.detector.silence(peer, "offer"):
-            self._occupy(peer, offer.room * size, BACKLOG_SECONDS + 2 * stage.timing.round_trip)
-        stage.scope.after(stage.timing.for_bytes(0), lambda: self._note_silence(peer, offer))
-
-    def _note_silence(self, peer: PeerId, offer: Offer) -> None:
-        if peer in self._unanswered and self._unanswered[peer].offer is offer:
-            self._stage.ctx.detector.timed_out(peer, "offer")
-
-    def _occupy(self, name: PeerId | tuple[PeerId, Part], size: int, seconds: float) -> None:
+    def _occupy(self, peer: PeerId, part: Part) -> None:
         """A receiver may never confirm, so the room is freed once the bytes must have left."""
-        ctx = self._stage.ctx
-        flight = self._uplink.occupy(name, size, ctx.now)
+        stage, uplink, ctx = self._stage, self._uplink, self._stage.ctx
+        flight = uplink.occupy(peer, part, stage.part_bytes, self._part_seconds, ctx.now)
+        seconds = uplink.free_at - ctx.now
+        if peer not in uplink.mute:
+            seconds = 2 * (seconds + stage.timing.round_trip) + stage.timing.for_answer / 2
 
         def expire() -> None:
-            flight.is_expired = True
+            uplink.expire(peer, flight)
             self._pump()
 
-        is_blob = isinstance(name, tuple)
-        self._stage.scope.allow(seconds, lambda: is_blob * 2 * size * ctx.line_speed.own, expire)
+        stage.scope.allow(seconds, lambda: 2 * flight.size * ctx.line_speed.own * (peer not in uplink.mute), expire)
 
-    def on_take(self, sender: PeerId, take: Take) -> None:
-        stage, sent = self._stage, self._unanswered.pop(sender, None)
-        if sent is None:
-            return
-        self._uplink.release(sender)
-        stage.timing.pace.record("round trip", stage.ctx.now - sent.at)
-        stage.ctx.detector.answered(sender, "offer", late=False)
-        given, offered = self._given.setdefault(sender, set()), set(sent.offer.parts)
-        for part in take.now[: sent.offer.room]:
-            if part in offered and part in stage.held and part not in given:
-                given.add(part)
-                message, blob = stage.held[part]
-                stage.send([sender], message, blob)
-                flight = BACKLOG_SECONDS + 2 * stage.timing.round_trip + blob.size / self._uplink.rate
-                self._occupy((sender, part), blob.size, 2 * flight)
-        if stage.is_large and not take.now:
-            self._sated.add(sender)
-            stage.scope.after(REST_WAITS * stage.timing.wait, lambda: self._offer_again(sender))
-        # A member that takes nothing gets no second offer, or it could keep me busy with offers alone.
-        self._line_up(filter(offered.__contains__, take.later if take.now else ()), [sender])
 
-    def _offer_again(self, peer: PeerId) -> None:
-        self._sated.discard(peer)
-        self._pump()
-
-    def on_got(self, sender: PeerId, got: Got) -> None:
-        self._uplink.confirm((sender, got.part), self._stage.ctx.now)
-        self._pump()
+def _ms(seconds: float) -> int:
+    return min(MAX_MS, ceil(1000 * seconds))

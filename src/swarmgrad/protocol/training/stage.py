@@ -11,11 +11,13 @@ from swarmgrad.protocol.effects import expiry
 from swarmgrad.protocol.rules import workers
 from swarmgrad.protocol.rules.state import Try, Work
 from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.training.ahead import Ahead
 from swarmgrad.protocol.training.jobs import Unable, Unsteady
 from swarmgrad.protocol.training.timing import Timing
-from swarmgrad.protocol.types.records import Record
+from swarmgrad.protocol.types.entries import Result, Shares
+from swarmgrad.protocol.types.records import Record, require
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import Input, Message, Part, Proof
+from swarmgrad.protocol.types.training_messages import Input, Message, Part, Proof, UpdateProof
 
 GAUGING_SECONDS = 4.0
 """A host takes up to so long to tell how slow a clogged line is."""
@@ -27,6 +29,8 @@ class Batches(Protocol):
     """Where a job's data comes from. `data.loader.Loader` explains the methods."""
 
     def load(self, work: Work, scope: Scope, then: Callable[[], None]) -> None: ...
+
+    def gather(self, work: Work, scope: Scope, then: Callable[[], None]) -> None: ...
 
     def missing(self, scope: Scope) -> Sequence[int]: ...
 
@@ -55,6 +59,7 @@ class Stage:
     ctx: Core
     host: TrainingHost
     timing: Timing
+    ahead: Ahead
     scope: Scope
     """It is closed when the try ends."""
     view: View
@@ -64,6 +69,9 @@ class Stage:
     on_trouble: Callable[[Unsteady | Unable], None]
     held: dict[Part, tuple[Input | Proof, Blob]] = field(default_factory=dict)
     """The parts that I have, each with the message that goes with it."""
+    offered_by: dict[Part, set[PeerId]] = field(default_factory=dict)
+    proofs: dict[int, UpdateProof] = field(default_factory=dict)
+    """The certificates of updates that I have seen before the ledger has, by the places of their jobs."""
     marks: dict[str, float] = field(default_factory=dict)
     """When I first reached each phase of the try, for the log."""
 
@@ -87,10 +95,16 @@ class Stage:
     def crew_of(self) -> dict[PeerId, int]:
         return {member: at for at, crew in enumerate(self.attempt.crews) for member in crew}
 
+    def rank(self, part: Part) -> tuple[bool, int]:
+        """Everybody waits for the inputs, so they go first, and among them each crew's first column."""
+        return part.is_slice, part.column // len(self.attempt.crews)
+
     @cached_property
-    def failed_crews(self) -> frozenset[int]:
-        """The crews whose members have missed their job. Read this only once the plan is fixed."""
-        return frozenset(self.crew_of[work.crew[0]] for work in self.attempt.works if work.missed)
+    def part_bytes(self) -> int:
+        return self.view.codec(self.attempt.columns).size("input")
+
+    def can_exist(self, part: Part) -> bool:
+        return part.column < self.attempt.columns and -len(self.attempt.works) <= part.work < len(self.attempt.works)
 
     @cached_property
     def is_large(self) -> bool:
@@ -100,7 +114,11 @@ class Stage:
     @property
     def is_well_linked(self) -> bool:
         """Whether I have links to most of my neighbours. They can then bring me each part without a relay."""
-        return 2 * len(self.neighbours & self.ctx.links) >= len(self.neighbours)
+        return 2 * len(self.linked) >= len(self.neighbours)
+
+    @property
+    def linked(self) -> frozenset[PeerId]:
+        return self.neighbours & self.ctx.links
 
     @cached_property
     def near(self) -> list[PeerId]:
@@ -114,8 +132,8 @@ class Stage:
 
     @property
     def wide(self) -> list[PeerId]:
-        """Those to whom I offer what I have made. Whom I have no link to can usually get it from a mate."""
-        return sorted((self.neighbours & self.ctx.links).union(self.near))
+        """Those to whom I offer what I have made."""
+        return sorted(self.neighbours)
 
     @property
     def computes_twice(self) -> bool:
@@ -123,8 +141,16 @@ class Stage:
         return workers.computes_twice(self.view.state, self.ctx.me)
 
     def certified_root(self, work: int) -> bytes | None:
-        result = self.attempt.works[work].certified
-        return result.value if result and result.kind == "root" else None
+        if result := self.attempt.works[work].certified:
+            return result.value if result.kind == "root" else None
+        return self.proofs[work].root if work in self.proofs else None
+
+    def check_certificate(self, job: bytes, root: bytes, signed: Shares) -> None:
+        view, attempt = self.view, self.attempt
+        is_known = signed.signers[-1] < len(view.state.roll.members)
+        require(is_known and attempt.ring.is_enough(signed.signers, attempt.least), "too few signers")
+        message = view.domain.share(self.number, job, Result("root", root))
+        view.certificates.check_bls(signed.signers, message, signed.signature)
 
     def send(self, to: Iterable[PeerId], message: Message, blob: Blob | None = None) -> None:
         expires = expiry(self.view.opened, planned=True) if blob else None

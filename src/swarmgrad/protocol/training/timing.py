@@ -10,10 +10,9 @@ from swarmgrad.protocol.rules.state import Try
 from swarmgrad.protocol.training.uplink import Uplink
 
 JITTER_SECONDS = 0.5
-GUESSED_SECONDS_PER_BYTE = 1e-6
 GUESSED_ROUND_TRIP_SECONDS = 0.2
 EXCHANGE_WAITS = 8
-TELLING_TRIES = 3
+TELLING_TRIES, RELAYED_TRIES = 3, 2
 NOTICED_SECONDS = 0.05
 """No job is stated to take less."""
 STATED_MARGIN = 1.25
@@ -31,6 +30,7 @@ class Timing:
         self.uplink, self._vector_bytes = Uplink(), vector_bytes
         self._batch_seconds: deque[float] = deque(maxlen=5)
         self._job_batches = 1
+        self._is_relayed: deque[bool] = deque([False], maxlen=RELAYED_TRIES)
 
     @property
     def round_trip(self) -> float:
@@ -52,10 +52,9 @@ class Timing:
     def for_exchange(self) -> float:
         return max(EXCHANGE_WAITS * self.wait, 3 * self.pace.typical("exchange", 0))
 
-    def for_bytes(self, size: int) -> float:
-        """Ample for so many bytes that I have asked for."""
-        seconds_per_byte = self.pace.typical("byte", GUESSED_SECONDS_PER_BYTE)
-        return JITTER_SECONDS + 2 * self.round_trip + 3 * size * seconds_per_byte
+    @property
+    def for_answer(self) -> float:
+        return JITTER_SECONDS + 2 * self.round_trip
 
     def record_batch(self, seconds: float) -> None:
         """The time includes any wait for the batch's data."""
@@ -68,13 +67,19 @@ class Timing:
         self._job_batches = _most_batches(attempt)
         self._restate()
 
+    def record_links(self, *, are_few: bool) -> None:
+        """Whether most parts of a try could reach me only through relays."""
+        self._is_relayed.append(are_few)
+        self._restate()
+
     def _restate(self) -> None:
-        """My crew waits for my download of the last step too, so my stated time must cover that."""
+        """My crew also waits for my download of the last step, and for relays. My time must cover both."""
         if not self._batch_seconds:
             return
         # One slow job may be chance. Two in a row count at once, before they cost me further misses.
         computing = max(median_low(self._batch_seconds), min(list(self._batch_seconds)[-2:]))
         lateness = max(0, self.pace.typical("model", 0, TELLING_TRIES) - self.wait / 2)
+        lateness += self.wait * all(self._is_relayed)
         # Differences that no step would notice must not keep a member out of the crews.
         needed_ms = 1000 * max(computing + lateness / self._job_batches, NOTICED_SECONDS / self._job_batches)
         if not needed_ms < self.batch_ms <= 1.1 * STATED_MARGIN * needed_ms:

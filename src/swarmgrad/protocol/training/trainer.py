@@ -9,6 +9,7 @@ from swarmgrad.protocol.petitions import UNSIGNED, Petition
 from swarmgrad.protocol.rules import course, evidence, neighbours, steps, workers
 from swarmgrad.protocol.rules.state import Try
 from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.training.ahead import Ahead
 from swarmgrad.protocol.training.attempt import Attempt
 from swarmgrad.protocol.training.jobs import TimeBatch, Unable, Unsteady
 from swarmgrad.protocol.training.shares import ShareCollector
@@ -30,6 +31,7 @@ class Trainer:
     def __init__(self, ctx: Core, host: TrainingHost, view: View) -> None:
         self._ctx, self._host, self._view = ctx, host, view
         self._timing = Timing(view.codec(1).size("input"), lambda: ctx.untimed_seconds)
+        self.ahead = Ahead(ctx)
         self._attempt: Attempt | None = None
         self._last_shares: list[ShareCollector] = []
         self._stepped: Stage | None = None
@@ -74,6 +76,7 @@ class Trainer:
         ctx, view = self._ctx, self._view
         if (old := self._attempt) and not (current and current.number == old.stage.number):
             old.end(has_stepped=(has_stepped := view.step > old.stage.view.step))
+            self.ahead.on_try_ended(view)
             self._stepped = old.stage if has_stepped else None
             self._attempt, self._last_shares = None, old.collectors()
         if current is None:
@@ -81,7 +84,7 @@ class Trainer:
         if self._attempt is None:
             linked = neighbours.of(ctx.me, current, view.voters | view.next_voters, view.state.rings.seed)
             scope = ctx.forever.child()
-            stage = Stage(ctx, self._host, self._timing, scope, view, current, linked, self._on_trouble)
+            stage = Stage(ctx, self._host, self._timing, self.ahead, scope, view, current, linked, self._on_trouble)
             self._attempt = Attempt(stage)
         self._attempt.on_block(view, current)
         if self._model:
@@ -129,7 +132,7 @@ class Trainer:
         attempt, state = self._attempt, self._view.state
         if not 0 <= sender < len(state.roll.members):
             return
-        if attempt and message.try_number == attempt.stage.number and not attempt.is_early(message):
+        if attempt and message.try_number == attempt.stage.number:
             attempt.on_message(sender, message, blob)
         elif message.try_number >= state.training.tries:
             self._early.setdefault(sender, deque(maxlen=EARLY_MESSAGES)).append(message)

@@ -5,10 +5,12 @@ receiver that confirms late or never cannot lower it.
 """
 
 from collections import deque
-from collections.abc import Hashable
 from dataclasses import dataclass
 
-BACKLOG_SECONDS = 0.25
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.training_messages import Part
+
+BACKLOG_SECONDS = 0.1
 FIRST_BYTES_PER_SECOND = 1e6
 RATE_SAMPLES = 32
 
@@ -18,47 +20,59 @@ class Flight:
     size: int
     since: float
     confirmed_before: int
-    is_expired: bool = False
-    """It takes no room any more, but a late confirmation still shows the rate."""
+    takes_room: bool = True
+    """A confirmation that comes after that has ended still shows the rate."""
 
 
 class Uplink:
     def __init__(self) -> None:
-        self._flights: dict[Hashable, Flight] = {}
-        self._confirmed = 0
+        self._flights: dict[tuple[PeerId, Part], Flight] = {}
+        self._confirmed = self._under_way = 0
         self._delivered = 0
         """The blobs of this try that have been confirmed."""
         self._rates: deque[float] = deque(maxlen=RATE_SAMPLES)
-
-    @property
-    def rate(self) -> float:
-        return max(self._rates, default=FIRST_BYTES_PER_SECOND)
+        self.rate = FIRST_BYTES_PER_SECOND
+        self.free_at = 0.0
+        """When all that I have sent should have left."""
+        self.mute: set[PeerId] = set()
+        """Those who have confirmed nothing since a blob of theirs was overdue."""
 
     @property
     def is_clogged(self) -> bool:
         """Whether most blobs of this try are still unconfirmed. Attackers are too few to cause that."""
-        return sum(isinstance(name, tuple) for name in self._flights) > self._delivered
+        return len(self._flights) > self._delivered
 
-    def room(self, round_trip: float) -> float:
-        """It is above zero while nothing is under way, however slow the uplink is."""
-        under_way = sum(flight.size for flight in self._flights.values() if not flight.is_expired)
-        return self.rate * (BACKLOG_SECONDS + 2 * round_trip) - under_way
+    def has_room(self, round_trip: float) -> bool:
+        """It has while nothing is under way, however slow it is."""
+        return self._under_way < self.rate * (BACKLOG_SECONDS + 2 * round_trip)
 
-    def occupy(self, name: Hashable, size: int, now: float) -> Flight:
-        """Count these bytes as under way."""
-        self._flights[name] = Flight(size, now, self._confirmed)
-        return self._flights[name]
+    def occupy(self, peer: PeerId, part: Part, size: int, seconds: float, now: float) -> Flight:
+        """Count these bytes as under way. They should take so many seconds."""
+        self._under_way += size
+        self.free_at = max(self.free_at, now) + seconds
+        flight = self._flights[peer, part] = Flight(size, now, self._confirmed)
+        return flight
 
-    def release(self, name: Hashable) -> None:
-        self._flights.pop(name, None)
+    def expire(self, peer: PeerId, flight: Flight) -> None:
+        if flight.takes_room:
+            self.mute.add(peer)
+            self._release(flight)
 
-    def confirm(self, name: Hashable, now: float) -> None:
-        if flight := self._flights.pop(name, None):
+    def _release(self, flight: Flight) -> None:
+        self._under_way -= flight.size * flight.takes_room
+        flight.takes_room = False
+
+    def confirm(self, peer: PeerId, part: Part, now: float) -> None:
+        if flight := self._flights.pop((peer, part), None):
+            self._release(flight)
+            self.mute.discard(peer)
             self._confirmed += flight.size
             self._delivered += 1
             if now > flight.since:
                 self._rates.append((self._confirmed - flight.confirmed_before) / (now - flight.since))
+                self.rate = max(self._rates)
+            self.free_at = min(self.free_at, now + self._under_way / self.rate)
 
     def clear(self) -> None:
         self._flights.clear()
-        self._delivered = 0
+        self._delivered = self._under_way = 0

@@ -5,7 +5,7 @@ from typing import Annotated, NamedTuple
 from msgspec import Meta
 
 from swarmgrad.numeric import pieces
-from swarmgrad.protocol.types.entries import Result, Slice
+from swarmgrad.protocol.types.entries import Result, Shares, Slice
 from swarmgrad.protocol.types.records import DIGEST_BYTES, BlsSignature, Count, Digest, Record
 
 SLICE = -1
@@ -17,15 +17,20 @@ class Part(NamedTuple):
     """One column of an update, which is an input, or one column of the aggregate, which is a slice."""
 
     column: Count
-    work: Annotated[int, Meta(ge=SLICE, le=1 << 20)] = SLICE
-    """For an input, the place of its job in the try."""
+    work: Annotated[int, Meta(ge=-1 << 20, le=1 << 20)] = SLICE
+    """For an input, the place of its job in the try. For a slice, `SLICE` less the jobs that its plan lacks.
+
+    Members begin on a plan before the ledger has fixed it. A try's plans only grow, so that number names one.
+    """
 
     @property
     def is_slice(self) -> bool:
-        return self.work == SLICE
+        return self.work <= SLICE
 
 
 Parts = Annotated[tuple[Part, ...], Meta(max_length=MAX_PARTS)]
+MAX_MS = 1 << 30
+Milliseconds = Annotated[int, Meta(ge=0, le=MAX_MS)]
 
 
 class OfTry(Record, frozen=True):
@@ -39,8 +44,16 @@ class UpdateShare(OfTry, tag="update share", frozen=True):
     signature: BlsSignature
 
 
+class UpdateProof(OfTry, tag="update proof", frozen=True):
+    """The certificate of an update, so that its receiver need not wait for the ledger."""
+
+    work: Count
+    root: Digest
+    signed: Shares
+
+
 class SliceShare(OfTry, tag="slice share", frozen=True):
-    column: Count
+    part: Part
     root: Digest
     signature: BlsSignature
 
@@ -48,7 +61,7 @@ class SliceShare(OfTry, tag="slice share", frozen=True):
 class Proof(OfTry, tag="proof", frozen=True):
     """A slice's certificate. If a blob comes with it, that is the slice."""
 
-    column: Count
+    part: Part
     slice: Slice
 
 
@@ -58,20 +71,35 @@ class Input(OfTry, tag="input", frozen=True):
     part: Part
     root: Digest
     path: Annotated[bytes, Meta(max_length=2 * DIGEST_BYTES * pieces.MOST.bit_length())]
+    signed: Shares | None = None
+    """The root's certificate, if the sender has it."""
 
 
 class Offer(OfTry, tag="offer", frozen=True):
-    """I hold these parts, and my uplink has room for so many of them now."""
+    """I hold these parts. An order would wait so long in my queue, and then take so long for each part."""
 
     parts: Parts
-    room: Annotated[int, Meta(ge=1, le=MAX_PARTS)]
+    busy_ms: Milliseconds
+    part_ms: Milliseconds
 
 
 class Take(OfTry, tag="take", frozen=True):
-    """The answer to an offer: send me these now, and offer me those again."""
+    """An order for parts that you have offered."""
 
-    now: Parts
-    later: Parts
+    parts: Parts
+
+
+class Queued(OfTry, tag="queued", frozen=True):
+    """The answer to an order: when each part will have left, and how long your next order would wait."""
+
+    times: Annotated[tuple[tuple[Part, Milliseconds], ...], Meta(max_length=MAX_PARTS)]
+    busy_ms: Milliseconds
+
+
+class Drop(OfTry, tag="drop", frozen=True):
+    """I no longer want these parts from you."""
+
+    parts: Parts
 
 
 class Got(OfTry, tag="got", frozen=True):
@@ -79,9 +107,9 @@ class Got(OfTry, tag="got", frozen=True):
 
 
 class Ask(OfTry, tag="ask", frozen=True):
-    """These parts are overdue. Please offer me those that you hold."""
+    """Please offer me these parts, now or once you hold them."""
 
     parts: Parts
 
 
-Message = UpdateShare | SliceShare | Proof | Input | Offer | Take | Got | Ask
+Message = UpdateShare | UpdateProof | SliceShare | Proof | Input | Offer | Take | Queued | Drop | Got | Ask
