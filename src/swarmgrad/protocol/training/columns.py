@@ -123,7 +123,9 @@ class Columns:
         require(column < self.plan.columns, "a share of no column")
         certificate = self._collector(column).add(sender, Result("root", share.root), share.signature)
         if certificate and column not in self.proofs:
-            proof = self.proofs[column] = Proof(stage.number, share.part, Slice(share.root, certificate.signed))
+            proof = self.proofs[column] = Proof(
+                stage.number, share.part, Slice(share.root, certificate.signed)
+            )
             # The signers hold the slice, and can offer it only with its certificate.
             stage.send(sorted(set(certificate.signed.signers) - stage.linked - {stage.ctx.me}), proof)
             stage.send(sorted(stage.linked), proof)

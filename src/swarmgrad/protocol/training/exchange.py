@@ -72,7 +72,11 @@ class Exchange:
         source = self._unconfirmed.get(part, stage.ctx.me)
         is_maker = member in stage.attempt.works[part.work].crew and not self.offers.has_asked(member, part)
         # A member that asks may have a clock that is a little ahead of mine.
-        return source == stage.ctx.me and not is_maker and self._has_use_for(member, part, self.offers.has_asked(member, part))
+        return (
+            source == stage.ctx.me
+            and not is_maker
+            and self._has_use_for(member, part, self.offers.has_asked(member, part))
+        )
 
     def _makers(self, part: Part) -> Sequence[PeerId]:
         if not (part.is_slice and self.columns):
@@ -86,7 +90,9 @@ class Exchange:
         stage = self._stage
         for column, (blob, path) in enumerate(zip(update.inputs, update.paths, strict=True)):
             self._keep(stage.ctx.me, Input(stage.number, Part(column, work), update.root, path), blob)
-        self.offers.announce([Part(column, work) for column in range(stage.attempt.columns)], stage.wide, at_once=True)
+        self.offers.announce(
+            [Part(column, work) for column in range(stage.attempt.columns)], stage.wide, at_once=True
+        )
         self._compute()
 
     def on_certified(self, work: int, root: bytes, signed: Shares) -> None:
@@ -107,7 +113,9 @@ class Exchange:
         if (at := stage.crew_of.get(stage.ctx.me)) is not None and not stage.is_large:
             mates = sorted(stage.linked.intersection(stage.attempt.crews[at]))
             is_mine = stage.ctx.me in stage.attempt.works[proof.work].crew
-            stage.send(sorted(stage.linked) if is_mine else stage.ctx.random.sample(mates, min(2, len(mates))), proof)
+            stage.send(
+                sorted(stage.linked) if is_mine else stage.ctx.random.sample(mates, min(2, len(mates))), proof
+            )
 
     def on_input(self, sender: PeerId, given: Input, blob: Blob) -> None:
         stage, part = self._stage, given.part
@@ -160,7 +168,9 @@ class Exchange:
         stage, attempt = self._stage, self._stage.attempt
         if attempt.plan:
             return attempt.plan
-        jobs = [(work, stage.certified_root(at)) for at, work in enumerate(attempt.works) if not work.is_trial]
+        jobs = [
+            (work, stage.certified_root(at)) for at, work in enumerate(attempt.works) if not work.is_trial
+        ]
         if not all(root for _, root in jobs):
             jobs = [(work, root) for work, root in jobs if work.certified and attempt.closing]
         updates = tuple(Update(work.job, root) for work, root in jobs if root)
@@ -237,7 +247,12 @@ class Exchange:
         self._time_inputs(planned)
         for column in planned.duties() if self._has_model else ():
             planned.compute(column)
-        if self._has_model and self._slices == planned.plan.columns and stage.attempt.plan and not self._is_ahead:
+        if (
+            self._has_model
+            and self._slices == planned.plan.columns
+            and stage.attempt.plan
+            and not self._is_ahead
+        ):
             self._is_ahead = True
             stage.ahead.begin(stage, planned.plan, [stage.held[part][1] for part in planned.slices])
 
@@ -267,7 +282,10 @@ class Exchange:
     def _on_slice(self, sender: PeerId, proof: Proof, blob: Blob) -> None:
         """A slice of another size could not be applied, so I must not sign that it is stored."""
         stage = self._stage
-        if blob.size == stage.view.codec(stage.attempt.columns).size("slice") and blob.digest == proof.slice.root:
+        if (
+            blob.size == stage.view.codec(stage.attempt.columns).size("slice")
+            and blob.digest == proof.slice.root
+        ):
             self.intake.on_good(sender, proof.part)
             self._keep_slice(proof, blob)
         else:

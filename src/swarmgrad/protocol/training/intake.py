@@ -69,9 +69,13 @@ class Intake:
         for part in filter(self._needs, parts):
             order = self._orders.get(part)
             if order is None or order.due + self._penalty(order.source) > ctx.now + stage.timing.wait / 2:
-                makers = [p for p in self._makers(part) if p != ctx.me and p not in self._failed.get(part, ())]
+                makers = [
+                    p for p in self._makers(part) if p != ctx.me and p not in self._failed.get(part, ())
+                ]
                 ctx.random.shuffle(makers)
-                makers.sort(key=lambda p: (part in self._asked.get(p, ()), self._penalty(p), p not in ctx.links))
+                makers.sort(
+                    key=lambda p: (part in self._asked.get(p, ()), self._penalty(p), p not in ctx.links)
+                )
                 for maker in makers[:1]:
                     asks.setdefault(maker, []).append(part)
         self._ask(asks)
@@ -113,7 +117,9 @@ class Intake:
         """When a part that I ordered now should be here. Through a relay, everything travels twice."""
         stage, source = self._stage, self._sources[peer]
         hops = 1 if peer in stage.ctx.links else 2
-        return max(source.free_at, stage.ctx.now + hops * stage.timing.round_trip) + hops * source.part_seconds
+        return (
+            max(source.free_at, stage.ctx.now + hops * stage.timing.round_trip) + hops * source.part_seconds
+        )
 
     def review(self, parts: Iterable[Part]) -> None:
         """Order those of these parts that I need from the best of their offers, if that gains enough."""
@@ -139,7 +145,9 @@ class Intake:
     def _order(self, part: Part, peer: PeerId) -> None:
         stage, ctx = self._stage, self._stage.ctx
         order = self._orders[part] = _Order(peer, ctx.now, self._due(peer))
-        self._sources[peer].free_at = max(self._sources[peer].free_at, ctx.now) + self._sources[peer].part_seconds
+        self._sources[peer].free_at = (
+            max(self._sources[peer].free_at, ctx.now) + self._sources[peer].part_seconds
+        )
         self._taken_from[part].add(peer)
         self._delivered.discard((part, peer))
         stage.scope.after(stage.timing.for_answer, partial(self._watch, part, order))
@@ -156,7 +164,10 @@ class Intake:
                 self.give_up(part, order.source)
 
         if self._orders.get(part) is order:
-            stage.after(lambda: max(deadline - ctx.now, bool(ctx.untimed_seconds) * ctx.sending(3 * awaited_bytes)), check)
+            stage.after(
+                lambda: max(deadline - ctx.now, bool(ctx.untimed_seconds) * ctx.sending(3 * awaited_bytes)),
+                check,
+            )
 
     def give_up(self, part: Part, source: PeerId) -> None:
         """The source has not delivered this part in time, or has sent another."""

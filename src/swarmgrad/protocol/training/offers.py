@@ -77,7 +77,9 @@ class Offers:
 
     def on_ask(self, sender: PeerId, parts: Sequence[Part]) -> None:
         self._awaited.setdefault(sender, set()).update(filter(self._stage.can_exist, parts))
-        self._offer(sender, [part for part in dict.fromkeys(parts) if part not in self._taken.get(sender, ())])
+        self._offer(
+            sender, [part for part in dict.fromkeys(parts) if part not in self._taken.get(sender, ())]
+        )
 
     def on_link(self, peer: PeerId) -> None:
         """Whatever was under way may be lost, and the member may have started afresh."""
@@ -153,7 +155,9 @@ class Offers:
             uplink.expire(peer, flight)
             self._pump()
 
-        stage.scope.allow(seconds, lambda: 2 * flight.size * ctx.line_speed.own * (peer not in uplink.mute), expire)
+        stage.scope.allow(
+            seconds, lambda: 2 * flight.size * ctx.line_speed.own * (peer not in uplink.mute), expire
+        )
 
 
 def _ms(seconds: float) -> int:

@@ -104,7 +104,9 @@ class Stage:
         return self.view.codec(self.attempt.columns).size("input")
 
     def can_exist(self, part: Part) -> bool:
-        return part.column < self.attempt.columns and -len(self.attempt.works) <= part.work < len(self.attempt.works)
+        return part.column < self.attempt.columns and -len(self.attempt.works) <= part.work < len(
+            self.attempt.works
+        )
 
     @cached_property
     def is_large(self) -> bool:

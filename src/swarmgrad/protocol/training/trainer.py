@@ -84,7 +84,9 @@ class Trainer:
         if self._attempt is None:
             linked = neighbours.of(ctx.me, current, view.voters | view.next_voters, view.state.rings.seed)
             scope = ctx.forever.child()
-            stage = Stage(ctx, self._host, self._timing, self.ahead, scope, view, current, linked, self._on_trouble)
+            stage = Stage(
+                ctx, self._host, self._timing, self.ahead, scope, view, current, linked, self._on_trouble
+            )
             self._attempt = Attempt(stage)
         self._attempt.on_block(view, current)
         if self._model:
