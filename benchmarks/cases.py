@@ -31,11 +31,15 @@ class Case:
     steps: int = 20
     mbit: Range = RATE_MBIT
     """Uplinks. Zero sets no limit."""
+    mbit_sigma: float = 0
+    """Each uplink is multiplied by e to the power of a normal draw with this deviation."""
     downlink: float = 5
     """As a multiple of the uplink."""
     delay_ms: Range = DELAY_MS
     gradient_seconds: Range = (0, 0)
     """Of a whole round, if there are `local_steps`."""
+    gradient_sigma: float = 0
+    """Like `mbit_sigma`."""
     local_steps: int = 1
     nat: float = 0
     punch_odds: float = 0.95
@@ -94,14 +98,15 @@ class Case:
         links, speeds = random.Random(self.seed), random.Random(f"{self.seed} speeds")
         hidden, slow = set(self._some("nat", self.nat)), set(self._some("stragglers", self.stragglers))
         punching = hidden - set(sorted(hidden)[STRICT_EVERY // 2 :: STRICT_EVERY])
-        peers = []
+        peers, tails = [], random.Random(f"{self.seed} tails")
         for number in range(self.peers):
-            mbit = round(links.uniform(*self.mbit), 1)
+            mbit = round(links.uniform(*self.mbit) * tails.lognormvariate(0, self.mbit_sigma), 1)
+            seconds = speeds.uniform(*self.gradient_seconds) * tails.lognormvariate(0, self.gradient_sigma)
             traits = {
                 "upload_mbit": mbit,
                 "download_mbit": round(mbit * self.downlink, 1),
                 "delay_ms": round(links.uniform(*self.delay_ms), 1),
-                "gradient_seconds": round(speeds.uniform(*self.gradient_seconds), 2),
+                "gradient_seconds": round(seconds, 2),
                 "nat": number in hidden,
                 "punch_odds": self.punch_odds * (number in punching),
                 "slowdown": STRAGGLER_SLOWDOWN * (number in slow),
@@ -115,6 +120,10 @@ CASES = {
     "home": Case(),
     "home-nat": Case(nat=0.85),
     "home-attacked": Case(nat=0.85, hostile=0.15),
+    "uneven": Case(
+        peers=150, floats=4_000_000, mbit=(20, 20), mbit_sigma=1.2, gradient_seconds=(0.2, 0.2),
+        gradient_sigma=0.8, nat=0.85, attack="mixed", hostile=0.15, day_seconds=60 / TURNOVER,
+    ),
     "far": _FAR,
     "far-attacked": replace(_FAR, attack="mixed", hostile=0.15, stragglers=0.1, churn=0.05, blackout=0.02),
     "collective": Case(

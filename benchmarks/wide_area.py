@@ -74,7 +74,8 @@ def describe(name: str, case: Case, report: Report, *, marks: bool) -> str:
     upload, most = report["upload_bytes_per_peer_step"], max(report["honest_gradients"])
     lines = [
         f"{name}, {case.peers} x {case.floats:,}, seed {case.seed}: goodput {report['goodput']:.2f}/s "
-        f"(roofline {most / best:.1f}), {report['honest_share']:.1%} of honest work used",
+        f"(roofline {most / best:.1f}), {report['honest_share']:.1%} of honest work used, "
+        f"{report.get('working_share') or float('nan'):.0%} of honest members at work",
         f"  step: median {median:.2f} s (roofline {best:.2f}), p99 {report['p99_step_seconds']:.2f}, "
         f"longest {max(seconds):.2f}; {report['late_rounds']} blocks needed a later round",
         f"  {report['failed_tries']} tries failed; {len(report['suspended'])} peers convicted, "

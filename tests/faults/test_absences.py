@@ -22,7 +22,7 @@ def test_peers_started_in_two_groups_form_one():
     swarm.advance(3, swarm.hosts)
 
 
-@pytest.mark.parametrize(("delay", "round_trips"), [(0.0005, 150), (0.15, 11), missed(0.15, 8)])
+@pytest.mark.parametrize(("delay", "round_trips"), [(0.0005, 150), (0.15, 8)])
 def test_one_default_suits_fast_and_slow_links(delay, round_trips):
     swarm = WatchedSwarm(10, delay=delay)
     swarm.advance(3)

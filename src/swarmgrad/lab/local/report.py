@@ -128,6 +128,11 @@ def build_report(
     shares = {number: used[number] / dealt[number] for number in sorted(dealt)}
     honest = {peer for peer, number in enumerate(numbers) if number not in trace.attackers}
     per_step = [_true_batches(record, honest) for record in chronicle.steps]
+    at_work = [
+        len(honest.intersection(peer for deal in record.deals for peer in deal.signers))
+        for record in chronicle.steps
+        if record != UNKNOWN
+    ]
     captured = [
         step
         for step, record in enumerate(chronicle.steps, 1)
@@ -144,6 +149,7 @@ def build_report(
         "goodput": _goodput(trace, per_step, {step: durations[step] for step in durations.keys() - unread}),
         "useful_share": _useful_share(trace, shares),
         "honest_share": _ratio(used.total(), dealt.total()),
+        "working_share": _ratio(sum(at_work), len(honest) * len(at_work)),
         "median_step_seconds": _percentile(seconds, 50),
         "p99_step_seconds": _percentile(seconds, 99),
         "startup_seconds": startup_seconds,

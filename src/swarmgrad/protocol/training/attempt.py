@@ -68,7 +68,8 @@ class Attempt:
         stage = self.stage
         stage.scope.close()
         stage.mark("committed")
-        stage.timing.record_links(are_few=stage.ctx.me not in stage.view.willing)
+        is_hidden = stage.ctx.me not in stage.view.willing
+        stage.timing.record_links(are_few=is_hidden and 2 * len(stage.ctx.links) < len(stage.view.voters) - 1)
         if self._model is None:
             stage.timing.record_lateness(stage.ctx.now - stage.marks["opened"], stage.attempt)
         if self._phase == "jobs" and self._job:

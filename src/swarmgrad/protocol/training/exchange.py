@@ -209,7 +209,7 @@ class Exchange:
             stage.after(lambda: stage.timing.wait / 2, lambda: self._ask(planned))
 
     def _widen_later(self, planned: Columns) -> None:
-        """While parts keep coming, more work would only hold them up. Attackers could abuse that, so it ends."""
+        """While parts keep coming, more work would only hold them up. That holds for three waits."""
         stage, began = self._stage, self._stage.ctx.now
 
         def review() -> None:
@@ -280,20 +280,20 @@ class Exchange:
                 self._on_slice(sender, planned.proofs[part.column], blob)
 
     def _on_slice(self, sender: PeerId, proof: Proof, blob: Blob) -> None:
-        """A slice of another size could not be applied, so I must not sign that it is stored."""
-        stage = self._stage
-        if (
-            blob.size == stage.view.codec(stage.attempt.columns).size("slice")
-            and blob.digest == proof.slice.root
-        ):
+        if blob.digest == proof.slice.root:
             self.intake.on_good(sender, proof.part)
             self._keep_slice(proof, blob)
         else:
             self.intake.give_up(proof.part, sender)
 
     def _keep_slice(self, proof: Proof, blob: Blob) -> None:
+        """A slice of another size could not be applied, so I must not sign that it is stored."""
         stage, part, planned = self._stage, proof.part, self.columns
-        if part in stage.held or planned is None:
+        if (
+            part in stage.held
+            or planned is None
+            or blob.size != stage.view.codec(planned.plan.columns).size("slice")
+        ):
             return
         stage.held[part] = proof, blob
         stage.ctx.blobs.hold(blob, stage.view.height + 1)

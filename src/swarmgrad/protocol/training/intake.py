@@ -1,4 +1,4 @@
-"""Getting parts. I order each from whoever can deliver first, and move the order if another turns out quicker.
+"""Getting parts. I order each from whoever can deliver first, and move the order if another is quicker.
 
 Members state their own speeds. One that keeps breaking its word counts as slow, whatever it states.
 """
@@ -14,8 +14,9 @@ from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Drop, Got
 
 EXTRA_SUPPLIERS = 32
 """Most members that can be dialled may be hostile, so many are asked."""
+UNTIMED_SHARE = 3 / 4
 GAIN_ROUND_TRIPS = 2.0
-"""An order is moved only to gain so much, since the first source may send the part before it hears of that."""
+"""An order is moved only to gain so much, since its source may send the part before it hears of that."""
 
 
 @dataclass
@@ -45,7 +46,6 @@ class Intake:
         self._failed: dict[Part, set[PeerId]] = {}
         self._delivered: set[tuple[Part, PeerId]] = set()
         self._asked: dict[PeerId, set[Part]] = {}
-        self._blamed_at: dict[PeerId, float] = {}
         self.served_at = stage.ctx.now
         """When I last got a part that I needed."""
 
@@ -111,7 +111,7 @@ class Intake:
     def _penalty(self, peer: PeerId) -> float:
         """The seconds that I add to a member's word. One that was late only once is hardly doubted."""
         timeouts = self._stage.ctx.detector.silence(peer, "part") / TIMEOUT_POINTS
-        return timeouts and timeouts**2 * self._stage.timing.for_answer / 3
+        return timeouts and timeouts**2 * self._stage.timing.wait / 6
 
     def _due(self, peer: PeerId) -> float:
         """When a part that I ordered now should be here. Through a relay, everything travels twice."""
@@ -156,25 +156,19 @@ class Intake:
         """Each further source gets longer, since it may be my own link that is slow."""
         stage, ctx, timing = self._stage, self._stage.ctx, self._stage.timing
         grace = timing.for_answer / 2 + (order.due - order.at) / 2 + 3 * timing.pace.typical("overrun", 0)
-        deadline = order.due + grace * 2 ** len(self._failed.get(part, ()))
-        awaited_bytes = len(self._orders) * stage.part_bytes
+        deadline, watched_at = order.due + grace * 2 ** len(self._failed.get(part, ())), ctx.now
 
         def check() -> None:
             if self._orders.get(part) is order and self._needs(part):
                 self.give_up(part, order.source)
 
         if self._orders.get(part) is order:
-            stage.after(
-                lambda: max(deadline - ctx.now, bool(ctx.untimed_seconds) * ctx.sending(3 * awaited_bytes)),
-                check,
-            )
+            # On lines that have just turned out slow, no source can know how long it will take.
+            stage.after(lambda: max(deadline - watched_at, UNTIMED_SHARE * ctx.untimed_seconds), check)
 
     def give_up(self, part: Part, source: PeerId) -> None:
         """The source has not delivered this part in time, or has sent another."""
-        stage, now = self._stage, self._stage.ctx.now
-        if now >= self._blamed_at.get(source, -stage.timing.wait) + stage.timing.for_answer:
-            self._blamed_at[source] = now
-            stage.ctx.detector.timed_out(source, "part")
+        self._stage.ctx.detector.timed_out(source, "part")
         self._failed.setdefault(part, set()).add(source)
         if (order := self._orders.get(part)) and order.source == source:
             del self._orders[part]

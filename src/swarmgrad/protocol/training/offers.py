@@ -1,4 +1,4 @@
-"""Sending parts. I offer each part once, queue the orders that come, and tell members how long they will wait.
+"""Sending parts. I offer each part once, queue the orders, and tell members how long they will wait.
 
 They move their orders to whoever can deliver first. So quick uplinks carry more and silent members nothing.
 """
@@ -137,7 +137,9 @@ class Offers:
     def _pump(self) -> None:
         """Orders stay in my queue for as long as possible, since only there can they be dropped."""
         stage = self._stage
-        while self._queue and self._uplink.has_room(stage.timing.round_trip):
+        while self._queue and self._uplink.has_room(
+            stage.timing.round_trip, stage.part_bytes / self._part_seconds
+        ):
             _, _, peer, part = self._queue.pop(0)
             if part in stage.held:
                 stage.send([peer], *stage.held[part])

@@ -42,9 +42,9 @@ class Uplink:
         """Whether most blobs of this try are still unconfirmed. Attackers are too few to cause that."""
         return len(self._flights) > self._delivered
 
-    def has_room(self, round_trip: float) -> bool:
+    def has_room(self, round_trip: float, rate: float) -> bool:
         """It has while nothing is under way, however slow it is."""
-        return self._under_way < self.rate * (BACKLOG_SECONDS + 2 * round_trip)
+        return self._under_way < rate * (BACKLOG_SECONDS + 2 * round_trip)
 
     def occupy(self, peer: PeerId, part: Part, size: int, seconds: float, now: float) -> Flight:
         """Count these bytes as under way. They should take so many seconds."""
